@@ -259,7 +259,9 @@ class Cluster:
             self._try_again(visit, self._download)
         else:
             visit.carrying = ExitStack()
-            visit.transfer = visit.carrying.enter_context(visit.server.load.downloads.carrying(10**6))
+            visit.transfer = visit.carrying.enter_context(
+                visit.server.load.downloads.carrying(10**6, visit.server.load)
+            )
             visit.server.downloads.add(visit, visit.needs_s[0])
 
     def _train(self, visit):

@@ -235,7 +235,7 @@ class ShortCommits(Load):
 
     def slowest_stage(self, seconds, now_s):
         per_s = self.pace.per_s(self.most_per_s, seconds, self.uploads.allowed_s / 2)
-        if self.downloads.is_full or now_s < self._download_kept_out_s + 2.5:
+        if self.downloads.holds(1, self) or now_s < self._download_kept_out_s + 2.5:
             return "downloads", 0.0
         return self._kept_out_by, per_s if self._is_paced else math.inf
 

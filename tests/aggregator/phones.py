@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from layerfold.protocol import tokens
+from layerfold.protocol import model_ids, tokens
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.update import encode_update
 from layerfold.protocol.weights import decode_layer, decode_manifest
@@ -85,8 +85,8 @@ class Upload:
 
 
 class Phones:
-    def __init__(self, cluster, layout):
-        self.cluster, self.layout = cluster, layout
+    def __init__(self, cluster, layout, model=""):
+        self.cluster, self.layout, self.model = cluster, layout, model
 
     def token(self, name, maker="maker-0", role="phone", **options):
         return tokens.sign(self.cluster.maker_keys[maker], role, maker=maker, subject=name, **options)
@@ -110,11 +110,12 @@ class Phones:
         return await until(attempt)
 
     async def check_in(self, token, server=0, **fields):
+        fields = ({"models": [{"model": self.model}]} if self.model else {}) | fields
         return await self.ask("POST", "/v1/check-in", token, server, json={"profile": {"budget": 4}} | fields)
 
-    async def invitation(self, token, server=0):
+    async def invitation(self, token, server=0, **fields):
         async def attempt():
-            answer = (await self.check_in(token, server)).json
+            answer = (await self.check_in(token, server, **fields)).json
             assert not answer.get("final"), answer
             return "ticket" in answer and answer
 
@@ -152,7 +153,7 @@ class Phones:
         await self.check_version(answer.receipt.round, [(answer.receipt, upload.deltas)])
 
     async def file(self, name, server=0):
-        answer = await self.insist("GET", f"/v1/files/{name}", server=server)
+        answer = await self.insist("GET", f"/v1/files/{model_ids.folder_of(self.model)}{name}", server=server)
         assert (answer.status, blake3(answer.body).hexdigest()) == (200, name.rpartition(".")[2])
         return answer.body
 
@@ -160,7 +161,9 @@ class Phones:
         """Wait for a version, and return its reference."""
 
         async def attempt():
-            answer = await self.ask("GET", f"/v1/versions/{version}", self.token("reader"), server)
+            answer = await self.ask(
+                "GET", f"/v1/versions/{version}?model={self.model}", self.token("reader"), server
+            )
             return answer.status == 200 and answer.json
 
         return await until(attempt)

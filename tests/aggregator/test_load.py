@@ -23,7 +23,7 @@ def play(link_bytes_s, phones_per_s, tricklers=0):
             held.enter_context(link.carrying(FILE_BYTES))
         while asked < now_s * phones_per_s:
             asked += 1
-            if link.is_full:
+            if link.holds(1):
                 refused += 1
             else:
                 downloads.append([FILE_BYTES, rng.lognormvariate(16, 0.6), now_s, contextlib.ExitStack()])
@@ -64,7 +64,7 @@ def longest_shut_s(slow_bytes_s, is_slow):
     link, downloads, let_in_s = Link(), [], [0]
     link.plan(45.0)
     for now_s in range(600):
-        if not link.is_full:
+        if not link.holds(1):
             carrying = contextlib.ExitStack()
             carrying.enter_context(link.carrying(32e6)).has_finished = True
             downloads.append([32e6, slow_bytes_s if is_slow(len(let_in_s)) else 32e6, carrying])

@@ -212,7 +212,7 @@ async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fa
         side_effect=asyncio.CancelledError if fails_in == "cancelled" else Refusal(Reason.BAD_TOKEN, "no")
     )
     phones.route = mock.Mock(
-        return_value=failing, side_effect=(fails_in == "route" and failing.side_effect) or None
+        return_value=mock.Mock(got=failing), side_effect=(fails_in == "route" and failing.side_effect) or None
     )
     monkeypatch.setattr(quick_routes, "note_refusal", mock.Mock(side_effect=ValueError))
     with socket.create_server(("127.0.0.1", 0)) as free:

@@ -153,7 +153,7 @@ def test_a_forged_check_in_takes_the_same_work_whatever_the_names_lot_and_past(i
             return verify.call_count
 
         def work(lot):
-            admission._draw._chance, admission._draw.left = 0.5, 1000
+            admission._draw.chance, admission._draw.left = 0.5, 1000
             admission._returns._census._away["acme"] = 10**9  # As in a large fleet.
             real = lots.luck
 

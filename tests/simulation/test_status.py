@@ -1,6 +1,7 @@
 """`status` and readiness, as each aggregator gives them through faults."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from prometheus_client import generate_latest
 
 from layerfold.aggregator.http import maker_routes
-from layerfold.aggregator.http.answers import AGGREGATOR, answering
+from layerfold.aggregator.http.answers import AGGREGATOR, HOST, answering
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.http.watch_routes import WatchRoutes
 from layerfold.aggregator.reports import evaluations
@@ -26,6 +27,12 @@ from layerfold.storage.client import peers
 from layerfold.support.clock import now_s
 from tests.kit.scenes import scored
 from tests.simulation.world import KEY, counted, simulated
+
+
+def request_to(server, headers, **more):
+    request = make_mocked_request("GET", "/", headers, app={HOST: SimpleNamespace(first=server.core)}, **more)
+    request[AGGREGATOR] = server.core
+    return request
 
 
 async def status_of(server):
@@ -458,7 +465,7 @@ async def test_a_key_that_may_have_been_revoked_reads_no_nodes(world, route, ref
     headers = {"Authorization": f"Bearer {tokens.sign(KEY, 'viewer')}"}
 
     async def ask():
-        request = make_mocked_request("GET", "/", headers, app={AGGREGATOR: server.core})
+        request = request_to(server, headers)
         return (await answering(getattr(WatchRoutes(server.core), route))(request)).body.decode()
 
     name = (await server.link.health())[0].name
@@ -476,9 +483,7 @@ async def test_a_makers_request_has_one_deadline_which_grows_with_the_round(worl
     [server] = await world.start(1)
     await play(world, server, acme=4)
     headers = {"Authorization": f"Bearer {tokens.sign(KEY, 'maker', maker='acme')}"}
-    request = make_mocked_request(
-        "GET", "/", headers, match_info={"number": "1"}, app={AGGREGATOR: server.core}
-    )
+    request = request_to(server, headers, match_info={"number": "1"})
     world.configure(operators={})
     get, began_s = server.link.get, now_s()
 

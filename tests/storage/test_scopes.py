@@ -1,9 +1,7 @@
-"""Two models on the same real nodes. Each has an aggregator, and both use the same numbers and phones."""
+"""Two models on the same real nodes. Both use the same numbers and phones."""
 
 import asyncio
-import os
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -25,12 +23,14 @@ LAYERS = [(0, 1), (1, 2), (0, 3), (2, 3)]
 
 
 class Pair:
-    """Server 0 has the first model, and server 1 the other."""
+    """Server 0 is asked about the first model, and server 1 about the other."""
 
     def __init__(self, cluster, storage, checkpoint, settings):
         self.cluster, self.storage, self.checkpoint = cluster, storage, checkpoint
         self.config = first_config(settings, cluster.operator_key, cluster.maker_keys)
-        self.phones = Phones(cluster, checkpoint.layout)
+
+    def at(self, server):
+        return Phones(self.cluster, self.checkpoint.layout, server * f"de.{self.scope}")
 
     def of(self, scope):
         return scopes.of(self.storage.ledger, self.storage.blobs, scope)
@@ -41,12 +41,12 @@ class Pair:
         )
 
     async def count(self, server, layer_sets, prefix="p"):
-        return await self.phones.count(
-            await self.phones.cohort(*layer_sets, server=server, prefix=prefix), server
+        return await self.at(server).count(
+            await self.at(server).cohort(*layer_sets, server=server, prefix=prefix), server
         )
 
     async def play(self, server, number):
-        return await self.phones.check_version(number, await self.count(server, LAYERS), server)
+        return await self.at(server).check_version(number, await self.count(server, LAYERS), server)
 
     async def needed(self, scope):
         """The files of its kept versions, as nodes name them."""
@@ -70,16 +70,11 @@ class Pair:
 
 
 @pytest.fixture
-async def pair(start_cluster, tiny_checkpoint, tiny_settings, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), os.pathsep)
-    cluster = await start_cluster(storage_nodes=3, aggregators=2, module="tests.kit.scoped")
+async def pair(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster(storage_nodes=3, aggregators=2)
     async with connect(cluster.storage_urls) as storage:
-        pair, second = Pair(cluster, storage, tiny_checkpoint, tiny_settings), cluster.aggregators[1]
-        await second.stop()
+        pair = Pair(cluster, storage, tiny_checkpoint, tiny_settings)
         pair.scope = await pair.add("de")
-        (second.directory / "scope").write_text(pair.scope)
-        await second.start()
-        await cluster.ready()
         yield pair
 
 
@@ -103,12 +98,12 @@ async def test_each_models_receipts_and_versions_outlast_every_disk_in_turn(pair
     await cluster.ready()
     for server, number in ((0, 3), (1, 1)):
         last = await pair.count(server, LAYERS[3:], "last")
-        await pair.phones.check_version(number, counted[server] + last, server)
+        await pair.at(server).check_version(number, counted[server] + last, server)
     await pair.hold_exactly(await pair.needed("") | await pair.needed(pair.scope))
 
-    theirs = (await pair.phones.manifest(1, 1)).layers[0].float32.name
+    theirs = (await pair.at(1).manifest(1, 1)).layers[0].float32.name
     for name in (theirs, names.scoped(theirs, pair.scope)):
-        assert (await pair.phones.ask("GET", f"/v1/files/{name}")).status != 200
+        assert (await pair.at(0).ask("GET", f"/v1/files/{name}")).status != 200
     for scope, latest in (("", 3), (pair.scope, 1)):
         disks = salvage.Directories([cluster.storage[0].data_dir], scope)
         for source in (disks, salvage.Servers(pair.storage, scope)):
@@ -140,7 +135,7 @@ async def test_a_node_that_leaves_takes_no_models_last_copy(pair):
     await pair.play(1, 1)
     await pair.hold_exactly(await pair.needed("") | await pair.needed(pair.scope))
     *staying, leaver = pair.cluster.storage
-    file = names.scoped((await pair.phones.manifest(1, 1)).layers[0].float32.name, pair.scope)
+    file = names.scoped((await pair.at(1).manifest(1, 1)).layers[0].float32.name, pair.scope)
     copies = [next(node.data_dir.glob(f"blobs/*/{file}")) for node in staying]
     for path in copies:
         path.write_bytes(b"rot")
@@ -187,7 +182,7 @@ async def test_a_rescue_takes_every_model_on_and_is_held_up_by_none(pair):
 
     assert await rescue.declare_lost(pair.storage, [node.name for node in lost], cluster.operator_key)
     assert scopes.models(await ledger.read(records.MODELS)) == records.Models(
-        {"de": pair.scope}, lost={ruined: "ruined"}
+        {"de": pair.scope}, lost={ruined: "ruined"}, most_allowed=records.MOST_MODELS
     )
     assert {scope: await pair.layers(scope) for scope in trained} == trained
     for scope in trained:
@@ -197,7 +192,7 @@ async def test_a_rescue_takes_every_model_on_and_is_held_up_by_none(pair):
         assert number > 2
     await cluster.aggregators[1].start()
     token = cluster.operator_token
-    listed = await pair.phones.insist("GET", f"/v1/receipts/{number}/unhonoured", token, 1)
+    listed = await pair.at(1).insist("GET", f"/v1/receipts/{number}/unhonoured?model=de", token, 1)
     assert [one["digest"] for one in listed.json] == [unlucky.digest]
     await cluster.ready()
     assert any(survivor.data_dir.glob(f"blobs/v0_{ruined}/v0-manifest*"))

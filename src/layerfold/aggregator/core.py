@@ -1,4 +1,4 @@
-"""An aggregator without its HTTP: the parts wired together, and the loops that drive them."""
+"""One model's aggregator without its HTTP: the parts wired together, and the loops that drive them."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import polling, reach
+from layerfold.aggregator import memory, polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
@@ -42,6 +42,7 @@ from layerfold.storage.client.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import until_tick_s
 from layerfold.support.supervisor import Supervisor
 from layerfold.trust.seal import SealKey
 
@@ -70,20 +71,24 @@ class Aggregator:
         peers: Transport,
         seal_key: SealKey,
         new_id: Callable[[], str] = lambda: secrets.token_hex(8),
+        beside: "Aggregator | None" = None,
     ) -> None:
+        """It shares the server's links and memory with the one that it is `beside`."""
         self.settings, self._seal_key = settings, seal_key
         self._ledger = MonotonicLedger(ledger)
         self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
-        self.tracker = Tracker(self._ledger, blobs, settings, process, seal_key)
+        budget = memory.Budget(settings, beside.tracker.budget if beside else None)
+        self.tracker: Tracker = Tracker(self._ledger, blobs, settings, process, seal_key, budget)
         self.fitness, self._reported = Fitness(), "starting"
         self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
-        self.load = Load(settings)
+        self.load: Load = Load(settings, beside.load if beside else None)
         window_s = self._presence.beat_s + 2 * settings.poll_s
         self.admission = Admission(process, window_s, self.load, self.supervisor)
-        self.entrance = Entrance(settings, self.tracker, self.fitness, self.load, self.admission)
+        judging = self.tracker, self.fitness, self.load, self.admission
+        self.entrance: Entrance = Entrance(settings, *judging, beside.entrance if beside else None)
         taking = self.archive, self.notary, self.entrance, self._tally_for, self.patience
         self.uploads = Uploads(self.tracker, *taking, seal_key, settings.flush_s)
         self.uploads.on_all_heard = self._tell_the_leader
@@ -130,6 +135,12 @@ class Aggregator:
     async def leave(self) -> None:
         """Call this after `run` is cancelled."""
         await self._presence.leave()
+
+    def give_way(self) -> None:
+        """To the server's other models, once this one is served no more."""
+        self.tracker.budget.give_back()
+        self.entrance.room.leave()
+        self.load.of_every_model.remove(self.load)
 
     def _require_fit(self, view: View) -> None:
         """A server that could not count an update answers no check-in, so that the phone asks another."""
@@ -247,6 +258,8 @@ class Aggregator:
                 self.tracker.spacing_s = spacing_s
                 self._doze_if_idle(state)
                 spacing_s = min(self.tracker.spacing_s, self._presence.next_look_s)
+                if self.tracker.is_dozing and len(self.load.of_every_model) > 1:  # They then share a call.
+                    spacing_s = min(spacing_s, until_tick_s(self.tracker.spacing_s))
                 if self.tracker.is_catching_up(state.view):
                     spacing_s = 0.0
             except Unavailable as error:

@@ -7,6 +7,8 @@ from typing import NamedTuple
 from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.protocol.messages import FileRef
+from layerfold.protocol.records import MOST_MODELS
+from layerfold.support import pages
 
 _PROGRAM_BYTES = 400_000_000
 """The interpreter, its threads' temporaries, and the records of a round of 200,000 phones."""
@@ -95,7 +97,8 @@ def training_files(book: Book) -> list[FileRef]:
     return base.layer_files(book.settings.recipe.known_precision) + [file for file in beside if file]
 
 
-def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0) -> Plan:
+def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_bytes: int = 0) -> Plan:
+    """`others_bytes` is the least that other models need. Each gets the same multiple of its least."""
     sizes = sorted((layer.size for layer in book.base.layout.layers), reverse=True)
     sums_bytes, wire = sum(map(book.scheme.sum_bytes, range(len(sizes)))), book.settings.recipe.wire
     transfers_bytes, any_body_bytes = settings.memory_mb << 20, book.format.max_bytes
@@ -127,10 +130,17 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0) -> Plan:
         logs_at_once=3,
         ahead_bytes=min(512 << 20, 2 * sum(files)),
     )
-    return _grown(settings.memory_bytes, needs, least, ample)
+    common_bytes = _common_bytes(settings)
+    own_bytes = needs.total_bytes(least) - common_bytes
+    share_bytes = (settings.memory_bytes - common_bytes) * own_bytes // (own_bytes + others_bytes)
+    return _grown(common_bytes + share_bytes, needs, least, ample)
 
 
-@functools.lru_cache(16)
+def _common_bytes(settings: AggregatorSettings) -> int:
+    return _PROGRAM_BYTES + 2 * settings.kernel_bytes
+
+
+@functools.lru_cache(4 * MOST_MODELS)
 def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan:
     """Each part in turn gets a quarter more, while that fits. What a round's pace depends on goes first."""
     parts, halfway_bytes = least, (least.transfers_bytes + ample.transfers_bytes) // 2
@@ -159,12 +169,42 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
     )
 
 
-def shortage(settings: AggregatorSettings, book: Book) -> str | None:
-    if (least_bytes := plan(settings, book).least_bytes) <= settings.memory_bytes:
+def shortage(settings: AggregatorSettings, book: Book, others_bytes: int = 0) -> str | None:
+    if (least_bytes := plan(settings, book).least_bytes + others_bytes) <= settings.memory_bytes:
         return None
     enough_bytes = (least_bytes - 2 * settings.kernel_bytes) / (1 - 2 * KERNEL_SHARE)
     return (
-        f"this model's rounds need a memory_gb of {math.ceil(enough_bytes / 1e8) / 10:g}, and it has "
+        f"this model's rounds need a memory_gb of {math.ceil(enough_bytes / 1e8) / 10:g}"
+        f"{' beside the other models' * bool(others_bytes)}, and it has "
         f"{settings.memory_bytes / 1e9:.3g}{'' if settings.memory_gb else ' by default on this machine'}. "
         "Raise that setting, and restart it"
     )
+
+
+class Budget:
+    """One model's part of the process's memory."""
+
+    def __init__(self, settings: AggregatorSettings, beside: "Budget | None" = None) -> None:
+        self._settings = settings
+        self._taken: dict[Budget, Plan] = beside._taken if beside else {}
+
+    def plan(self, book: Book, kit_bytes: int) -> Plan:
+        return plan(self._settings, book, kit_bytes, self._others_bytes())
+
+    def shortage(self, book: Book) -> str | None:
+        return shortage(self._settings, book, self._others_bytes())
+
+    def take(self, planned: Plan) -> None:
+        self._taken[self] = planned
+        pages.keep_at_most(sum(one.pool_bytes for one in self._taken.values()))
+
+    def give_back(self) -> None:
+        self._taken.pop(self, None)
+
+    def least_bytes(self, planned: Plan) -> int:
+        """Of the whole process."""
+        return planned.least_bytes + self._others_bytes()
+
+    def _others_bytes(self) -> int:
+        others = [one.least_bytes for owner, one in self._taken.items() if owner is not self]
+        return sum(others) - len(others) * _common_bytes(self._settings) if others else 0

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import absences, memory, metrics
+from layerfold.aggregator import absences, metrics
 from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
@@ -93,11 +93,11 @@ class Presence:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
         settings, view = self._settings, await self._first_view()
         # One that has served goes on, so that no change of a round's settings can stop a whole cluster.
-        why = (
-            memory.shortage(settings, self._tracker.state.book)
-            if self._tracker.state and not self.me
-            else None
-        )
+        why = None
+        if (state := self._tracker.state) and not self.me:
+            why = self._tracker.budget.shortage(state.book)
+            if not why:
+                self._tracker.budget.take(self._tracker.memory(state.book))
         if view.seal not in (None, fingerprint):
             why = (
                 f"its seal key ({fingerprint}) is not the cluster's ({view.seal}). Copy the file "

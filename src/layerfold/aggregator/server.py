@@ -7,7 +7,7 @@ import itertools
 import logging
 import socket
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import Protocol
 
@@ -15,23 +15,25 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from layerfold.aggregator import absences, memory, metrics
+from layerfold.aggregator import absences, metrics
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.fitness import Ailment, Fitness
+from layerfold.aggregator.fitness import Ailment
+from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.aggregator.http.app import make_app
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Downloads
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
+from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import Tracker
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support import descriptors, heap, logs, pages, serving, tls
+from layerfold.support import descriptors, heap, logs, serving, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
@@ -39,7 +41,7 @@ from layerfold.trust import seal
 
 logger = logging.getLogger(__name__)
 
-_SHARE_MEMORY_EVERY_S = 10.0
+_SHARE_MEMORY_EVERY_S, _DOZING_TIMES = 10.0, 3
 _COLLECT_CHECK_S = 5.0
 _CHECKS_A_COLLECTION, _CHECKS_A_FULL_COLLECTION = 4, 120
 
@@ -134,24 +136,26 @@ def _collect_less() -> None:
     gc.set_threshold(200_000, 1, 1)
 
 
-async def _collect_by_the_clock(tracker: Tracker) -> None:
+async def _collect_by_the_clock(host: Host) -> None:
     """The collector counts objects, and the few that a failed call leaves in a cycle may hold a layer."""
     collected_at = None
     for check in itertools.count(1):
         await tick(_COLLECT_CHECK_S)
-        number = tracker.state and tracker.state.book.number
-        if number != collected_at or check % _CHECKS_A_FULL_COLLECTION == 0:
-            collected_at = number
+        numbers = [one.tracker.state and one.tracker.state.book.number for one in host.served.values()]
+        if numbers != collected_at or check % _CHECKS_A_FULL_COLLECTION == 0:
+            collected_at = numbers
             gc.collect()
         elif check % _CHECKS_A_COLLECTION == 0:
             gc.collect(1)
 
 
-async def _watch_scratch(disk: ScratchDisk, fitness: Fitness) -> None:
+async def _watch_scratch(disk: ScratchDisk, host: Host) -> None:
     while True:
         await tick(1.0)
-        fitness.note(Ailment.SCRATCH_FAILED, trouble := disk.trouble)
-        fitness.note(Ailment.SCRATCH_HANGS, trouble if disk.is_stalled else None)
+        trouble, is_stalled = disk.trouble, disk.is_stalled
+        for one in host.served.values():
+            one.fitness.note(Ailment.SCRATCH_FAILED, trouble)
+            one.fitness.note(Ailment.SCRATCH_HANGS, trouble if is_stalled else None)
 
 
 def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> None:
@@ -163,36 +167,78 @@ def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> No
         raise LayerfoldError(f"cannot listen on {address}: {error.strerror}") from None
 
 
-async def _drain(aggregator: Aggregator) -> None:
+async def _drain(host: Host) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
-    aggregator.drain()
-    logs.event(logger, "draining", open_uploads=aggregator.entrance.open)
-    deadline_s = now_s() + aggregator.settings.drain_s
-    while now_s() < deadline_s and aggregator.entrance.open:
-        await asyncio.sleep(0.02)
-    deadline_s = now_s() + aggregator.settings.give_up_s
-    while now_s() < deadline_s and aggregator.entrance.received:
-        await asyncio.sleep(0.02)
+    served = host.served.values()
+    logs.event(logger, "draining", open_uploads=sum(one.entrance.open for one in served))
+
+    async def wait_while(is_busy: Callable[[Aggregator], int], most_s: float) -> None:
+        deadline_s = now_s() + most_s
+        for one in served:
+            one.drain()
+        while now_s() < deadline_s and any(map(is_busy, served)):
+            await asyncio.sleep(0.02)
+
+    await wait_while(lambda one: one.entrance.open, host.settings.drain_s)
+    await wait_while(lambda one: one.entrance.received, host.settings.give_up_s)
 
 
-async def _share_memory(aggregator: Aggregator, bodies: Bodies) -> None:
+async def _share_memory(aggregator: Aggregator, phones: PhoneRoutes) -> None:
     """A new round may have other needs. If they are too large it goes on with the least, and says so."""
-    last = None
+    last, tracker = None, aggregator.tracker
     while True:
-        if state := aggregator.tracker.state:
-            plan, why = (
-                aggregator.tracker.memory(state.book),
-                memory.shortage(aggregator.settings, state.book),
-            )
+        if state := tracker.state:
+            plan, why = tracker.memory(state.book), tracker.budget.shortage(state.book)
             if last != (last := plan):
                 logs.event(logger, "memory_shared", least_bytes=plan.least_bytes, **plan.parts._asdict())
-            pages.keep_at_most(plan.pool_bytes)
-            bodies.resize(plan.parts.transfers_bytes)
-            metrics.least_memory_bytes.set(plan.least_bytes)
-            if why and aggregator.me:
-                raise Unavailable(why)
+            phones.bodies.resize(plan.parts.transfers_bytes)
+            phones.downloads.forget_the_unasked()
+            metrics.least_memory_bytes.set(tracker.budget.least_bytes(plan))
+            if aggregator.me:
+                tracker.budget.take(plan)
+                if why:
+                    raise Unavailable(why)
         wait_s, state = _SHARE_MEMORY_EVERY_S if state else aggregator.settings.poll_s / 2, None
-        await tick(wait_s)
+        await tick(wait_s * (_DOZING_TIMES if tracker.is_dozing else 1))
+
+
+@contextlib.contextmanager
+def _keeping(aggregator: Aggregator, loops: dict[str, Callable[[], Awaitable[None]]]) -> Iterator[None]:
+    chores = [asyncio.create_task(aggregator.supervisor.keep(*loop)) for loop in loops.items()]
+    try:
+        yield
+    finally:
+        for task in chores:
+            task.cancel()
+
+
+class _Outfitter:
+    """Gives each model what it needs of the process to serve phones."""
+
+    def __init__(self, host: Host, door: Door, open_files: int) -> None:
+        self._door, self._most_files = door, _most_uploads(open_files)
+        self.scratch, self.phones = ScratchDisk(_scratch_folder(host.settings)), Switchboard(host)
+
+    @contextlib.contextmanager
+    def equip(self, scope: str, aggregator: Aggregator) -> Iterator[None]:
+        door, uploads, models = self._door, aggregator.uploads, self.phones.models
+        uploads.hear_all, uploads.least_for_a_thread_bytes = door.hear_uploads, 128 << 10
+        aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
+        aggregator.tracker.schemes.turn_files.disk = self.scratch
+        room = self._most_files, self.phones.first.bodies.spools if scope else None
+        bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, *room)
+        own = models[scope] = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
+        loops: dict[str, Callable[[], Awaitable[None]]] = {
+            "forgetting absent aggregators": lambda: absences.forget_old(aggregator.tracker.ledger),
+            "noting phones' reports": aggregator.desk.turns.run,
+            "sharing out the memory": lambda: _share_memory(aggregator, own),
+        }
+        with _keeping(aggregator, loops):
+            yield
+        if scope:
+            bodies.spools.give_way()
+            if models[scope] is own:  # It may have been started afresh.
+                del models[scope]
 
 
 async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
@@ -201,17 +247,14 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     _, port = _address(settings.listen)
     open_files = descriptors.raise_limit()
     peers = Sockets(settings)
-    aggregator = Aggregator(
+    host = Host(
         _fitted(settings, port, open_files), cluster.ledger, cluster.blobs, peers, _seal_key(settings)
     )
-    door = Door(settings, aggregator.load, open_files)
-    aggregator.uploads.hear_all, aggregator.uploads.least_for_a_thread_bytes = door.hear_uploads, 128 << 10
-    aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
-    scratch = aggregator.tracker.schemes.turn_files.disk = ScratchDisk(_scratch_folder(settings))
-    bodies = Bodies(settings, scratch, lambda: door.upload_share() > 0.1, _most_uploads(open_files))
-    phones = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
+    door = Door(settings, host.first.load, open_files)
+    outfitter = _Outfitter(host, door, open_files)
+    host.equip = outfitter.equip
     runner = web.AppRunner(
-        make_app(aggregator, phones),
+        make_app(host, outfitter.phones),
         access_log=None,
         shutdown_timeout=SHUTDOWN_S,
         keepalive_timeout=settings.idle_s,
@@ -227,37 +270,31 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     await runner.setup()
     _collect_less()
     assert runner.server
-    quick = QuickRoutes(aggregator, phones, runner.server)
+    quick = QuickRoutes(host, outfitter.phones, runner.server)
     _listen(door, settings.listen, quick, is_plain=False)
     if settings.plain_listen:
         _listen(door, settings.plain_listen, quick, is_plain=True)
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
     loops: dict[str, Callable[[], Awaitable[None]]] = {
         "watching the load and the certificate": door.watch,
-        "watching the scratch disk": lambda: _watch_scratch(scratch, aggregator.fitness),
+        "watching the scratch disk": lambda: _watch_scratch(outfitter.scratch, host),
         "batching requests": lambda: quick.run(door),
-        "forgetting absent aggregators": lambda: absences.forget_old(cluster.ledger),
-        "noting phones' reports": aggregator.desk.turns.run,
-        "collecting garbage": lambda: _collect_by_the_clock(aggregator.tracker),
-        "sharing out the memory": lambda: _share_memory(aggregator, bodies),
+        "collecting garbage": lambda: _collect_by_the_clock(host),
         "trimming the heap": heap.keep_trimmed,
     }
-    chores = [asyncio.create_task(aggregator.supervisor.keep(*loop)) for loop in loops.items()]
-    running = asyncio.create_task(aggregator.run())
-    running.add_done_callback(lambda _: stop.set())
-    await stop.wait()
-    if not running.done():
-        await _drain(aggregator)
-    running.cancel()
     try:
-        with contextlib.suppress(asyncio.CancelledError):
-            await running
+        with outfitter.equip(FIRST_SCOPE, host.first), _keeping(host.first, loops):
+            running = asyncio.create_task(host.run())
+            running.add_done_callback(lambda _: stop.set())
+            await stop.wait()
+            if not running.done():
+                await _drain(host)
+            running.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await running
     finally:
-        for task in chores:
-            task.cancel()
         door.stop_listening()
         peers.close()
-        await asyncio.gather(
-            aggregator.leave(), runner.cleanup(), quick.close(), aggregator.tracker.holders.close()
-        )
+        leaving = [one.leave() for one in host.served.values()]
+        await asyncio.gather(*leaving, runner.cleanup(), quick.close(), host.first.tracker.holders.close())
         door.close()

@@ -1,10 +1,11 @@
 """The settings of one aggregator process."""
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
+from layerfold.protocol import model_ids
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.support.heap import machine_bytes
 from layerfold.support.tls import Identity, is_loopback
@@ -17,6 +18,14 @@ _HOST_AND_PORT = rf"^$|^([\w.-]+|\[[0-9a-fA-F:.]+\]):{_PORT}$"
 Interval = Annotated[float, Meta(ge=0, le=3600)]
 Period = Annotated[float, Meta(gt=0, le=3600)]
 Positive = Annotated[int, Meta(ge=1)]
+
+
+class Places(NamedTuple):
+    """Of one model's files, as phones are told."""
+
+    files_url: str | None
+    files_suffix: str
+    sealed_url: str
 
 
 class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -107,9 +116,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
         url = self.files_url.rstrip("/") + "/"
         return (None, "") if url == OWN_FILES else (url, CDN_SUFFIX)
 
-    @property
-    def sealed_folder(self) -> str:
-        return self.sealed_url and self.sealed_url.rstrip("/") + "/"
+    def places(self, model: str) -> Places:
+        (url, suffix), folder = self.cdn, model_ids.folder_of(model)
+        sealed_url = self.sealed_url and f"{self.sealed_url.rstrip('/')}/{folder}"
+        return Places((url or OWN_FILES) + folder if folder else url, suffix, sealed_url)
 
     @property
     def part_bytes(self) -> int:

@@ -197,6 +197,7 @@ class Rescue(Struct, frozen=True):
     """Rises with `has_nodes`. Epochs go back in a rescue, so lists of nodes are ordered by this first."""
 
 
+NO_MODEL = "the cluster has no model yet: run `layerfold init`"
 UNFINISHED_RESCUE = "a rescue has begun: `layerfold nodes declare-lost` must run to its end"
 
 

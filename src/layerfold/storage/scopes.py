@@ -8,6 +8,7 @@ from layerfold.protocol.operator import NodeHealth
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Span, Transaction, under
 
 _SHARED = [under(key) if key.endswith("/") else Span(key, key + "\0") for key in records.SHARED]
+_SHARED_FOLDERS = tuple(key for key in records.SHARED if key.endswith("/"))
 _IN_SPANS = [span for span in _SHARED if span.start != records.MODELS]
 
 
@@ -16,7 +17,14 @@ def models(seen: Snapshot) -> records.Models:
 
 
 def _is_shared(key: str) -> bool:
-    return any(start <= key < end for start, end, _ in _SHARED)
+    return key in records.SHARED or key.startswith(_SHARED_FOLDERS)
+
+
+def scope_of(key: str) -> str | None:
+    """Of a key as the ledger has it. None for one of the cluster's."""
+    if key.startswith(records.SCOPES):
+        return key.split("/", 2)[1]
+    return None if _is_shared(key) else names.FIRST_SCOPE
 
 
 def key_in(scope: str, key: str) -> str:

@@ -96,6 +96,12 @@ def together(first: Transaction, rider: Transaction) -> Transaction:
     )
 
 
+def joint(label: str, first: Transaction, other: Transaction) -> Transaction:
+    """Of two models. The first has all that `nothing` would add."""
+    deletes = [*first.deletes, *(other.deletes if other.puts else ())]
+    return dataclasses.replace(together(first, other), label=label, deletes=deletes)
+
+
 def upgrade(seen: Seen, opened: records.Round) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
     raised = replace(opened, format=records.LEDGER_FORMAT, opened_in=opened.first_format)

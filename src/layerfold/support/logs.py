@@ -1,5 +1,6 @@
 """Logs as one JSON object a line, so that no value can forge a line or a field."""
 
+import contextvars
 import json
 import logging
 import os
@@ -9,6 +10,7 @@ import threading
 from datetime import UTC, datetime
 
 _MOST_LINES, _PATIENCE_S, _LAST_PATIENCE_S = 10_000, 0.1, 2.0
+_FIELDS = contextvars.ContextVar[dict[str, object]]("fields")
 
 
 class _JsonLines(logging.Formatter):
@@ -18,6 +20,7 @@ class _JsonLines(logging.Formatter):
             "level": record.levelname.lower(),
             "logger": record.name,
             "event": record.getMessage(),
+            **_FIELDS.get({}),
             **getattr(record, "fields", {}),
         }
         if record.exc_info and record.exc_info[0]:
@@ -84,6 +87,12 @@ def configure(level: int = logging.INFO) -> None:
     handler = _Writer(2)
     handler.setFormatter(_JsonLines())
     logging.basicConfig(level=level, handlers=[handler], force=True)
+
+
+def context_with(**fields: object) -> contextvars.Context:
+    """Every line that is logged in it, or in a task that it starts, has these fields."""
+    (context := contextvars.copy_context()).run(_FIELDS.set, fields)
+    return context
 
 
 def event(logger: logging.Logger, name: str, /, level: int = logging.INFO, **fields: object) -> None:

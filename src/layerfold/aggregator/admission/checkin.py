@@ -5,6 +5,7 @@ unchecked. Neither that answer nor the time that it takes may tell a stranger an
 names. So that name's lot and past are looked at only once its token has proved genuine.
 """
 
+import contextlib
 import functools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import NamedTuple
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
-from layerfold.aggregator.admission.gate import Admission
+from layerfold.aggregator.admission.gate import Admission, Need
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.schemes.scheme import Guest
@@ -46,11 +47,15 @@ class Candidate(NamedTuple):
     """If its token has been found genuine."""
 
 
-def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
-    """With no `roles`, any will do."""
+def _verified(state: State, token: str) -> tokens.Caller:
     config, secrets = state.view.config, state.view.secrets
     cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
-    caller = tokens.verify(token, config.makers, config.operators, cluster)
+    return tokens.verify(token, config.makers, config.operators, cluster)
+
+
+def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
+    """With no `roles`, any will do."""
+    caller = _verified(state, token)
     if caller.role in tokens.MAKERS_ROLES and lost_rounds.holds_the_round(state.view.config.loss):
         raise Refusal(
             Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30
@@ -91,6 +96,7 @@ class Desk:
         self.turns = TurnCounts(tracker.ledger, settings.poll_s)
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
+        self.before_inviting: Callable[[tokens.Caller], Awaitable[None]] | None = None
         self._round, self._proven = 0, set[int]()
         """Hashes of the tokens found genuine in this round. Only its phone has such a token."""
 
@@ -98,7 +104,36 @@ class Desk:
         got = self.check_in(token, request)
         return got if isinstance(got, ComeBack) else await self.invite(got)
 
-    def check_in(self, token: str, request: CheckIn) -> ComeBack | Candidate:
+    @property
+    def has_state(self) -> bool:
+        return self._tracker.state is not None
+
+    def proven(self, token: str) -> tokens.Caller | None:
+        """If it is a phone's, for whichever models."""
+        with contextlib.suppress(Refusal):
+            if (state := self._tracker.state) and (caller := _verified(state, token)).role == "phone":
+                return caller
+        return None
+
+    def need(self, caller: tokens.Caller, request: CheckIn) -> Need | None:
+        """No I/O. None if this server cannot answer for the model."""
+        if (state := self._tracker.state) is None:
+            return None
+        view, book = state
+        if view.config.paused or not book.scheme.can_invite(caller, request):
+            return Need()
+        try:
+            self._require_fit(view)
+        except Refusal:
+            return None
+        applicant = Applicant.of(view, caller.maker, caller.subject, request.profile, is_proven=True)
+        need = self._admission.need(view, book, applicant, now_s())
+        is_done = applicant.phone in book.receipts
+        return Need(is_willing=need.is_willing, soonness=need.soonness) if is_done else need
+
+    def check_in(
+        self, token: str, request: CheckIn, caller: tokens.Caller | None = None
+    ) -> ComeBack | Candidate:
         """No I/O. No more become candidates than there are places, but for those that ask again."""
         admission, state, claim = self._admission, self._tracker.state, lots.claimed(token)
         if state is None:
@@ -111,9 +146,9 @@ class Desk:
             return _come_back("not_sampled", self._rest_s(_ROUNDS_WITHOUT_MASKS))
         if self._round != book.number:
             self._round, self._proven = book.number, set()
-        is_known, at_s = hash(token) in self._proven, now_s()
+        is_known, at_s = bool(caller) or hash(token) in self._proven, now_s()
         is_checked = is_known or admission.has_time_to_check(view, book, at_s)
-        caller = self._prove(state, token) if is_checked and not is_known else None
+        caller = self._prove(state, token) if is_checked and not is_known else caller
         applicant = Applicant.of(view, *claim, request.profile, is_known or bool(caller), token)
         admission.arrived(applicant, at_s)
         reason = admission.refusal(view, book, applicant, at_s)
@@ -172,6 +207,8 @@ class Desk:
         if reason:
             admission.withdraw(applicant)
             return _come_back(reason, wait_s + self._rest_s(resting_rounds))
+        if self.before_inviting:
+            await self.before_inviting(caller)
         invitation = await self._invitation(state, caller, request, wait_s)
         await self._announce(book.number)
         _answers("invited").inc()
@@ -186,7 +223,7 @@ class Desk:
         short = book.shortfalls() if book.is_due(now_s()) else None
         guest = Guest(caller.maker, caller.subject, profile, list(book.toward_quorum), short)
         invited_s = self._admission.invited_s(tickets.phone_key(caller.maker, caller.subject))
-        cdn_url, suffix = self._settings.cdn
+        places = self._settings.places(view.model)
         compare = await self._compare(state, caller.maker)  # Before any wait lets more phones be invited.
         draft = Invitation(
             ticket="",
@@ -195,9 +232,9 @@ class Desk:
             deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
             prices=[],
             max_layers=book.settings.max_layers,
-            files_url=cdn_url or OWN_FILES,
-            files_suffix=suffix,
-            sealed_url=self._settings.sealed_folder,
+            files_url=places.files_url or OWN_FILES,
+            files_suffix=places.files_suffix,
+            sealed_url=places.sealed_url,
             part_bytes=self._settings.part_bytes,
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1), 3),

@@ -11,23 +11,23 @@ class Draw:
 
     def __init__(self) -> None:
         self.places = self.left = 0
-        self._chance = 1.0
+        self.chance = 1.0
         self._contenders: set[float] = set()
         """Their lots, so that one which asks often counts once."""
 
     def next_window(self, places: int) -> None:
         if self.left > 0:
-            self._chance = min(1.0, 2 * self._chance)
+            self.chance = min(1.0, 2 * self.chance)
         elif self.places:
             change = _CONTENDERS_A_PLACE * (self.places + 1) / max(1, len(self._contenders))
-            self._chance = min(1.0, self._chance * min(2.0, max(0.5, change)))
+            self.chance = min(1.0, self.chance * min(2.0, max(0.5, change)))
         self.places = self.left = places
         self._contenders.clear()
 
     def contends(self, lot: float) -> bool:
-        if lot < self._chance:
+        if lot < self.chance:
             self._contenders.add(lot)
         return self.would_win(lot)
 
     def would_win(self, lot: float) -> bool:
-        return lot < self._chance and self.left > 0
+        return lot < self.chance and self.left > 0

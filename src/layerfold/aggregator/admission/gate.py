@@ -7,6 +7,7 @@ to what its slowest stage can carry (`pace`), and draws lots for those places (`
 import math
 from collections import Counter
 from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.draw import Draw
@@ -58,6 +59,20 @@ def guessed_rare_reach(check_ins: Mapping[int, int], settings: RoundSettings) ->
         if (few := few - check_ins[reach]) <= 0:
             return reach - 1
     return -1
+
+
+class Need(NamedTuple):
+    """How much a model needs one phone. Of the models that it offers, the one with the greatest answers."""
+
+    has_place: bool = False
+    has_invited: bool = False
+    """Already, so that asking again leads to the same model."""
+    is_willing: bool = False
+    """To say when it should come back."""
+    chance: float = 0.0
+    """The share of its phones that it must take to fill its places."""
+    soonness: float = -math.inf
+    """Less the mean wait that it gives, which is shortest where phones are scarcest."""
 
 
 class _Round:
@@ -123,6 +138,17 @@ class Admission:
         if is_rare and self._draw.places and current.rare_invited < self._rare_places:
             return None
         return None if applicant.is_proven and self._draw.contends(applicant.luck.lot) else "not_sampled"
+
+    def need(self, view: View, book: Book, applicant: Applicant, now_s: float) -> Need:
+        reason, recall = self.refusal(view, book, applicant, now_s), self._returns.recall
+        assert self._round
+        return Need(
+            has_place=not reason,
+            has_invited=not reason and applicant.phone in self._round.invited,
+            is_willing=reason != "paused" and not self._returns.is_barred(applicant, now_s),
+            chance=0.0 if reason else self._draw.chance,
+            soonness=-recall.longer_s.get(applicant.maker, recall.usual_s),
+        )
 
     def spot_checks(self, view: View, token: str) -> bool:
         """Whether a token is checked even in a rush, and called bad if it is forged.
@@ -241,6 +267,7 @@ class Admission:
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
         settings, spread_s, servers = current.book.settings, current.quota.spread_s, max(1, len(view.members))
         draw = Draw() if view.config.paused or current.book.is_spent else self._draw  # No place was open.
+        self._returns.models = len(self._load.of_every_model)
         per_s = self._returns.next_window(settings, servers, view.others, draw, seconds, now_s)
         coming = per_s * min(settings.deadline_s, spread_s + settings.phone_s) * settings.return_rate
         is_scarce = coming < settings.goal and current.book.elapsed_s(now_s) > spread_s / 2

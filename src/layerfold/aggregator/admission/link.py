@@ -18,6 +18,7 @@ _TRIAL_S = 2.0
 class Transfer:
     size_bytes: int
     began_s: float
+    owner: object
     has_finished: bool = False
     """Set this once all of its bytes have moved, so that its time says what the link can do."""
 
@@ -29,13 +30,15 @@ class Link:
     bytes as fast as before. If the rate changes instead, phones set the pace, and are allowed twice their
     time. And a shut door still lets single transfers in. One that ends quickly shows that those which it
     overtook are slow by themselves, and they no longer count.
+
+    Where models share it, it is never full for one that holds less than its even part.
     """
 
     def __init__(self) -> None:
         self.allowed_s = _LEAST_ALLOWED_S
         self._transfers = OrderedDict[Transfer, None]()
         """Those that count, the oldest first."""
-        self._open_bytes, self._trials = 0, 0
+        self._open_bytes, self._trials, self._by_owner = 0, 0, dict[object, int]()
         self._most_bytes, self._slow_phones_s = math.inf, 0.0
         self._looks_when_full = deque[tuple[float, int]](maxlen=_FEW * _FEW)
         self._let_in_s = -math.inf
@@ -43,25 +46,38 @@ class Link:
 
     def plan(self, allowed_s: float) -> None:
         """A round's last phones are its slowest, so what they showed is forgotten."""
-        self.allowed_s, self._most_bytes, self._trials = max(_LEAST_ALLOWED_S, allowed_s), math.inf, 0
+        self._most_bytes, self._trials = math.inf, 0
+        self.allow(allowed_s)
+
+    def allow(self, allowed_s: float) -> None:
+        self.allowed_s = max(_LEAST_ALLOWED_S, allowed_s)
 
     @property
-    def is_full(self) -> bool:
-        return self.holds(1)
+    def main_owner(self) -> object:
+        return max(self._by_owner, key=self._by_owner.__getitem__, default=None)
 
-    def holds(self, times_its_limit: float) -> bool:
+    def is_hardly_used_by(self, owner: object) -> bool:
+        return self._is_under_part_of(self._open_bytes / 2, owner)
+
+    def _is_under_part_of(self, size_bytes: float, owner: object) -> bool:
+        owners = len(self._by_owner) + (owner not in self._by_owner)
+        return owners > 1 and self._by_owner.get(owner, 0) * owners < size_bytes
+
+    def holds(self, times_its_limit: float, owner: object = None) -> bool:
         """Trials come quickly until they are half of the transfers. More would sink a small, full link."""
         wait_s = _TRIAL_S if 2 * self._trials < len(self._transfers) else self.allowed_s / 2
-        return self._is_crowded(times_its_limit) and self._now_s < self._let_in_s + wait_s
+        is_shut = self._is_crowded(times_its_limit) and self._now_s < self._let_in_s + wait_s
+        return is_shut and not self._is_under_part_of(self._most_bytes, owner)
 
     def _is_crowded(self, times_its_limit: float = 1) -> bool:
         return len(self._transfers) >= _FEW and self._open_bytes >= times_its_limit * self._most_bytes
 
     @contextlib.contextmanager
-    def carrying(self, size_bytes: int) -> Iterator[Transfer]:
+    def carrying(self, size_bytes: int, owner: object = None) -> Iterator[Transfer]:
         self._trials += self._is_crowded()
-        self._transfers[transfer := Transfer(size_bytes, self._now_s)] = None
-        self._open_bytes, self._let_in_s = self._open_bytes + size_bytes, self._now_s
+        self._transfers[transfer := Transfer(size_bytes, self._now_s, owner)] = None
+        self._count(owner, size_bytes)
+        self._let_in_s = self._now_s
         try:
             yield transfer
         finally:
@@ -72,7 +88,12 @@ class Link:
     def _forget(self, transfer: Transfer) -> None:
         if transfer in self._transfers:
             del self._transfers[transfer]
-            self._open_bytes -= transfer.size_bytes
+            self._count(transfer.owner, -transfer.size_bytes)
+
+    def _count(self, owner: object, more_bytes: int) -> None:
+        self._open_bytes += more_bytes
+        if held_bytes := self._by_owner.pop(owner, 0) + more_bytes:
+            self._by_owner[owner] = held_bytes
 
     def _excuse_those_overtaken_by(self, quick: Transfer) -> None:
         """A far smaller one shows nothing, since a socket's buffer may have taken much of it."""

@@ -31,7 +31,7 @@ class Upload:
     def __init__(self, load: "Load", size_bytes: int) -> None:
         """`size_bytes` are those that are still to come."""
         self._waiting, self._sending, self.has_arrived = load.commits.waiting, contextlib.ExitStack(), False
-        self._transfer = self._sending.enter_context(load.uploads.carrying(size_bytes))
+        self._transfer = self._sending.enter_context(load.uploads.carrying(size_bytes, load))
 
     def arrived(self, now_s: float) -> None:
         self._transfer.has_finished = self.has_arrived = True
@@ -44,9 +44,15 @@ class Upload:
 
 
 class Load:
-    def __init__(self, settings: AggregatorSettings) -> None:
-        self.downloads, self.uploads, self.commits = Link(), Link(), Commits(settings.commit_interval_s)
-        self.headroom, self._pace = Headroom(), Pace()
+    """Of one model. It shares the links with the one that it is `beside`."""
+
+    def __init__(self, settings: AggregatorSettings, beside: "Load | None" = None) -> None:
+        self.downloads: Link = beside.downloads if beside else Link()
+        self.uploads: Link = beside.uploads if beside else Link()
+        self.headroom: Headroom = beside.headroom if beside else Headroom()
+        self.of_every_model: list[Load] = beside.of_every_model if beside else []
+        self.of_every_model.append(self)
+        self.commits, self._pace, self._transfer_s = Commits(settings.commit_interval_s), Pace(), 0.0
         self.has_cdn = settings.has_cdn
         """Then no server sees the downloads."""
         self._is_paced = False
@@ -61,16 +67,26 @@ class Load:
     def plan(self, settings: RoundSettings) -> None:
         self._is_paced = bool(settings.invite_s)
         self._pace.longest_hold_s = settings.phone_s * self._is_paced
-        self.downloads.plan(settings.phone_s * _TRANSFER_SHARE)
-        self.uploads.plan(settings.phone_s * _TRANSFER_SHARE)
+        self._transfer_s = settings.phone_s * _TRANSFER_SHARE
+        for link in self.downloads, self.uploads:
+            if link.main_owner in (self, None):
+                link.plan(self._transfer_s)
         self._line.clear()
 
     def observe(self, sent_bytes: float, received_bytes: float, seconds: float, now_s: float) -> None:
         """What the phones' transfers have moved since the last call."""
-        self.downloads.observe(sent_bytes, seconds)
-        self.uploads.observe(received_bytes, seconds)
-        commit_s = self.commits.latest_s(now_s - seconds, now_s) * self._is_paced
-        self.headroom.observe(sent_bytes / seconds, self.commits.speed.last_stored, commit_s, seconds)
+        for link, moved_bytes in (self.downloads, sent_bytes), (self.uploads, received_bytes):
+            if isinstance(main := link.main_owner, Load):
+                link.allow(main._transfer_s)
+            link.observe(moved_bytes, seconds)
+
+        def commit_s(load: Load) -> float:
+            return load.commits.latest_s(now_s - seconds, now_s) * load._is_paced
+
+        latest = max(self.of_every_model, key=commit_s)
+        self.headroom.observe(
+            sent_bytes / seconds, latest.commits.speed.last_stored, commit_s(latest), seconds
+        )
 
     def slowest_stage(self, seconds: float, now_s: float) -> tuple[Limit, float]:
         """With the phones that should return each second. `seconds` have passed since the last call.
@@ -80,12 +96,13 @@ class Load:
         if self._kept_out_by == "commits" and self.commits.have_room_to_grow:
             self._pace.lift()
         per_s = self._pace.per_s(seconds)
-        if self.downloads.is_full or now_s < self._download_kept_out_s + _RETRY_S:
+        if self.downloads.holds(1, self) or now_s < self._download_kept_out_s + _RETRY_S:
             return "downloads", 0.0
         return self._kept_out_by, per_s
 
     def has_room_for_download(self, now_s: float, threads_are_behind: bool = False) -> bool:
-        if is_full := threads_are_behind or self.downloads.is_full:
+        is_behind = threads_are_behind and not self.downloads.is_hardly_used_by(self)
+        if is_full := is_behind or self.downloads.holds(1, self):
             self._download_kept_out_s = now_s
         return not is_full
 
@@ -93,7 +110,7 @@ class Load:
         """A phone that was cut off goes in first, and the others by the time of their invitations."""
         if not self._is_paced:
             return True
-        if self.uploads.holds(_RESENDS_BYTES if was_begun else 1):
+        if self.uploads.holds(_RESENDS_BYTES if was_begun else 1, self):
             self.keep_out("uploads")
         elif not self.commits.admits(_RESENDS_SENIORITY if was_begun else self._seniority(invited_s), now_s):
             self.keep_out("commits")

@@ -58,11 +58,12 @@ class Recall(NamedTuple):
         arriving_per_s: float,
         last_round_s: float,
         window_s: float,
+        models: int = 1,
     ) -> "Recall":
         spread_s = timetable.spread_s(settings)
         round_s = min(last_round_s, settings.deadline_s, spread_s + settings.phone_s)
         over_s = max(spread_s, min(settings.phone_s, round_s) / 2, 1.0)
-        per_s = max(_LEAST_PER_S, _RESERVE * settings.goal / settings.return_rate / over_s)
+        per_s = max(_LEAST_PER_S / models, _RESERVE * settings.goal / settings.return_rate / over_s)
         usual_s, longer_s = waits_s(away, per_s, settings.max_maker_share)
         return cls(
             usual_s, longer_s, max(window_s, spread_s / _CHANCES_A_SPREAD), round_s, arriving_per_s / per_s

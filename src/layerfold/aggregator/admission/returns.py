@@ -37,7 +37,7 @@ class Returns:
         """Their times count from the next round. In this one they may need a ticket from here."""
         self._arrivals = self._answers = 0
         self.arriving_per_s = self._useful_per_s = self._unfilled = 0.0
-        self._settings, self._servers = RoundSettings(), 1
+        self._settings, self._servers, self.models = RoundSettings(), 1, 1
 
     def new_round(self, last_round_s: float) -> None:
         self._last_round_s = last_round_s
@@ -115,5 +115,5 @@ class Returns:
         for maker, unheard in (own - self._away_before).items():
             sizes[maker] = sizes.get(maker, 0) + own[maker] - self.away[maker] + (self._servers - 1) * unheard
         self.recall = Recall.plan(
-            self._settings, sizes, self._useful_per_s, self._last_round_s, self._window_s
+            self._settings, sizes, self._useful_per_s, self._last_round_s, self._window_s, self.models
         )

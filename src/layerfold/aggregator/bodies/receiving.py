@@ -50,9 +50,10 @@ class Bodies:
         disk: ScratchDisk,
         is_lagging: Callable[[], bool],
         most_files: int = 1000,
+        beside: Spools | None = None,
     ) -> None:
         """`is_lagging` says whether this server is what holds uploads back."""
-        self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s, most_files)
+        self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s, most_files, beside)
         self._pool, self._outsize = BufferPool(0), BufferPool(1)
         self.resize(settings.memory_mb << 20)
         self._is_lagging, self.idle_s, self.has_tls = is_lagging, settings.idle_s, bool(settings.tls)

@@ -9,6 +9,7 @@ from typing import IO
 from layerfold.aggregator import metrics
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.fair_room import FairRoom
 
 UploadKey = tuple[int, str, str]
 """A round, a phone and a digest."""
@@ -58,48 +59,63 @@ class Spool:
 class Spools:
     """Each spool reserves its whole size, so that an upload which has begun can finish."""
 
-    def __init__(self, disk: ScratchDisk, budget_bytes: int, resume_s: float, most_files: int) -> None:
-        self._free_files = most_files
-        self._disk, self._free_bytes, self._resume_s = disk, budget_bytes, resume_s
-        self._parked: dict[UploadKey, tuple[Spool, asyncio.TimerHandle]] = {}
-        disk.make_room = self._forget_all
+    def __init__(
+        self, disk: ScratchDisk, budget_bytes: int, resume_s: float, most_files: int, beside: "Spools | None"
+    ) -> None:
+        """They share their room with those of the model that they are `beside`."""
+        self._disk, self._resume_s = disk, resume_s
+        self._bytes: FairRoom = FairRoom(budget_bytes, beside._bytes if beside else None)
+        self._files: FairRoom = FairRoom(most_files, beside._files if beside else None)
+        self._parked: dict[tuple[Spools, UploadKey], tuple[Spool, asyncio.TimerHandle]]
+        self._parked = beside._parked if beside else {}
+        if not beside:
+            disk.make_room = self._forget_all
 
     def open(self, total_bytes: int) -> Spool:
         def is_full() -> bool:
-            return self._free_bytes < total_bytes or not self._free_files
+            return not (self._bytes.has(total_bytes) and self._files.has(1))
 
         while is_full() and self._parked:
-            self.forget(next(iter(self._parked)))
+            Spools.forget(*next(iter(self._parked)))
         if is_full():
             raise Refusal(Reason.OVERLOADED, "this server has no room for another slow upload", 5)
-        self._free_bytes, self._free_files = self._free_bytes - total_bytes, self._free_files - 1
+        self._bytes.take(total_bytes)
+        self._files.take(1)
         return Spool(self._disk, total_bytes)
 
     def discard(self, spool: Spool) -> None:
-        self._free_bytes, self._free_files = self._free_bytes + spool.total_bytes, self._free_files + 1
+        self._bytes.take(-spool.total_bytes)
+        self._files.take(-1)
         spool.close()
+
+    def give_way(self) -> None:
+        self._bytes.leave()
+        self._files.leave()
 
     def park(self, key: UploadKey, spool: Spool) -> None:
         self.forget(key)
-        self._parked[key] = spool, asyncio.get_running_loop().call_later(self._resume_s, self.forget, key)
+        self._parked[self, key] = (
+            spool,
+            asyncio.get_running_loop().call_later(self._resume_s, self.forget, key),
+        )
 
     def offset(self, key: UploadKey) -> int:
-        return self._parked[key][0].held_bytes if key in self._parked else 0
+        return self._parked[self, key][0].held_bytes if (self, key) in self._parked else 0
 
     def resume(self, key: UploadKey, offset_bytes: int, total_bytes: int) -> Spool:
-        if self.offset(key) != offset_bytes or self._parked[key][0].total_bytes != total_bytes:
+        if self.offset(key) != offset_bytes or self._parked[self, key][0].total_bytes != total_bytes:
             raise Refusal(
                 Reason.OFFSET_MISMATCH, f"this server does not hold {offset_bytes} of {total_bytes} bytes", 0
             )
-        spool, expiry = self._parked.pop(key)
+        spool, expiry = self._parked.pop((self, key))
         expiry.cancel()
         return spool
 
     def _forget_all(self) -> None:
-        for key in list(self._parked):
-            self.forget(key)
+        for spools, key in list(self._parked):
+            spools.forget(key)
 
     def forget(self, key: UploadKey) -> None:
-        if parked := self._parked.pop(key, None):
+        if parked := self._parked.pop((self, key), None):
             parked[1].cancel()
             self.discard(parked[0])

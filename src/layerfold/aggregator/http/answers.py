@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -12,6 +13,7 @@ from aiohttp import web
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.host import Host
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable, public_words
 from layerfold.protocol import tokens
@@ -22,7 +24,10 @@ logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-AGGREGATOR = web.AppKey("aggregator", Aggregator)
+HOST = web.AppKey("host", Host)
+AGGREGATOR = web.RequestKey("aggregator", Aggregator)
+"""That of the model which the request names."""
+REFUSALS = web.RequestKey("refusals", Counter[str])
 MAX_JSON_BYTES = 64 << 10
 MAX_HEADERS = 64
 JSON_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
@@ -47,9 +52,9 @@ def as_refusal(error: Exception) -> Refusal:
     return Refusal(Reason.UNAVAILABLE, "this server failed; see its log")
 
 
-def note_refusal(aggregator: Aggregator, refusal: Refusal) -> None:
+def note_refusal(refusals: Counter[str], refusal: Refusal) -> None:
     if refusal.reason is not Reason.NOT_RECEIVED:
-        aggregator.refusals[refusal.problem.reason] += 1
+        refusals[refusal.problem.reason] += 1
         metrics.refusals.labels(refusal.problem.reason).inc()
 
 
@@ -67,7 +72,7 @@ def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
     response = json_answer(refusal.problem, refusal.reason.status)
     # Operators' own polls would show them phones that were never turned away.
     if not (refusal.reason is Reason.UNAVAILABLE and request.path.startswith("/v1/admin/")):
-        note_refusal(request.app[AGGREGATOR], refusal)
+        note_refusal(request.get(REFUSALS, request.app[HOST].first.refusals), refusal)
     response.headers.update(headers_of(refusal))
     return response
 
@@ -110,7 +115,7 @@ def bearer(request: web.Request) -> str:
 
 async def caller(request: web.Request, *roles: tokens.Role) -> tuple[State, tokens.Caller]:
     """A linearizable read, and who is calling according to it."""
-    state = await request.app[AGGREGATOR].tracker.fresh_soon()
+    state = await request[AGGREGATOR].tracker.fresh_soon()
     return state, authenticate(state, bearer(request), *roles)
 
 
@@ -120,7 +125,7 @@ async def read_body(request: web.Request) -> bytes:
             raise web.HTTPRequestEntityTooLarge(MAX_JSON_BYTES)
         if request.content.is_eof():
             return await request.read()
-        async with asyncio.timeout(request.app[AGGREGATOR].settings.idle_s):
+        async with asyncio.timeout(request.app[HOST].settings.idle_s):
             return await request.read()
     except web.HTTPRequestEntityTooLarge:
         raise Refusal(Reason.TOO_LARGE, f"a JSON body may have {MAX_JSON_BYTES} bytes") from None

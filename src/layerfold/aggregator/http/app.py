@@ -8,10 +8,13 @@ from aiohttp import web
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
+from layerfold.aggregator.host import Host
 from layerfold.aggregator.http import channel_routes, full_routes
 from layerfold.aggregator.http.answers import (
     AGGREGATOR,
+    HOST,
     MAX_JSON_BYTES,
+    REFUSALS,
     Handler,
     answering,
     json_answer,
@@ -20,7 +23,7 @@ from layerfold.aggregator.http.answers import (
 from layerfold.aggregator.http.changes import marks
 from layerfold.aggregator.http.maker_routes import MakerRoutes
 from layerfold.aggregator.http.operator_routes import OperatorRoutes
-from layerfold.aggregator.http.phone_routes import PhoneRoutes
+from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.http.version_routes import VersionRoutes
 from layerfold.aggregator.http.watch_routes import WatchRoutes
 from layerfold.protocol.reasons import Reason, Refusal
@@ -47,17 +50,21 @@ async def _page(request: web.Request) -> web.Response:
 
 
 async def _health(request: web.Request) -> web.Response:
-    return json_answer({"alive": True, "public": request.app[AGGREGATOR].settings.is_public})
+    return json_answer({"alive": True, "public": request.app[HOST].settings.is_public})
 
 
 async def _readiness(request: web.Request) -> web.Response:
-    aggregator = request.app[AGGREGATOR]
-    if why := aggregator.why_unready:
-        reason = Reason.DRAINING if aggregator.fitness.of(Ailment.DRAINING) else Reason.UNAVAILABLE
+    """Ready while it can serve any model, so that a balancer does not let one model stop the others."""
+    first, *others = request.app[HOST].served.values()
+    if (why := first.why_unready) and all(one.why_unready for one in others):
+        reason = Reason.DRAINING if first.fitness.of(Ailment.DRAINING) else Reason.UNAVAILABLE
         return json_answer(Refusal(reason, why).problem, 503)
-    failing = list(
-        filter(None, [*aggregator.supervisor.failing, aggregator.fitness.of(Ailment.SCRATCH_FAILED)])
+    troubles = (
+        words
+        for one in (first, *others)
+        for words in (one.why_unready, *one.supervisor.failing, one.fitness.of(Ailment.SCRATCH_FAILED))
     )
+    failing = list(dict.fromkeys(filter(None, troubles)))
     return json_answer({"ready": True, "failing": failing} if failing else {"ready": True})
 
 
@@ -65,11 +72,11 @@ async def _answer_expect_later(request: web.Request) -> None:
     """The upload route sends "100 Continue" itself, once it wants the body."""
 
 
-def make_app(aggregator: Aggregator, phones: PhoneRoutes) -> web.Application:
+def _routes_of(aggregator: Aggregator) -> list[tuple[str, str, Handler]]:
     operators, versions = OperatorRoutes(aggregator), VersionRoutes(aggregator)
     makers = MakerRoutes(aggregator)
     watch = WatchRoutes(aggregator)
-    routes: list[tuple[str, str, Handler]] = [
+    return [
         ("GET", "/v1/receipts/{number}", makers.receipts),
         ("GET", "/v1/receipts/{number}/unhonoured", makers.unhonoured),
         ("GET", "/v1/receipts/{number}/proof", makers.proof),
@@ -104,13 +111,29 @@ def make_app(aggregator: Aggregator, phones: PhoneRoutes) -> web.Application:
         ("GET", "/", _page),
         ("GET", "/dashboard/{name}", _page),
     ]
-    app = web.Application(client_max_size=MAX_JSON_BYTES)
-    app[AGGREGATOR] = aggregator
-    guard = (
-        with_certificate
-        if aggregator.settings.tls and aggregator.settings.tls.ca
-        else lambda handler: handler
-    )
+
+
+class _ByModel:
+    """Takes a request to the handler of the model that it names."""
+
+    def __init__(self, host: Host) -> None:
+        self._host, self._routes = host, {host.first: _routes_of(host.first)}
+
+    def routes(self) -> list[tuple[str, str, Handler]]:
+        listed = enumerate(self._routes[self._host.first])
+        return [(method, path, functools.partial(self._handle, at)) for at, (method, path, _) in listed]
+
+    async def _handle(self, at: int, request: web.Request) -> web.StreamResponse:
+        aggregator = request[AGGREGATOR] = await self._host.named(request.query.get("model", ""))
+        request[REFUSALS] = aggregator.refusals
+        self._routes = {one: self._routes.get(one) or _routes_of(one) for one in self._host.served.values()}
+        return await self._routes[aggregator][at][-1](request)
+
+
+def make_app(host: Host, phones: Switchboard) -> web.Application:
+    app, routes = web.Application(client_max_size=MAX_JSON_BYTES), _ByModel(host).routes()
+    app[HOST] = host
+    guard = with_certificate if host.settings.tls and host.settings.tls.ca else lambda handler: handler
     app.add_routes(web.route(method, path, answering(guard(handler))) for method, path, handler in routes)
     for_phones = answering(guard(functools.partial(full_routes.answer, phones)))
 

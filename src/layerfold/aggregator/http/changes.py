@@ -88,7 +88,7 @@ class _Recent(NamedTuple):
 async def _commands(request: web.Request, key: str) -> _Recent:
     """Some commands write the config straight to the ledger, and must move the mark too."""
     keys = (key, records.CONFIG, records.RELEASE) if key == records.COMMANDS else (key,)
-    seen = await request.app[AGGREGATOR].tracker.ledger.read(*keys)
+    seen = await request[AGGREGATOR].tracker.ledger.read(*keys)
     return _Recent(seen.decoded(key, list[Done]) or [], transactions.unchanged(seen, *keys))
 
 
@@ -111,7 +111,7 @@ async def make_change(request: web.Request, make: Make, *subjects: str, kind: st
 
     Commands that share one of their `subjects` cannot change places.
     """
-    tracker, began_s = request.app[AGGREGATOR].tracker, now_s()
+    tracker, began_s = request[AGGREGATOR].tracker, now_s()
     own = None
     asked = names.digest(f"{request.method} {request.path} ".encode() + await read_body(request))
     for _ in range(_ATTEMPTS):

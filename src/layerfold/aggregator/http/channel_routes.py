@@ -26,7 +26,7 @@ async def change(request: web.Request) -> web.Response:
     maker, order = (await caller(request, "shipper"))[1].maker, await json_body(request, Order)
 
     async def make(state: State) -> tuple[Transaction, Standing]:
-        view, keep, date_s = state.view, Keeper(request.app[AGGREGATOR]), time.time()
+        view, keep, date_s = state.view, Keeper(request[AGGREGATOR]), time.time()
         operators, channel = view.shipping, view.channels.get(maker, Channel())
         if order.action != "approve" and order != Order(order.action, order.number):
             raise LayerfoldError("only `approve` takes a version, a share or a precision")

@@ -6,6 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator import metrics
+from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import WithHeaders, as_refusal
 from layerfold.aggregator.http.door import Door
@@ -66,6 +67,8 @@ class Found(NamedTuple):
     """Whether a slow download may go on holding these bytes."""
     files: Sequence[File] = ()
     """The cache counts them for as long as they are referred to."""
+    load: Load | None = None
+    """Its model's."""
 
     @property
     def is_small(self) -> bool:
@@ -105,7 +108,7 @@ class Downloads:
         if names.parse_bundle(name) and 0 < self._part_bytes < sum(len(file.data) for file in files):
             raise not_found()  # The CDN would not cache it. Phones of any release then ask for each layer.
         found = _answer(name, [file.data for file in files], asked)
-        return found._replace(may_stay=partial(self._files.may_stay, whole), files=files)
+        return found._replace(may_stay=partial(self._files.may_stay, whole), files=files, load=self._load)
 
     async def find_sealed(self, hidden: str, asked: Mapping[bytes, bytes]) -> Found:
         if not self._sealed:
@@ -120,15 +123,20 @@ class Downloads:
             ) from None
         found = _answer(hidden, parts, asked)
         metrics.sealed_bytes.inc(found.size_bytes)
-        return found._replace(may_stay=partial(self._sealed.may_stay, whole))
+        return found._replace(may_stay=partial(self._sealed.may_stay, whole), load=self._load)
 
     async def send(self, file: Found, connection: Connection) -> None:
         """For one that is not small, after `require_room` and the answer's head."""
-        grace_ends_s = now_s() + self._door.idle_s
-        with self._load.downloads.carrying(file.size_bytes) as transfer:
+        grace_ends_s, load = now_s() + self._door.idle_s, file.load or self._load
+        with load.downloads.carrying(file.size_bytes, load) as transfer:
             await connection.send(file.parts, lambda: now_s() < grace_ends_s or file.may_stay())
             transfer.has_finished = not connection.is_closing()
 
-    def require_room(self) -> None:
-        if not self._load.has_room_for_download(now_s(), self._door.download_share() >= 1):
+    def require_room(self, file: Found) -> None:
+        if not (file.load or self._load).has_room_for_download(now_s(), self._door.download_share() >= 1):
             raise Refusal(Reason.OVERLOADED, "this server is finishing the downloads that it has begun", 2)
+
+    def forget_the_unasked(self) -> None:
+        self._files.forget_the_unasked()
+        if self._sealed:
+            self._sealed.forget_the_unasked()

@@ -19,7 +19,7 @@ from layerfold.support.tasks import each
 
 _FETCHES_AT_ONCE = 4
 _MAX_FETCHING = 1024
-_KEPT_S = 120.0
+KEPT_S = 120.0
 
 
 class File:
@@ -103,7 +103,10 @@ class FileCache:
     def _keep(self, name: str, files: list[File]) -> None:
         self._recent[name] = files, now_s()
         self._recent.move_to_end(name)
-        while now_s() - next(iter(self._recent.values()))[1] > _KEPT_S:
+        self.forget_the_unasked()
+
+    def forget_the_unasked(self) -> None:
+        while self._recent and now_s() - next(iter(self._recent.values()))[1] > KEPT_S:
             self._recent.popitem(last=False)
 
     def _current(self) -> dict[str, int]:

@@ -4,10 +4,10 @@ import contextlib
 
 from aiohttp import web
 
-from layerfold.aggregator.http.answers import bearer, connection_of, json_answer, read_body
+from layerfold.aggregator.http.answers import REFUSALS, bearer, connection_of, json_answer, read_body
 from layerfold.aggregator.http.download import Downloads, Found
-from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.http.plain_requests import Call
+from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason, Refusal
 
@@ -29,23 +29,26 @@ def start_of_body(request: web.BaseRequest) -> bytes:
     return early
 
 
-async def answer(phones: PhoneRoutes, request: web.Request) -> web.StreamResponse:
+async def answer(phones: Switchboard, request: web.Request) -> web.StreamResponse:
     method = "GET" if request.method == "HEAD" else request.method
     headers = {name.lower(): value for name, value in reversed(request.raw_headers)}
     is_check_in = (method, request.path) == ("POST", "/v1/check-in")
     body = start_of_body(request) if _is_upload(request) else await read_body(request) if is_check_in else b""
     call = Call(method, request.path, request.query, headers, bearer(request), body, request.keep_alive)
-    if (got := phones.route(call, connection_of(request))) is None:
+    if (routed := phones.route(call, connection_of(request))) is None:
         raise no_route()
     del call, body  # A slow upload keeps it no longer than it must.
+    got, request[REFUSALS] = routed
     found = got if isinstance(got, ComeBack) else await got()
-    return await _send(phones.downloads, found, request) if isinstance(found, Found) else json_answer(found)
+    if isinstance(found, Found):
+        return await _send(phones.first.downloads, found, request)
+    return json_answer(found)
 
 
 async def _send(downloads: Downloads, file: Found, request: web.Request) -> web.StreamResponse:
     if file.is_small:
         return web.Response(body=b"".join(file.parts), status=file.status, headers=file.headers)
-    downloads.require_room()
+    downloads.require_room(file)
     response = web.StreamResponse(status=file.status, headers=file.headers)
     response.content_length = file.size_bytes
     if request.method == "GET" and (connection := connection_of(request)):

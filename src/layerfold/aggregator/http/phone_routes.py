@@ -1,4 +1,4 @@
-"""Every route for phones. `quick_routes.py` brings the plain requests here, and `full_routes.py` the rest."""
+"""What one model answers to phones. `switchboard.py` has the table of their routes."""
 
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -7,10 +7,11 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from layerfold.aggregator.admission import checkin
+from layerfold.aggregator.admission.offers import Offered
 from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import WithHeaders, decoded
+from layerfold.aggregator.http.answers import WithHeaders
 from layerfold.aggregator.http.download import Downloads
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.aggregator.uploads.attempt import Attempt
@@ -18,7 +19,6 @@ from layerfold.protocol import keyring, tokens
 from layerfold.protocol.messages import (
     PROTOCOL_VERSION,
     CheckIn,
-    ComeBack,
     Receipt,
     Release,
     ServerInfo,
@@ -37,46 +37,17 @@ _Placed = TypeVar("_Placed", Release, ServerInfo)
 
 class PhoneRoutes:
     def __init__(self, aggregator: Aggregator, bodies: Bodies, downloads: Downloads) -> None:
-        self._aggregator, self._bodies, self.downloads = aggregator, bodies, downloads
-        self._promptly = aggregator.patience().run
+        self._aggregator, self.bodies, self.downloads = aggregator, bodies, downloads
+        self.promptly, self.refusals = aggregator.patience().run, aggregator.refusals
 
-    def route(self, call: Call, connection: Connection | None) -> ComeBack | Work | None:
-        """The answer, or the work that gives it, or None if it is no phone's route.
+    def offered(self, name: str, request: CheckIn) -> Offered:
+        desk = self._aggregator.desk
+        return Offered(name, request, desk, lambda candidate: self.promptly(desk.invite, candidate))
 
-        `connection` is None if the phone has gone. An upload takes it over, and it cannot be used again.
-        """
-        match call.method, *call.path.split("/"):
-            case "GET", "", "v1", "sealed", hidden if hidden:
-                return partial(self.downloads.find_sealed, hidden, call.headers)
-            case _ if connection and connection.is_from_plain_port:
-                return None
-            case "POST", "", "v1", "check-in":
-                got = self._aggregator.desk.check_in(call.token, decoded(call.body, CheckIn))
-                return (
-                    got
-                    if isinstance(got, ComeBack)
-                    else partial(self._promptly, self._aggregator.desk.invite, got)
-                )
-            case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
-                return self._upload(call, digest, connection)
-            case "GET", "", "v1", "updates", digest if digest:
-                return partial(self._look_up, call.token, digest)
-            case "GET", "", "v1", "files", name if name:
-                return partial(self.downloads.find, name, call.headers)
-            case "GET", "", "v1", "versions", "latest":
-                return partial(self._promptly, self.latest, call.token, call.query.get("seen", "0"))
-            case "GET", "", "v1", "versions", number if number:
-                return partial(self._promptly, self._version, call.token, number)
-            case "GET", "", "v1", "release":
-                return partial(self._promptly, self._release, call.token)
-            case "GET", "", "v1", "info":
-                return partial(self._promptly, self._info)
-        return None
-
-    def _upload(self, call: Call, digest: str, connection: Connection | None) -> Work:
+    def upload(self, call: Call, digest: str, connection: Connection | None) -> Work:
         headers, length = call.headers, call.headers.get(b"content-length")
         waits = headers.get(b"expect", b"").lower() == b"100-continue"
-        reader = BodyReader(self._bodies, connection, int(length) if length else None, call.body, waits)
+        reader = BodyReader(self.bodies, connection, int(length) if length else None, call.body, waits)
         offset = headers.get(b"upload-offset", b"").decode("latin-1") if call.method == "PATCH" else None
         return partial(self._take, Attempt(call.token, digest, offset, reader, now_s()), reader)
 
@@ -87,19 +58,19 @@ class PhoneRoutes:
             if reader.connection and not reader.is_read:
                 reader.connection.linger()
 
-    async def _look_up(self, token: str, digest: str) -> Receipt:
+    async def look_up(self, token: str, digest: str) -> Receipt:
         if isinstance(found := await self._aggregator.uploads.look_up(token, digest), Receipt):
             return found
-        held = {"Upload-Offset": str(self._bodies.spools.offset((*found, digest)))}
+        held = {"Upload-Offset": str(self.bodies.spools.offset((*found, digest)))}
         if self._aggregator.tracker.has_lost_a_member:
             held["Layerfold-Server-Lost"] = "1"
         raise WithHeaders(Reason.NOT_RECEIVED, "the round does not have this update", held, 0)
 
-    async def _info(self) -> ServerInfo:
+    async def info(self) -> ServerInfo:
         # A phone asks when a signature has failed, so the answer must not be older than that signature.
         view = (await self._aggregator.tracker.fresh_soon()).view
         key, ring = signing_key(view.secrets), view.secrets.keyring
-        info = self._with_places(ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring))
+        info = self._with_places(ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring), view.model)
         cluster = keyring.cluster_id(ring, view.secrets.first_key)
         info = replace(info, cluster=cluster)
         if ring and view.secrets.retired:
@@ -112,12 +83,12 @@ class PhoneRoutes:
         checkin.require_version(state, whole_number(seen, "seen"))
         return await self._aggregator.notary.version(state.view, state.view.round.base)
 
-    async def _version(self, token: str, number: str) -> VersionRef:
+    async def version(self, token: str, number: str) -> VersionRef:
         checkin.authenticate(state := await self._aggregator.tracker.fresh_soon(), token)
         entry, _ = await self._aggregator.archive.kept(whole_number(number, "a version"))
         return await self._aggregator.notary.version(state.view, entry.ref)
 
-    async def _release(self, token: str) -> Release:
+    async def release(self, token: str) -> Release:
         state = await self._aggregator.tracker.fresh_in_time()
         who, shipping = checkin.authenticate(state, token), state.view.shipping
         if who.role in tokens.MAKERS_ROLES and (channel := state.view.channels.get(who.maker)):
@@ -126,9 +97,8 @@ class PhoneRoutes:
         if target is None:
             raise Refusal(Reason.NOT_FOUND, "no version is released")
         release = await self._aggregator.notary.release(state.view, shipping, target, token)
-        return self._with_places(release)
+        return self._with_places(release, state.view.model)
 
-    def _with_places(self, answer: _Placed) -> _Placed:
+    def _with_places(self, answer: _Placed, model: str) -> _Placed:
         settings = self._aggregator.settings
-        answer = replace(answer, files_url=settings.cdn[0], files_suffix=settings.cdn[1])
-        return replace(answer, sealed_url=settings.sealed_folder, part_bytes=settings.part_bytes)
+        return replace(answer, **settings.places(model)._asdict(), part_bytes=settings.part_bytes)

@@ -5,15 +5,17 @@ with the bytes untouched, so limits and malformed requests are judged in one pla
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from email.utils import formatdate
 
-from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.host import Host
 from layerfold.aggregator.http import plain_requests as plain
 from layerfold.aggregator.http.answers import as_refusal, note_refusal
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Found
-from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
+from layerfold.aggregator.http.phone_routes import Work
+from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.state.tracker import is_paced
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason, Refusal
@@ -33,22 +35,21 @@ def _date() -> bytes:
 
 
 class QuickRoutes:
-    def __init__(
-        self, aggregator: Aggregator, phones: PhoneRoutes, make_full: Callable[[], asyncio.Protocol]
-    ) -> None:
-        self._aggregator, self._phones, self._make_full = aggregator, phones, make_full
-        self._needs_certificate = bool(aggregator.settings.tls and aggregator.settings.tls.ca)
+    def __init__(self, host: Host, phones: Switchboard, make_full: Callable[[], asyncio.Protocol]) -> None:
+        self._host, self._phones, self._make_full = host, phones, make_full
+        self._needs_certificate = bool(host.settings.tls and host.settings.tls.ca)
         self._tasks = set[asyncio.Task[None]]()
         self._date, self._is_closed, self._turned_away = _date(), False, 0
 
     async def run(self, door: Door) -> None:
-        """Has phones heard in batches while the round has more than it needs."""
+        """Has phones heard in batches while the rounds have more than they need."""
         while True:
             await tick(1.0)
-            has_time, state = not self._aggregator.load.commits.are_long, self._aggregator.tracker.state
-            has_time &= not self._aggregator.tracker.has_lost_a_member
-            batched = _BATCHED_IF_PACED_PER_S if state and is_paced(state.book) else _BATCHED_PER_S
-            door.batch(self._aggregator.settings.poll_s * (has_time and self._turned_away in batched))
+            awake = [one for one in self._host.served.values() if not one.tracker.is_dozing]
+            has_time = not any(one.load.commits.are_long or one.tracker.has_lost_a_member for one in awake)
+            are_paced = all(one.tracker.state and is_paced(one.tracker.state.book) for one in awake)
+            batched = _BATCHED_IF_PACED_PER_S if are_paced else _BATCHED_PER_S
+            door.batch(self._host.settings.poll_s * (has_time and self._turned_away in batched))
             self._date, self._turned_away = _date(), 0
 
     async def close(self) -> None:
@@ -96,7 +97,7 @@ class QuickRoutes:
             if (call := plain.parse(connection.held)) is None:
                 return False
             held, connection.held = connection.held, b""
-            if (got := self._phones.route(call, connection)) is None:
+            if (routed := self._phones.route(call, connection)) is None:
                 connection.held = held
                 raise plain.Unusual
         except plain.Unusual:
@@ -104,11 +105,11 @@ class QuickRoutes:
         except Exception as error:
             self._refuse(connection, error, bool(call and call.keeps_alive))
         else:
-            if isinstance(got, ComeBack):
+            if isinstance(got := routed.got, ComeBack):
                 self._turned_away += 1
                 connection.answer(plain.message(got, self._date, call.keeps_alive), call.keeps_alive)
             else:
-                self._start(connection, self._answer(connection, got, call.keeps_alive))
+                self._start(connection, self._answer(connection, got, call.keeps_alive, routed.refusals))
         return True
 
     async def _wait_for_the_rest(self, connection: Connection) -> None:
@@ -129,7 +130,9 @@ class QuickRoutes:
         else:
             connection.attach(self._make_full())
 
-    async def _answer(self, connection: Connection, work: Work, keeps_alive: bool) -> None:
+    async def _answer(
+        self, connection: Connection, work: Work, keeps_alive: bool, refusals: Counter[str]
+    ) -> None:
         try:
             if not isinstance(found := await work(), Found):
                 return connection.answer(plain.message(found, self._date, keeps_alive), keeps_alive)
@@ -137,13 +140,21 @@ class QuickRoutes:
             head = plain.head(found.status, lines, found.size_bytes, keeps_alive)
             if found.is_small:
                 return connection.answer(b"".join([head, *found.parts]), keeps_alive)
-            self._phones.downloads.require_room()
+            self._phones.first.downloads.require_room(found)
         except Exception as error:
-            return self._refuse(connection, error, keeps_alive)
+            return self._refuse(connection, error, keeps_alive, refusals)
         connection.say(head)
-        await self._phones.downloads.send(found, connection)
+        await self._phones.first.downloads.send(found, connection)
         connection.answer(b"", keeps_alive)
 
-    def _refuse(self, connection: Connection, error: Exception, keeps_alive: bool) -> None:
-        note_refusal(self._aggregator, refusal := as_refusal(error))
+    def _refuse(
+        self,
+        connection: Connection,
+        error: Exception,
+        keeps_alive: bool,
+        refusals: Counter[str] | None = None,
+    ) -> None:
+        note_refusal(
+            self._host.first.refusals if refusals is None else refusals, refusal := as_refusal(error)
+        )
         connection.answer(plain.refusal(refusal, self._date, keeps_alive), keeps_alive)

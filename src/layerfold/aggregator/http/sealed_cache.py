@@ -4,12 +4,13 @@ import asyncio
 from typing import get_args
 
 from layerfold.aggregator import memory
-from layerfold.aggregator.http.file_cache import FileCache, bundled, files_of, not_found, room
+from layerfold.aggregator.http.file_cache import KEPT_S, FileCache, bundled, files_of, not_found, room
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.protocol import names, sealed_files
 from layerfold.protocol.messages import Precision
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import decode_manifest
+from layerfold.support.clock import now_s
 from layerfold.support.pages import HUGE_PAGE_BYTES, file_buffer
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
@@ -34,8 +35,14 @@ class SealedCache:
         self._parts: dict[str, list[str]] = {}
         """A hidden name of those manifests -> the one file that it stands for, or a bundle's."""
         self._sealed: dict[str, memoryview] = {}
+        self._asked_s = 0.0
+
+    def forget_the_unasked(self) -> None:
+        if now_s() - self._asked_s > KEPT_S:
+            self._sealed = {}
 
     async def get(self, hidden: str) -> list[memoryview]:
+        self._asked_s = now_s()
         if state := self._tracker.state:
             await self._follow(state)
         if hidden not in self._parts:  # A CDN may keep a refusal, so a server that may be behind asks first.
@@ -47,6 +54,7 @@ class SealedCache:
         return await each(parts, self._seal, _SEALED_AT_ONCE)
 
     def may_stay(self, hidden: str) -> bool:
+        self._asked_s = now_s()
         return all(name in self._sealed for name in self._parts.get(hidden, [""]))
 
     def _make_room(self, name: str, size_bytes: int) -> None:

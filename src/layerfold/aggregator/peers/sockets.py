@@ -87,18 +87,19 @@ class Sockets:
         self._as_client = Credentials.client(identity) if identity else None
         self._calling = Pool(MAX_CONNECTIONS, "peer-call")
         self._serving = Pool(MAX_CONNECTIONS, "peer-serve")
-        self._address = ""
+        self._address, self._opening = "", asyncio.Lock()
         self._idle: dict[Stream, tuple[str, asyncio.TimerHandle]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def listen(self, name: str, answer: Answerer) -> Member:
-        if not self._address:
-            try:
-                listener, self._address = await asyncio.to_thread(addresses.open_listener, self._settings)
-            except OSError as error:
-                logs.event(logger, "not_listening_for_peers", logging.WARNING, why=str(error))
-                return Member(name)
-            self._keep(spawn(self._accept_forever(listener, answer)))
+        async with self._opening:
+            if not self._address:
+                try:
+                    listener, self._address = await asyncio.to_thread(addresses.open_listener, self._settings)
+                except OSError as error:
+                    logs.event(logger, "not_listening_for_peers", logging.WARNING, why=str(error))
+                    return Member(name)
+                self._keep(logs.context_with().run(spawn, self._accept_forever(listener, answer)))
         return Member(name, self._address, addresses.certified_name(self._settings.cluster_tls))
 
     def close(self) -> None:

@@ -7,7 +7,6 @@ leader's digest among them, and the list of members only when that has changed.
 import asyncio
 import contextlib
 import copy
-import functools
 import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
@@ -83,9 +82,10 @@ class Tracker:
         settings: AggregatorSettings,
         process: str,
         key: SealKey,
+        budget: memory.Budget,
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self._plan_memory = functools.partial(memory.plan, settings)
+        self.budget = budget
         self.holders = Holders(settings.cluster_tls)
         self._pooling, self._fingerprint, self.schemes = (
             Pooling(process),
@@ -96,6 +96,7 @@ class Tracker:
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
         self.on_beat_lost: Callable[[], None] = lambda: None
+        self.on_read: Callable[[Snapshot], None] = lambda live: None
         self.state: State | None = None
         self.read_at_s, self._revision_after_gap = 0.0, 0
         self.spacing_s = settings.poll_s
@@ -114,7 +115,7 @@ class Tracker:
 
     def memory(self, book: Book) -> memory.Plan:
         kit = self.state.view.config.kit if self.state else None
-        return self._plan_memory(book, kit.size_bytes if kit else 0)
+        return self.budget.plan(book, kit.size_bytes if kit else 0)
 
     def rouse(self, seconds: float = AWAKE_S) -> None:
         self.awake_until_s = max(self.awake_until_s, now_s() + seconds)
@@ -279,6 +280,7 @@ class Tracker:
 
     async def _read(self, asked: Sequence[str | Span], after: Transaction) -> _Reply:
         self.ledger.follow_rescue(snapshot := await self.ledger.read(*asked, after=after))
+        self.on_read(snapshot)
         return _Reply(asked, snapshot)
 
     def _next_commits(self, state: State) -> list[str]:

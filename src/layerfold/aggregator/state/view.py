@@ -30,7 +30,7 @@ class View:
     def __init__(self, snapshot: Snapshot, is_whole: bool = True) -> None:
         entries = snapshot.entries
         if records.ROUND not in entries:
-            raise Unavailable("the cluster has no model yet: run `layerfold init`")
+            raise Unavailable(records.NO_MODEL)
         self.is_whole = is_whole
         """If not, it has only the reader's keys, the bookkeepers' beats and the sequences of the fenced."""
         self.is_booked = False

@@ -18,6 +18,7 @@ from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Key
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
+from layerfold.support.fair_room import FairRoom
 from layerfold.support.sharing import wait_for_event
 
 _RATE_WINDOW_S = 10.0
@@ -38,8 +39,10 @@ class Entrance:
         fitness: Fitness,
         load: Load,
         admission: Admission,
+        beside: "Entrance | None",
     ) -> None:
-        self._settings, self._tracker, self._fitness = settings, tracker, fitness
+        self._tracker, self._fitness = tracker, fitness
+        self.room: FairRoom = FairRoom(settings.max_open_uploads, beside.room if beside else None)
         self._load, self._admission = load, admission
         self.threads_are_behind: Callable[[], bool] = bool
         self._open: dict[Attempt, Upload] = {}
@@ -71,10 +74,10 @@ class Entrance:
         if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, attempt.offset is not None, at_s):
             raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
         self._fitness.require_none(Ailment.DRAINING)
-        if self.open >= self._settings.max_open_uploads:
+        if not self.room.has(1):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
-        if self.threads_are_behind():
+        if self.threads_are_behind() and not load.uploads.is_hardly_used_by(load):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
         self._count_against_its_phone(attempt.key, at_s)
@@ -83,6 +86,7 @@ class Entrance:
         if attempt.sender.connection and self._arriving.setdefault(attempt.key, attempt) is not attempt:
             raise _still_arriving()
         self._open[attempt] = load.let_upload_in(attempt.total_bytes - attempt.offset_bytes)
+        self.room.take(1)
         attempt.move(Stage.ARRIVING, at_s)
 
     def _count_against_its_phone(self, key: Key, at_s: float) -> None:
@@ -111,6 +115,7 @@ class Entrance:
         if upload := self._open.pop(attempt, None):
             ticket = attempt.ticket
             self.received -= upload.has_arrived
+            self.room.take(-1)
             upload.end()
             if is_counted:
                 self._admission.counted(ticket.round, ticket.invited_s, now_s())

@@ -1,0 +1,169 @@
+"""One server's aggregators, one for each of the cluster's models. See journal/several-models.md."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from layerfold.aggregator import polling
+from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.peers.exchange import Transport
+from layerfold.aggregator.peers.lines import Lines
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol import model_ids, records
+from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.tokens import Caller
+from layerfold.storage import scopes, transactions
+from layerfold.storage.client.joint_calls import JointCalls
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
+from layerfold.support import logs
+from layerfold.support.sharing import Memo, SharedRead, wait_for_event
+from layerfold.trust.seal import SealKey
+
+logger = logging.getLogger(__name__)
+
+Equip = Callable[[str, Aggregator], contextlib.AbstractContextManager[object]]
+_AN_HOUR_S = 3600
+
+
+class Host:
+    def __init__(
+        self, settings: AggregatorSettings, ledger: Ledger, blobs: Blobs, peers: Transport, key: SealKey
+    ) -> None:
+        self.settings, self.ledger, self.blobs = settings, ledger, blobs
+        self._calls, self._lines, self._key = JointCalls(ledger, settings.poll_s), Lines(peers), key
+        self.served: dict[str, Aggregator] = {}
+        """By scope."""
+        self.first = self.served[FIRST_SCOPE] = self._new(FIRST_SCOPE)
+        self.equip: Equip = lambda scope, aggregator: contextlib.nullcontext()
+        """What the server gives each model beside the first, for as long as it is served."""
+        self.listed, self._listed_revision = records.Models(), -1
+        self._scopes: dict[str, str] = {}
+        """By name, the first model's too."""
+        self._running: dict[str, asyncio.Task[None]] = {}
+        self._ending = set[asyncio.Task[None]]()
+        self._news, self._read = asyncio.Event(), SharedRead(self._follow_list, settings.poll_s)
+        self._allow = Memo(self._raise_most_allowed, model_ids.MOST_OFFERED)
+
+    def known(self, name_or_id: str) -> str | None:
+        """The scope of that model, if it is served."""
+        scope = self._scopes.get(model_ids.name_of(name_or_id)) if name_or_id else FIRST_SCOPE
+        return scope if scope in self.served else None
+
+    async def named(self, name_or_id: str) -> Aggregator:
+        """The first model's, for no name."""
+        if self.known(name_or_id) is None:
+            await self.fresh()
+        if (scope := self.known(name_or_id)) is None:
+            raise self.refusal(name_or_id)
+        return self.served[scope]
+
+    def refusal(self, name_or_id: str) -> Refusal:
+        """For one that is not served, even after `fresh`."""
+        if (name := model_ids.name_of(name_or_id)) in self._scopes:
+            return Refusal(Reason.UNAVAILABLE, f"`layerfold init` has not finished adding the model {name}")
+        return Refusal(Reason.NOT_FOUND, f"there is no model {name!r:.60}")
+
+    async def fresh(self) -> records.Models:
+        """A linearizable read of the list, which `served` then follows. Any number of callers share it."""
+        return await self._read(self.settings.poll_s / 4)
+
+    async def run(self) -> None:
+        """Until it is cancelled, or the first model's aggregator finds that this process must end."""
+        watching = asyncio.create_task(self.first.supervisor.keep("following the models", self._watch))
+        try:
+            await self.first.run()
+        finally:
+            tasks = watching, *self._running.values(), *self._ending
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _new(self, scope: str) -> Aggregator:
+        ledger, blobs = scopes.of(self._calls.ledger_for(scope), self.blobs, scope)
+        beside = self.served.get(FIRST_SCOPE)
+        aggregator = Aggregator(self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside)
+        aggregator.tracker.on_read = partial(self._notice, scope)
+        aggregator.desk.before_inviting = self._note_allowed
+        return aggregator
+
+    def _notice(self, scope: str, live: Snapshot) -> None:
+        """The first model's polls bring the list along, so following it takes no calls."""
+        is_changed = not scope and live.revision_of(records.MODELS) != self._listed_revision
+        if is_changed if records.ROUND in live.entries else scope:
+            self._news.set()
+
+    async def _watch(self) -> None:
+        while True:
+            is_awaited = self._scopes.values() - self.served.keys()
+            await wait_for_event(self._news, polling.doze_s(self.settings) / 3 if is_awaited else _AN_HOUR_S)
+            self._news.clear()
+            with contextlib.suppress(Unavailable):
+                await self.fresh()
+
+    async def _follow_list(self) -> records.Models:
+        ledger = self.first.tracker.ledger
+        seen = await ledger.read(records.MODELS, records.ROUND, records.RESCUE, after=transactions.nothing())
+        ledger.follow_rescue(seen)
+        if records.ROUND not in seen.entries:  # A restore brings the first model last.
+            raise Unavailable(records.NO_MODEL)
+        listed = scopes.models(seen)
+        new = {scopes.key_in(one, records.ROUND): one for one in listed.every_scope if one not in self.served}
+        opened = (await ledger.read(*new)).entries if new else {}
+        first = records.decode_round(seen.entries[records.ROUND].value).base.model
+        self.listed, self._listed_revision = listed, seen.revision_of(records.MODELS)
+        self._scopes = listed.scopes | {model_ids.name_of(first): FIRST_SCOPE}
+        for scope in self.served.keys() - listed.every_scope:
+            self._end(scope)
+        for key in filter(opened.__contains__, new):
+            self._begin(new[key])
+        return listed
+
+    def _begin(self, scope: str, after_s: float = 0.0) -> None:
+        name = next(name for name, its in self._scopes.items() if its == scope)
+        context = logs.context_with(model=name)
+        aggregator = self.served[scope] = self._new(scope)
+        context.run((stack := contextlib.ExitStack()).enter_context, self.equip(scope, aggregator))
+        self._running[scope] = asyncio.create_task(self._serve(scope, aggregator, after_s), context=context)
+        self._running[scope].add_done_callback(lambda _: stack.close())
+
+    def _end(self, scope: str) -> None:
+        self.served.pop(scope).give_way()
+        self._lines.drop(scope)
+        self._calls.drop(scope)
+        self._ending.add(task := self._running.pop(scope))
+        task.add_done_callback(self._ending.discard)
+        if task is not asyncio.current_task():
+            task.cancel()
+
+    async def _serve(self, scope: str, aggregator: Aggregator, after_s: float) -> None:
+        """What would end the process of a lone model only starts this one afresh."""
+        try:
+            await asyncio.sleep(after_s)
+            await aggregator.run()
+        except LayerfoldError as error:
+            self.first.tracker.ledger.has_gone_back |= aggregator.tracker.ledger.has_gone_back
+            self._end(scope)
+            self._begin(scope, polling.doze_s(self.settings))
+            self.served[scope].supervisor.note("counting", error)
+        finally:
+            await aggregator.tracker.holders.close()
+
+    async def _note_allowed(self, phone: Caller) -> None:
+        """Before its invitation, so that the account across models is never behind a phone."""
+        allowed, listed = len(set(phone.models)) or records.MOST_MODELS, self.listed
+        if allowed > listed.most_allowed and (listed.scopes or listed.deleted or listed.lost):
+            await self._allow(allowed)
+
+    async def _raise_most_allowed(self, allowed: int) -> None:
+        ledger = self.first.tracker.ledger
+        listed = scopes.models(seen := await ledger.read(records.MODELS, records.RESCUE))
+        raised = transactions.models(seen, replace(listed, most_allowed=allowed))
+        is_raised = allowed <= listed.most_allowed or await ledger.write(raised)
+        if not is_raised and (await self.fresh()).most_allowed < allowed:
+            raise Unavailable("the list of models is changing")

@@ -1,0 +1,131 @@
+"""Every route for phones, and the model that each request is for.
+
+`quick_routes.py` brings the plain requests here, and `full_routes.py` the rest.
+"""
+
+from collections import Counter
+from functools import partial
+from typing import NamedTuple
+
+from layerfold.aggregator.admission import offers
+from layerfold.aggregator.host import Host
+from layerfold.aggregator.http.answers import decoded
+from layerfold.aggregator.http.file_cache import not_found
+from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
+from layerfold.aggregator.http.plain_requests import Call
+from layerfold.protocol import model_ids, tickets
+from layerfold.protocol.messages import CheckIn, ComeBack
+from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.wire.connection import Connection
+
+
+class Routed(NamedTuple):
+    got: ComeBack | Work
+    """The answer, or the work that gives it."""
+    refusals: Counter[str]
+    """Those of its model."""
+
+
+class _Unserved(Exception):
+    def __init__(self, refusal: Refusal) -> None:
+        """That is the answer, unless the list of models has grown."""
+        self.refusal = refusal
+
+
+def _is_replaced(name_or_id: str, scope: str) -> bool:
+    """Versions that the phone saw of a deleted model say nothing of the one that has its name now."""
+    return model_ids.scope_of(name_or_id) not in (scope, "")
+
+
+class Switchboard:
+    def __init__(self, host: Host) -> None:
+        self._host, self._promptly = host, host.first.patience().run
+        self.models: dict[str, PhoneRoutes] = {}
+        """By scope."""
+
+    @property
+    def first(self) -> PhoneRoutes:
+        return self.models[FIRST_SCOPE]
+
+    def route(self, call: Call, connection: Connection | None) -> Routed | None:
+        """None if it is no phone's route.
+
+        `connection` is None if the phone has gone. An upload takes it over, and it cannot be used again.
+        """
+        try:
+            return self._route(call, connection)
+        except _Unserved:
+            return Routed(partial(self._route_after_a_read, call, connection), self.first.refusals)
+
+    async def _route_after_a_read(self, call: Call, connection: Connection | None) -> object:
+        try:
+            await self._promptly(self._host.fresh)
+            routed = self._route(call, connection)
+        except Exception as error:
+            if connection and call.method in ("PUT", "PATCH"):
+                connection.linger()
+            raise error.refusal if isinstance(error, _Unserved) else error from None
+        assert routed
+        return routed.got if isinstance(routed.got, ComeBack) else await routed.got()
+
+    def _route(self, call: Call, connection: Connection | None) -> Routed | None:
+        token, name = call.token, call.query.get("model", "")
+        work: Work
+        match call.method, *call.path.split("/"):
+            case "GET", "", "v1", "sealed", *folder, hidden if hidden and len(folder) < 2:
+                work = partial((its := self._of_files(*folder)).downloads.find_sealed, hidden, call.headers)
+            case _ if connection and connection.is_from_plain_port:
+                return None
+            case "POST", "", "v1", "check-in":
+                return self._check_in(token, decoded(call.body, CheckIn))
+            case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
+                work = (its := self._of_ticket(token)).upload(call, digest, connection)
+            case "GET", "", "v1", "updates", digest if digest:
+                work = partial((its := self._of_ticket(token)).look_up, token, digest)
+            case "GET", "", "v1", "files", *folder, file if file and len(folder) < 2:
+                work = partial((its := self._of_files(*folder)).downloads.find, file, call.headers)
+            case "GET", "", "v1", "versions", "latest":
+                its = self.models[scope := self._scope(name)]
+                seen = "0" if _is_replaced(name, scope) else call.query.get("seen", "0")
+                work = partial(its.promptly, its.latest, token, seen)
+            case "GET", "", "v1", "versions", number if number:
+                work = partial((its := self.models[self._scope(name)]).promptly, its.version, token, number)
+            case "GET", "", "v1", "release":
+                work = partial((its := self.models[self._scope(name)]).promptly, its.release, token)
+            case "GET", "", "v1", "info":
+                work = partial((its := self.models[self._scope(name)]).promptly, its.info)
+            case _:
+                return None
+        return Routed(work, its.refusals)
+
+    def _scope(self, name_or_id: str) -> str:
+        if (scope := self._host.known(name_or_id)) is None:
+            raise _Unserved(self._host.refusal(name_or_id))
+        return scope
+
+    def _of_files(self, scope: str = FIRST_SCOPE) -> PhoneRoutes:
+        if scope not in self._host.served:
+            raise _Unserved(not_found())
+        return self.models[scope]
+
+    def _of_ticket(self, text: str) -> PhoneRoutes:
+        scope = ticket.scope if (ticket := tickets.peek(text)) else FIRST_SCOPE
+        if scope not in self._host.served:
+            raise _Unserved(Refusal(Reason.NO_LONGER_KNOWN, "this ticket's model was deleted or lost"))
+        return self.models[scope]
+
+    def _check_in(self, token: str, request: CheckIn) -> Routed:
+        if not request.models:
+            return Routed(self.first.offered("", request).answer(token), self.first.refusals)
+        offered = {}
+        for offer in request.models:
+            if (scope := self._host.known(offer.model or model_ids.UNNAMED)) is not None:
+                seen = 0 if _is_replaced(offer.model, scope) else offer.seen_version
+                alone = CheckIn(offer.profile or request.profile, seen, request.masks, request.last_turn)
+                offered[scope] = self.models[scope].offered(offer.model, alone)
+        if not offered:
+            refusals = (self._host.refusal(offer.model) for offer in request.models)
+            raise _Unserved(min(refusals, key=lambda refusal: refusal.reason.final))
+        got = offers.answer(token, list(offered.values()))
+        return Routed(got, self.models[next(iter(offered))].refusals)

@@ -1,0 +1,24 @@
+"""A bounded amount that several owners draw on, and that none of them can use up for the others."""
+
+_KEPT_BACK = 0.25
+
+
+class FairRoom:
+    """One owner's door to it. The last quarter is only for those that hold less than an even part."""
+
+    def __init__(self, total: int, beside: "FairRoom | None" = None) -> None:
+        self._total = total
+        self._held: dict[FairRoom, int] = beside._held if beside else {}
+        self._held[self] = 0
+
+    def has(self, amount: int) -> bool:
+        is_modest = self._held.get(self, 0) * len(self._held) < self._total
+        return sum(self._held.values()) + amount <= self._total * (1 if is_modest else 1 - _KEPT_BACK)
+
+    def take(self, amount: int) -> None:
+        """Or give it back, if it is negative."""
+        if self in self._held:
+            self._held[self] += amount
+
+    def leave(self) -> None:
+        self._held.pop(self, None)

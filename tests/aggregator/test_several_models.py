@@ -1,0 +1,162 @@
+"""Real aggregators that serve several models at one address."""
+
+import asyncio
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.aggregator.admission.link import Link
+from layerfold.operator import models
+from layerfold.operator.initialise import first_config, initialise
+from layerfold.protocol import model_ids, receipts, records, tickets
+from layerfold.protocol.keyring import is_signed
+from layerfold.sim import shapes
+from layerfold.storage import connect, scopes
+from layerfold.support.fair_room import FairRoom
+from tests.aggregator.phones import Phones, Upload, until
+
+LAYERS = [(0, 1), (1, 2), (0, 3), (2, 3)]
+
+
+class Fleet:
+    def __init__(self, cluster, storage, checkpoint, settings):
+        self.cluster, self.storage, self.checkpoint, self.settings = cluster, storage, checkpoint, settings
+        self.first = Phones(cluster, checkpoint.layout)
+
+    async def add(self, name, checkpoint=None, **changes):
+        checkpoint, scope = checkpoint or self.checkpoint, await models.add(self.storage.ledger, name)
+        config = first_config(self.settings, self.cluster.operator_key, self.cluster.maker_keys)
+        own, model = scopes.of(self.storage.ledger, self.storage.blobs, scope), model_ids.of(name, scope)
+        await initialise(*own, checkpoint, replace(config, **changes), model=model)
+        return Phones(self.cluster, checkpoint.layout, model)
+
+    async def invited_to(self, token, *offered):
+        invitation = await self.first.invitation(token, models=[{"model": one} for one in offered])
+        return model_ids.name_of(invitation["base"].get("model", ""))
+
+
+@pytest.fixture
+async def fleet(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster(
+        aggregators=2, aggregator_settings={"memory_gb": 1, "commit_interval_s": 0.1}
+    )
+    async with connect(cluster.storage_urls) as storage:
+        yield Fleet(cluster, storage, tiny_checkpoint, tiny_settings)
+
+
+async def test_models_publish_side_by_side_from_the_same_phones_though_a_server_dies(fleet):
+    every = [fleet.first, *[await fleet.add(name) for name in ("de", "fr", "pt-BR")]]
+
+    async def count(phones, layer_sets, server, prefix):
+        return await phones.count(await phones.cohort(*layer_sets, server=server, prefix=prefix), server)
+
+    early = await asyncio.gather(*(count(one, LAYERS[:2], 1, "a") for one in every))
+    await fleet.cluster.aggregators[1].kill()
+    late = await asyncio.gather(*(count(one, LAYERS[2:], 0, "b") for one in every))
+    for phones, some, others in zip(every, early, late, strict=True):
+        assert ((await phones.check_version(1, some + others)).model or "") == phones.model
+        key = (await phones.insist("GET", f"/v1/info?model={phones.model}")).json["manifest_key"]
+        receipt = some[0][0]
+        assert receipt.model == phones.model
+        for model in {one.model for one in every}:
+            text = receipts.statement(replace(receipt, model=model))
+            assert is_signed(key, receipt.signature, text.encode()) == (model == phones.model)
+
+
+async def test_a_ticket_is_good_in_its_own_model_alone_and_ends_with_it(fleet):
+    de, fr = await fleet.add("de"), await fleet.add("fr")
+    upload = await de.prepare("p")
+    for other in (fr, fleet.first):
+        moved = replace(tickets.peek(upload.ticket), scope=model_ids.scope_of(other.model))
+        text = tickets.issue(moved, bytes(32)).partition(".")[0] + "." + upload.ticket.partition(".")[2]
+        assert (await de.deliver(Upload(text, upload.body))).reason == "bad_ticket"
+    await de.check_version(1, await de.count([upload, *await de.cohort(*LAYERS[1:], prefix="q")]))
+
+    await models.delete(fleet.storage.ledger, model_ids.scope_of(de.model))
+
+    async def is_forgotten():
+        return (await de.put(upload)).reason == "no_longer_known"
+
+    await until(is_forgotten)
+    assert (await de.insist("GET", "/v1/release?model=de", de.token("p"))).json["message"].endswith("'de'")
+    again = await fleet.add("de")
+    offer = {"model": de.model, "seen_version": 1}
+    assert (await de.invitation(de.token("p"), models=[offer]))["base"]["model"] == again.model
+    latest = await de.insist("GET", f"/v1/versions/latest?model={de.model}&seen=1", de.token("p"))
+    assert (latest.json["model"], latest.json["version"]) == (again.model, 0)
+    assert await is_forgotten()
+
+
+async def test_one_check_in_leads_to_a_model_that_wants_the_phone_and_that_its_token_allows(fleet):
+    de, _, _ = await fleet.add("de"), await fleet.add("fr"), await fleet.add("idle", paused=True)
+    await de.insist("GET", "/v1/info?model=idle")
+    bilingual = de.token("p", models=["de", "fr", "idle"])
+
+    async def most_allowed():
+        return scopes.models(await fleet.storage.ledger.read(records.MODELS)).most_allowed
+
+    assert await fleet.invited_to(bilingual, "idle", "unknown", "default", "de") == "de"
+    assert await most_allowed() == 3
+    await de.deliver(de.trained((await de.invitation(bilingual))["ticket"], (0, 1)))
+    assert await fleet.invited_to(bilingual, "de", "fr") == "fr"
+    for offered, reason in (("default", "forbidden"), ("unknown", "not_found")):
+        asked = {"profile": {"budget": 4}, "models": [{"model": offered}]}
+        assert (await de.insist("POST", "/v1/check-in", bilingual, json=asked)).reason == reason
+    assert await fleet.invited_to(de.token("any"), "idle", "default") == "default"
+    assert await most_allowed() == records.MOST_MODELS
+
+
+async def test_a_model_that_is_too_large_or_has_lost_its_files_holds_up_no_other(fleet):
+    await asyncio.gather(*(node.kill() for node in fleet.cluster.aggregators))
+    huge = await fleet.add("huge", shapes.filled(shapes.of_sizes([9_000_000]), 0))
+    ruined, de = await fleet.add("ruined"), await fleet.add("de")
+    for path in fleet.cluster.directory.glob(f"**/v0-manifest_{model_ids.scope_of(ruined.model)}*"):
+        path.unlink()
+    await asyncio.gather(*(node.start() for node in fleet.cluster.aggregators))
+    for phones in (fleet.first, de):
+        await phones.check_version(1, await phones.count(await phones.cohort(*LAYERS)))
+    assert await fleet.invited_to(de.token("p"), "huge", "ruined", "de") == "de"
+    assert [(await one.check_in(de.token("p"))).reason for one in (huge, ruined)] == ["unavailable"] * 2
+
+    async def names_the_cause():
+        ready = await de.ask("GET", "/readyz")
+        return ready.status == 200 and "memory_gb" in str(ready.json.get("failing"))
+
+    await until(names_the_cause)
+
+
+def test_a_flooded_model_leaves_the_others_room_and_a_lone_one_has_it_all():
+    flooded = FairRoom(1000)
+    assert flooded.has(1000)
+    others = [FairRoom(1000, flooded) for _ in range(9)]
+    taken = Counter()
+    for room in (flooded, *others):
+        while room.has(1):
+            room.take(1)
+            taken[room] += 1
+    assert list(taken.values()) == [750, 100, 100, 50]
+
+
+def through_a_full_link(knows_models):
+    """It moves 1,200 files in all. One model asks for 300, and the other for all that it can get."""
+    link, rng, moving, done = Link(), random.Random(0), [], Counter()
+    for _ in range(1200):
+        for model in ["flooded"] * (50 if done.total() > 50 else 2) + ["modest"] * (rng.random() < 0.25):
+            if not link.holds(1, knows_models and model):
+                (held := link.carrying(1_000_000, knows_models and model)).__enter__()
+                moving.append([1e6, model, held])
+        link.observe(1e6, 0.1)
+        for one in moving:
+            one[0] -= 1e6 / len(moving)
+        for one in [one for one in moving if one[0] <= 0]:
+            moving.remove(one)
+            one[2].__exit__(None, None, None)
+            done[one[1]] += 1
+    return done
+
+
+def test_a_full_link_has_room_for_a_modest_model_however_hard_another_pushes():
+    fair, blind = through_a_full_link(True), through_a_full_link(False)
+    assert fair["modest"] > 250 > 3 * blind["modest"] and fair.total() > 0.95 * blind.total()
