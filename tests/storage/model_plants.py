@@ -2,8 +2,10 @@
 
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from layerfold.storage.listing import Listing
-from layerfold.storage.node.etcd import hearing, joining, outgrown, running, silence
+from layerfold.storage.node.etcd import four, hearing, joining, outgrown, running, silence, startup
 from layerfold.storage.node.etcd.hands import Hands
 
 
@@ -29,6 +31,10 @@ def noting_only(is_kept, objection=silence.objection):
     return [patch.object(silence, "objection", with_fewer_notes)]
 
 
+def awaiting_a_log_that_was_given_up(reports, lost, not_awaited=startup._not_awaited):
+    return not_awaited({name: replace(one, formed=False) for name, one in reports.items()}, lost)
+
+
 PLANTS = {
     "deaf to new names": [
         patch.object(hearing, "ask", ask_as_0_4_0),
@@ -41,8 +47,12 @@ PLANTS = {
     "no listening": [patch.object(outgrown, "LISTEN_S", 0)],
     "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda _: False)],
     "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
+    "no log, no disk": [patch.object(startup, "_not_awaited", awaiting_a_log_that_was_given_up)],
+    "four wait for all": [patch.object(four, "witnesses", lambda *_: [])],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
+    # Nor this. One of three may not start beside one that ran on.
+    "three as four": [patch.object(four, "VOTERS", 3)],
     # Nor these, which are weaker forms of `start_without_silent_s`.
     "no notes": noting_only(lambda *_: False),
     "no notes of the silent": noting_only(lambda name, survivors: name in survivors),

@@ -8,7 +8,7 @@ import pytest
 from layerfold.protocol import records
 from layerfold.storage import membership, roles
 from layerfold.storage.messages import Report
-from layerfold.storage.node.datadir import read_memory
+from layerfold.storage.node.datadir import MEMORY_FILE, read_memory
 from layerfold.storage.node.etcd import startup
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from tests.kit.node_faults import one_node_in_this_process
@@ -55,7 +55,8 @@ async def test_writes_go_on_when_a_node_freezes_just_as_another_joins(tmp_path, 
             await history.publish()
 
 
-async def test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_one(tmp_path):
+@pytest.mark.parametrize("lost", ["its disk", MEMORY_FILE])
+async def test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_one(tmp_path, lost):
     async with Rig(tmp_path, 3) as rig:
         replaced, kept, emptied = old = list(rig.nodes)
         rig.nodes.append(new := Node(rig, "s3"))
@@ -64,7 +65,8 @@ async def test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_on
         await membership.replace(rig.cluster, replaced.name, new.name, new.url)
         await until(lambda: replaced.name not in read_memory(kept.data).nodes)
         replaced.kill()
-        emptied.wipe()
+        emptied.kill()
+        (emptied.data / lost).unlink() if lost == MEMORY_FILE else emptied.wipe()
         rig.nodes = old
         emptied.start()
         rig.nodes = [*old, new]

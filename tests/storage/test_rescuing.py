@@ -282,6 +282,26 @@ async def test_a_member_that_ran_on_through_a_second_rescue_joins_it(tmp_path):
         await rig.ready()
 
 
+async def test_a_second_rescue_does_not_wait_for_a_log_that_was_given_up_for_the_first(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        returned, emptied, old = rig.nodes
+        put_back = old.copy_disk()
+        for node in (emptied, old):
+            node.wipe()
+        for node in (emptied, old):
+            node.start()
+        await go_on_without(rig, [emptied, old], rig.nodes)
+        await rig.set({"x": b"after the first"})
+        await value_at(returned, "x")
+        put_back()
+        emptied.wipe()
+        for node in (emptied, old):
+            node.start()
+        await until(lambda: any(old.data.glob("etcd.lost-*")))
+        await go_on_without(rig, [emptied, returned], rig.nodes)
+        assert await value_at(old, "x") == b"after the first"
+
+
 @pytest.mark.parametrize("is_tried_first", [False, True])
 async def test_a_ledger_that_was_full_is_rescued_under_a_higher_quota(tmp_path, is_tried_first):
     async with Rig(tmp_path, 3, etcd_quota_mb=16) as rig:

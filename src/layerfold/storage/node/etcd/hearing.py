@@ -24,11 +24,12 @@ def survey(turn: Turn) -> Survey:
     if asked and not answers and me.listing.map.ledger_nodes:  # All may have been replaced while it was down.
         asked |= {name: url for name, url in me.listing.map.nodes.items() if name != me.name}
         answers = ask(turn, asked)
-    by_url = {url: answers.get(name) for name, url in asked.items()}
     # A new node has an id once `nodes add` has invited it.
     is_known = memory.formed or any(i.formed and i.cluster == memory.cluster for i in answers.values())
-    asker = Asker(me.name, me.settings.url, memory.formed)
-    ours = (is_known and memory.cluster) or chosen_cluster(by_url, len(by_url), asker)
+    ours = (is_known and memory.cluster) or _chosen(me, asked, answers)
+    if not ours and (more := _further_witnesses(turn, answers)):
+        asked, answers = asked | {name: info.url for name, info in more.items()}, answers | more
+        ours = _chosen(me, asked, answers)
     found = {name: info for name, info in answers.items() if not is_stranger(info, ours)}
     if answers and not ours and found != answers:
         raise Blocked("no one cluster has most of the other `nodes`: start them, or correct the list")
@@ -37,6 +38,23 @@ def survey(turn: Turn) -> Survey:
     _learn(turn, found.values())
     require_membership(turn)
     return {info.name: info for name, info in found.items() if turn.me.voters.get(info.name) == asked[name]}
+
+
+def _chosen(me: Me, asked: Mapping[str, str], answers: Survey) -> str:
+    by_url = {url: answers.get(name) for name, url in asked.items()}
+    return chosen_cluster(by_url, len(by_url), Asker(me.name, me.settings.url, me.memory.formed))
+
+
+def _further_witnesses(turn: Turn, answers: Survey) -> dict[str, NodeInfo]:
+    """Old settings may lead to only one node that lists this one. That node's lists lead to others."""
+    me, named = turn.me, [info for info in answers.values() if info.formed and info.cluster]
+    if len({info.cluster for info in named}) != 1:
+        return {}
+    lists = (info.map for info in named if info.map.everyone.get(me.name) == me.settings.url)
+    rest = {n: url for one in lists for n, url in one.voters.items() if n != me.name and n not in answers}
+    return {
+        n: info for n, info in ask(turn, rest).items() if info.formed and info.cluster == named[0].cluster
+    }
 
 
 def ask(turn: Turn, nodes: Mapping[str, str]) -> dict[str, NodeInfo]:

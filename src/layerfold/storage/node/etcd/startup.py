@@ -13,6 +13,7 @@ This module decides the second. A node that is told to start says "starting", as
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
 
 A learner has no vote, so it takes no place. A node that cannot read its log gives no report: it is down.
+One of four voters has a third way in, which is `four.py`.
 
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
 running member must have seen the barrier, or else this node moves to a term beyond every such candidate's.
@@ -71,7 +72,8 @@ def decide(
     # A learner can leave an allowed loss with half of the voters. The other half then has every write.
     spared = {name for name, report in reports.items() if report.is_spared}
     is_allowed = spared and len({*empty, *silent} - spared) <= len(nodes) - majority(len(nodes))
-    able = [name for name in logs if name not in empty or name in lost or is_allowed]
+    excused = _not_awaited(reports, lost)
+    able = [name for name in logs if name not in empty or name in excused or is_allowed]
     if len(able) < places:
         # An empty node may be one that never joined. A quorum of the others is then one fewer.
         if len(voters) % 2 == 0 and empty and len(able) + 1 == places and logs.get(me):
@@ -109,11 +111,7 @@ def _rescue(
     logs = {name: one.position for name, one in reports.items() if one.position and not one.learner}
     if not (logs or active):
         return Decision("wait", NO_LEDGER)
-    # An empty node that was not declared may have its disk yet to be mounted.
-    known = {
-        n for n, one in reports.items() if _has_log(one) or one.damaged or one.is_spared or one.in_rescue
-    }
-    if not lost or reports.keys() - known - set(lost):
+    if reports.keys() - _not_awaited(reports, lost):
         whole = {
             name for name, one in reports.items() if _has_log(one) and not (one.learner or one.in_rescue)
         }
@@ -131,6 +129,19 @@ def _rescue(
         return Decision("stop others", f"waiting for {_listed(sorted(active))} to restart etcd")
     best = max(logs, key=lambda name: (logs[name], name))
     return Decision("rescue") if me == best else Decision("wait", f"waiting for {best} to begin the rescue")
+
+
+def _not_awaited(reports: Mapping[str, Report], lost: Collection[str]) -> set[str]:
+    """Once an operator has spoken, only a disk that may have yet to be mounted is waited for.
+
+    A node that remembers the cluster has its disk, whatever has become of its log.
+    """
+    mounted = {
+        name
+        for name, one in reports.items()
+        if one.formed or _has_log(one) or one.damaged or one.is_spared or one.in_rescue
+    }
+    return mounted.union(lost) if lost else set()
 
 
 def _has_log(report: Report) -> bool:
