@@ -135,6 +135,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Privacy after a restore or a rescue](privacy-after-a-loss.md)
 - [Masks: the formats, the key holder, and what they cost](masks.md)
 - [One plan for each round, whatever happens to holders' disks](masks-one-plan.md)
+- [Each maker's holder adds its own noise, and the proof](holders-noise.md)
 - [The masks' arithmetic, against its roofline](masks-arithmetic.md)
 - [Choosing a masked bucket's step before its phones are known](masks-steps.md)
 - [Masked rounds through a cluster](masked-rounds.md)

@@ -59,7 +59,7 @@ of five holders needs only about 10 kB, but each holder would expand 70 of them 
 - **A wrong share is found by opening.** A liar can move the key by 1, which is still small and may have more backers than the truth. But a wrong key gives garbage in the first 16,384 values. So five right shares are enough, whatever the other four are.
 - **A bucket is dropped only once seven holders with keys have answered, or all.** Otherwise four wiped holders and two slow ones would lose it.
 - **A holder's certificate can only serve.** With a cluster certificate it could change the ledger, and ask other holders for votes.
-- **Makers' noise** is an envelope that the maker's holder signs. With a budget in the terms, no holder adds up a bucket without it. Nothing draws that noise yet.
+- **Makers' noise** is an envelope that the maker's holder signs. With a budget in the terms, no holder adds up a bucket without it. [Its own entry](holders-noise.md) has the rest.
 
 ## Several models
 

@@ -53,9 +53,9 @@ def test_aggregators_know_nothing_of_a_storage_nodes_inside():
 
 def test_only_the_schemes_know_one_kind_of_round_from_another():
     kinds = ("aggregator.schemes.plain", "aggregator.schemes.private", "privacy.rounds.PrivateRound")
-    kinds += ("aggregator.schemes.masked",)
+    kinds += ("aggregator.schemes.masked", "aggregator.schemes.noised", "aggregator.schemes.budgeted")
     knowing = {own for own, used in imports(3).items() if used.intersection(kinds)}
-    assert knowing == {"aggregator.schemes.opening", "aggregator.schemes.private"}
+    assert knowing == {f"aggregator.schemes.{name}" for name in ("opening", "private", "noised", "budgeted")}
 
 
 def test_every_transaction_is_built_in_one_file():

@@ -15,6 +15,7 @@ import numpy as np
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+from msgspec.structs import replace
 
 from layerfold.client.masking import Masking
 from layerfold.holder import core, link, messages
@@ -35,6 +36,7 @@ from tests.simulation.storm import STORM_S, Storm
 MASKS = MaskSettings(least_phones=3, most_phones=9)
 CODE_BYTES = 4096
 ROUTES = dict(hear=messages.Hear, vote=messages.AskVote, release=messages.Release, finish=messages.Request)
+ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes)
 
 
 class Disk:
@@ -66,8 +68,8 @@ class Holder:
 
 
 class MaskedWorld(plain.World):
-    async def start(self, *given, holders=5, **changes):
-        self.holders = {f"h{at}": Holder(f"h{at}") for at in range(holders)}
+    async def start(self, *given, holders=5, seated=(), **changes):
+        self.holders = {name: Holder(name) for name in [*seated, *(f"h{at}" for at in range(holders))]}
         self.pins = {name: (tokens.public_hex(one.identity),) for name, one in self.holders.items()}
         self.rounds, self.bodies, self.opened, self._gains = {}, {}, {}, {}
         self.may_drop = {"too_small", "lopsided"}
@@ -140,8 +142,12 @@ class MaskedWorld(plain.World):
         ticket = tickets.Ticket(number, maker, phone, plain.KEY_ID, plain.PROFILE)
         voucher = vouchers.sign(self.keys[maker], maker, phone, plain.KEY.public_key(), 5e9 - time.time())
         invitation = Invitation(tickets.issue(ticket, bytes(32)), number, None, 0, [], 3, "", compare=compare)
+        if round.terms.budget:
+            ticket = replace(ticket, layers=tuple(sorted(deltas)))
+            invitation = replace(invitation, private_layers=ticket.layers)
         gains = {at: self.storage.find(one.scales.name) for at, one in enumerate(base.layers) if one.scales}
         gains = self._gains.setdefault(number, gains)  # Retention may have taken them since.
+        gains = {} if round.terms.budget else gains
         given = invitation, round, self.layout, gains, deltas, examples, report or {BASE: Score(2, 0, 0)}
         body = Masking(self.pins, plain.KEY, voucher).encode(*given)
         update = plain.Update(ticket, body, names.digest(body))

@@ -10,7 +10,6 @@ from layerfold.errors import Unavailable
 from layerfold.masks import body, envelope, opening, sharing, sizes
 from layerfold.masks.opening import Shares
 from layerfold.masks.terms import COMPARED, SCORES
-from layerfold.protocol.privacy import Bound
 from layerfold.protocol.recipe import Recipe
 from tests.kit.masked import LAYOUT, Operator, Parties, made_up_delta
 
@@ -158,24 +157,6 @@ def test_a_lost_cell_costs_its_bucket_and_leaves_the_plan_as_it_was():
     digest = operator.plan().digest
     del operator.sums[0, "acme", "1/0"]
     assert fates(operator.open(0)["acme"]) == ["opened", "lost"] and operator.plan().digest == digest
-
-
-def test_with_a_budget_no_holder_helps_to_open_a_bucket_without_its_makers_noise():
-    parties = Parties(makers=("h0",))
-    operator = Operator(parties, parties.round(budget=Bound(8, 1e-7))).play("h0", 25, layers=[0])
-    (bare,) = operator.plan().buckets[0]
-    assert bare.flaw == "no_noise" and operator.shelf(3).release(0, [bare.roll], parties.makers).shares == [
-        None
-    ]
-
-    noise = np.random.default_rng(0).normal(0, 3e5, 8192).astype("i4")
-    content = body.Content([0, 0, 0], operator.frames[0], noise)
-    forged, real = (envelope.Sender("noise:h0", parties.identities[name]) for name in ("h1", "h0"))
-    with pytest.raises(Exception, match="bad_token"):
-        operator.count("h0", envelope.NOISE, body.encode(operator.round, forged, {0: content}))
-    operator.count("h0", envelope.NOISE, body.encode(operator.round, real, {0: content}))
-    opened = operator.open(0)["h0"]
-    assert (opened.phones, opened.buckets[0].norms) == (25, None) and operator.error(0, opened) > 0.1
 
 
 def rounds_of(schedule, coherence):

@@ -61,9 +61,6 @@ async def test_an_operator_turns_masks_on_and_an_app_sends_nothing_without_them(
     cli, start_cluster, tiny_settings
 ):
     cli.use(cluster := await start_cluster(replace(tiny_settings, goal=100), holders=3))
-    assert "cannot be on together" in await cli.error(
-        "settings", "--set", "masks.bits=8", "--set", "privacy.epsilon=8"
-    )
     Path("saved.toml").write_text(await cli.text("settings"))
     for name in cluster.seats:
         await cli.text("holders", "remove", name)

@@ -89,7 +89,7 @@ class History:
         if old.settings.budget and self._config.is_public:
             if any(layer.total_hash for layer in manifest.round.layers):
                 least, counts = (
-                    worth.least_phones(manifest.privacy.period),
+                    worth.least_phones(manifest.privacy.period, bool(old.settings.masking)),
                     range(1, len(manifest.layers) + 1),
                 )
                 quorums |= {max(old.settings.quorum, math.ceil(least / count / 2)) for count in counts}

@@ -116,7 +116,7 @@ async def test_a_withheld_round_under_another_budget_ends_the_period(world):
 async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, fleet):
     """Two rounds use up the 60 phones, and each counts once in four."""
     server, _ = await start(world, goal=30, fleet=fleet, privacy=replace(BUDGET, rounds=8, turns=2))
-    with mock.patch.object(worth, "least_phones", lambda _: LEAST):
+    with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, name in enumerate("ab", 1):
             await send(world, server, name, 30)
             await world.published(number)
@@ -138,7 +138,7 @@ async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, 
 async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_idles_too(world):
     """Only the first round's phones have a turn in the fourth, and one of them is gone."""
     server, _ = await start(world, goal=30, fleet=79, privacy=replace(BUDGET, rounds=6, turns=2))
-    with mock.patch.object(worth, "least_phones", lambda _: LEAST):
+    with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, (name, count) in enumerate((("a", LEAST), ("b", 30), ("c", 30)), 1):
             await send(world, server, name, count)
             await world.published(number)
@@ -152,7 +152,7 @@ async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_idles_too(worl
 @simulated
 async def test_too_low_a_fleet_neither_idles_nor_is_advised(world, rounds, turns):
     server, _ = await start(world, fleet=LEAST - 1, privacy=replace(BUDGET, rounds=rounds, turns=turns))
-    with mock.patch.object(worth, "least_phones", lambda _: LEAST):
+    with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         await full_round(world, server, "a")
         await asyncio.sleep(300)
         assert world.history.round.number == 2
@@ -170,7 +170,7 @@ def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6
 
     with (
         mock.patch.object(World, "start", start_public),
-        mock.patch.object(worth, "least_phones", lambda _: least),
+        mock.patch.object(worth, "least_phones", lambda *_: least),
     ):
         for seed in seeds:
             simulate(lambda world: EndingStorm(world, private=True).run(), seed)

@@ -1,25 +1,33 @@
-"""A phone's side of a masked round: which terms it accepts, and the body that it sends. No I/O."""
+"""A phone's side of a masked round: which terms it accepts, and the body that it sends."""
 
 import re
+import threading
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
+from pathlib import Path
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks import body, envelope, terms, vouchers
+from layerfold.masks import account, body, envelope, noise, terms, vouchers
 from layerfold.masks.terms import NotMasked, Round
+from layerfold.privacy import accounting, noised_scores
 from layerfold.protocol import scores, tickets, tokens
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.masking import LEAST_PHONES
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.names import Bytes
+from layerfold.protocol.privacy import Bound
 from layerfold.protocol.scores import Score
-from layerfold.protocol.update import MAX_EXAMPLES
+from layerfold.protocol.update import MAX_EXAMPLES, for_private_round
 from layerfold.protocol.weights import Floats
+from layerfold.support import files
+
+_TURNS_LOCK = threading.Lock()
 
 
 @dataclass
@@ -37,6 +45,9 @@ class Masking:
     least_holders: int | None = None
     """By default all must have a seat. With fewer, fewer need to collude."""
     least_phones: int = LEAST_PHONES
+    turns_file: Path | str | None = None
+    """With `max_epsilon`, the phone counts its own turns here. Without a file, a restart forgets them."""
+    _turns: list[account.Turn] = field(default_factory=list, init=False, repr=False)
 
     def __post_init__(self) -> None:
         listed = {name: [keys] if isinstance(keys, str) else keys for name, keys in self.holders.items()}
@@ -53,12 +64,34 @@ class Masking:
         )
         if cluster not in ("", round.terms.cluster) or round.terms.round != invitation.round:
             raise NotMasked("the terms are for another cluster or another round")
-        if round.terms.budget or invitation.private_layers or ticket.maker not in round.terms.makers:
-            raise NotMasked("the terms have a privacy budget, or no part for this phone's maker")
+        if ticket.maker not in round.terms.makers:
+            raise NotMasked("the terms have no part for this phone's maker")
+        budget, asked = round.terms.budget, invitation.private_layers
+        stated = budget and Bound(budget.epsilon, budget.delta)
+        if (stated, bool(budget)) != (invitation.budget, bool(asked)) or set(asked) - set(
+            round.noised_layers
+        ):
+            raise NotMasked("the terms have another privacy budget than the invitation")
         vouchers.require_own(
             self.voucher.strip(), ticket.maker, ticket.phone, tokens.public_hex(self.key), round.date_s
         )
         return round
+
+    def affords(self, round: Round, most: Bound, takes_it: bool = False) -> bool:
+        """Whether a turn in this round keeps the phone within `most`. If it `takes_it`, that is saved."""
+        path = self.turns_file and Path(self.turns_file)
+        with _TURNS_LOCK:
+            if path and path.exists():
+                self._turns = account.read(path.read_bytes())
+            turns = account.with_turn(self._turns, round)
+            if account.rho(turns) > accounting.rho_of(most.epsilon, most.delta):
+                return False
+            if takes_it:
+                if path:
+                    files.make_directory(path.parent)
+                    files.write(path, msgspec.json.encode(turns))
+                self._turns = turns
+        return True
 
     def encode(
         self,
@@ -74,15 +107,23 @@ class Masking:
         ticket, layers = _ticket(invitation), range(len(layout.layers))
         if len(layers) != len(round.terms.layers):
             raise NotMasked("the terms are for another model")
+        if asked := invitation.private_layers:
+            if not set(deltas) <= set(asked):
+                raise LayerfoldError(f"the round is private, and asked for layers {list(asked)}")
+            deltas, examples = for_private_round(layout, asked, deltas), 1
         if not deltas or not all(index in layers for index in deltas):
             raise LayerfoldError(f"expected layers from 0 to {len(layers) - 1}, got {list(deltas)}")
         if not 1 <= examples <= MAX_EXAMPLES:
             raise LayerfoldError(f"examples must be from 1 to {MAX_EXAMPLES}, got {examples}")
         sender = envelope.Sender(self.voucher.strip(), self.key, ticket.profile.device_class, examples)
-        contents = _score_slots(invitation, report)
+        contents = (
+            score_slot(round, ticket.maker, invitation, report) if asked else _score_slots(invitation, report)
+        )
         for index in map(int, deltas):
             frame = round.frame(layout, index, gains.get(index, b""))
-            contents[index] = body.of_delta(round, ticket.maker, sender, index, frame, deltas[index])
+            contents[index] = body.of_delta(
+                round, ticket.maker, sender, index, frame, deltas[index], len(deltas)
+            )
         return body.encode(round, sender, contents)
 
 
@@ -114,6 +155,22 @@ def bound(invitation: Invitation, round: Round) -> Invitation:
         usual_norms=usual if any(usual) else (),
         compare=compare if is_agreed else None,
     )
+
+
+def score_slot(
+    round: Round, maker: str, invitation: Invitation, report: Mapping[int, Score | None]
+) -> dict[int, body.Content]:
+    """Under a budget. It is zeros for a phone that has no scores."""
+    if not round.has_slot(terms.SCORES):
+        return {}
+    packed = [scores.pack({version: scores.bounded(one) for version, one in report.items() if one})]
+    base = scores.unpack(packed, scores.BASE)
+    differences = np.full_like(base, np.nan) if round.terms.compared else None
+    if round.terms.compared and invitation.compare:
+        both = invitation.compare.versions
+        differences = scores.unpack(packed, both[0].version) - scores.unpack(packed, both[-1].version)
+    (row,) = noised_scores.rows(base, differences, noise.score_range(round, maker))
+    return {terms.SCORES: body.Content(row.tolist())}
 
 
 def _score_slots(invitation: Invitation, report: Mapping[int, Score | None]) -> dict[int, body.Content]:

@@ -9,8 +9,9 @@ from typing import TypeVar
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
 from layerfold.holder.link import Answer, Fetch, Link, Order, Transport, require_safe
+from layerfold.holder.noise import pieces
 from layerfold.masks import committee, sharing
-from layerfold.masks.envelope import MARK_BYTES, Head
+from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.plan import Plan, Roll
 from layerfold.masks.terms import Round
@@ -133,6 +134,35 @@ class Holders:
         """When the round begins to close, and after each later commit."""
         for link in self._links.values():
             link.is_due.set()
+
+    async def _ask_own(self, round: Round, maker: str, path: str, request: messages.Request) -> bytes:
+        if not (link := self._seated(round).get(maker)):
+            raise Unseated(f"{maker} has no key holder")
+        return await link.call(path, request, bytes)
+
+    async def noise(self, round: Round, maker: str) -> tuple[Head, bytes]:
+        """The envelope of that maker's, checked as a phone's is. It tries once."""
+        request = messages.Request(terms_digest=round.digest, terms=round.data)
+        sealed = await self._ask_own(round, maker, "noise", request)
+        try:
+            head = Head(round, sealed)
+            if (head.slots, head.envelope_bytes) != (round.noised_slots, len(sealed)):
+                raise Refusal(Reason.BAD_LAYOUT, "it has other slots than the terms")
+            head.require_from(maker, NOISE, sealed, {}, self.pins)
+        except Refusal as refusal:
+            link, why = self._links.get(maker), f"its noise is of no use: {refusal}"
+            raise link.failed(why) if link else refusal from None
+        return head, sealed
+
+    async def noise_codes(self, round: Round, maker: str, mark: bytes, layer: int) -> bytearray:
+        codes, size_bytes = bytearray(), round.code_bytes(layer)
+        for piece in pieces(round.terms.layers[layer].values):
+            if len(codes) < size_bytes:
+                request = messages.AskCodes(terms_digest=round.digest, mark=mark, layer=layer, piece=piece)
+                codes += await self._ask_own(round, maker, "codes", request)
+        if len(codes) != size_bytes:
+            raise Unavailable(f"{maker}'s noise has {len(codes)} bytes for layer {layer}, not {size_bytes}")
+        return codes
 
     async def certify(self, round: Round, plan: bytes, within_s: float = 10.0) -> list[committee.Vote]:
         """The votes that let the plan be opened. Safe to repeat, from any aggregator."""

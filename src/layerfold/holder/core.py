@@ -1,4 +1,4 @@
-"""What a holder answers. The disk has one thread and the shares another, so neither waits for the other."""
+"""What a holder answers. The disk, the shares and the noise each have a thread, so none waits."""
 
 import asyncio
 import logging
@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.errors import LayerfoldError
 from layerfold.holder import messages, metrics
 from layerfold.holder.disk import BoxKey, Disk
+from layerfold.holder.noise import Draws
 from layerfold.holder.settings import HolderSettings
 from layerfold.holder.shelf import Shelf, Shelves, require_apart
 from layerfold.holder.voter import Voter
@@ -60,6 +61,7 @@ class Holder:
         self._disk = Disk(Path(trust.settings.data_dir), self._name)
         self._voter, self._shelves = Voter(self._disk), Shelves(trust.settings.memory_mb << 20)
         self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
+        self._draws, self._noise_thread = Draws(self._name), Pool(1, "noise")
         self._queues = WeakValueDictionary[bytes, asyncio.Lock]()
         self._key_made_s = -float("inf")
         self._keys = self._disk.keys()
@@ -67,7 +69,7 @@ class Holder:
         metrics.shares_bytes.set_function(lambda: self._shelves.size_bytes)
 
     def close(self) -> None:
-        for thread in self._shares_thread, self._disk_thread:
+        for thread in self._noise_thread, self._shares_thread, self._disk_thread:
             thread.shutdown(cancel_futures=True)
         self._disk.close()
 
@@ -148,6 +150,23 @@ class Holder:
             return messages.Heard(refused)
 
         return await self._in_turn(request, work)
+
+    async def noise(self, request: messages.Request) -> bytes:
+        """Its envelope. Under terms that no phone would accept it may be read, and the proof allows that."""
+
+        def work() -> bytes:
+            try:
+                return self._draws.of(self._read(request), self.trust.identities).envelope
+            except ValueError:
+                raise Refusal(Reason.BAD_REQUEST, "nothing can be sealed to one of the offers") from None
+
+        return await _on(self._noise_thread, work)
+
+    async def codes(self, request: messages.AskCodes) -> bytes:
+        def work() -> bytes:
+            return self._draws.named(request.terms_digest, request.mark).codes(request.layer, request.piece)
+
+        return await _on(self._noise_thread, work)
 
     def _commit(self, round: Round, digest: bytes) -> bool:
         try:

@@ -38,6 +38,14 @@ class Heard(Struct, frozen=True):
     """Why, by the part's place in the request."""
 
 
+class AskCodes(Request, frozen=True, kw_only=True):
+    """A piece of the noise whose envelope has this mark."""
+
+    mark: bytes
+    layer: int
+    piece: int
+
+
 class AskVote(Request, frozen=True, kw_only=True):
     plan: Digest
 

@@ -131,6 +131,8 @@ def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
             web.get("/metrics", figures, name="metrics"),
             web.get("/v1/offer", greet),
             web.post("/v1/hear", _route(messages.Hear, holder.hear, 16)),
+            web.post("/v1/noise", _route(messages.Request, holder.noise, 64)),
+            web.post("/v1/codes", _route(messages.AskCodes, holder.codes, 64)),
             web.post("/v1/vote", _route(messages.AskVote, holder.vote, 64)),
             web.post("/v1/release", _route(messages.Release, holder.release, 256)),
             web.post("/v1/finish", _route(messages.Request, holder.finish, 64)),

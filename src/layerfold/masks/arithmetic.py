@@ -20,6 +20,8 @@ KEY_DEVIATION, ERROR_DEVIATION = 4.5, 4.5 * math.sqrt(2)
 LEAST_BITS, MOST_BITS = 8, 16
 TILE, MIXED = 16_384, 4096
 DRAW_BYTES = 8
+ROOM = 5.0
+"""A step is chosen so that the codes' range holds this many deviations each way."""
 
 Ints = NDArray[np.int32]
 _ZEROS = bytes(DRAW_BYTES * TILE)
@@ -45,14 +47,49 @@ def cut_variance(phones: int, bits: int) -> float:
 
 
 class Stream:
-    """AES-256-CTR from a counter of zero."""
+    """AES-256-CTR from a counter of zero, less an even number of draws that are `skipped`."""
 
-    def __init__(self, key: bytes) -> None:
-        self._cipher = Cipher(algorithms.AES256(key), modes.CTR(bytes(16))).encryptor()
+    def __init__(self, key: bytes, skipped: int = 0) -> None:
+        counter = (skipped * DRAW_BYTES // 16).to_bytes(16)
+        self._cipher = Cipher(algorithms.AES256(key), modes.CTR(counter)).encryptor()
 
     def draws(self, count: int) -> bytes:
         """For at most a tile."""
         return self._cipher.update(memoryview(_ZEROS)[: DRAW_BYTES * count])
+
+
+def _derived(terms_digest: bytes, index: int, purpose: str) -> blake3:
+    """From a hash of the terms, so that nobody picks `a`."""
+    return blake3(
+        terms_digest + index.to_bytes(4, "little"), derive_key_context=f"layerfold masks 1 {purpose}"
+    )
+
+
+def _public(terms_digest: bytes, index: int, first: int, values: int) -> Ints:
+    stream = Stream(_derived(terms_digest, index, "public").digest(), first)
+    public = np.empty((-(-values // TILE), TILE), np.int32)
+    for tile in public:
+        _native.draw_public(tile, stream.draws(TILE))
+    return public.reshape(-1)
+
+
+def draw_key(stream: Stream) -> Ints:
+    _native.draw_key(key := np.empty(DEGREE, np.int32), stream.draws(DEGREE))
+    return key
+
+
+def _mask(codes: memoryview, plain: Ints, public: Ints, key: Ints, errors: Stream, bits: int) -> None:
+    for at in range(0, len(plain), TILE):
+        part, into = plain[at : at + TILE], codes[at // 8 * bits : (at + TILE) // 8 * bits]
+        _native.mask(into, part, public[at : at + TILE], key, errors.draws(len(part)), bits)
+
+
+def mask_part(terms_digest: bytes, index: int, bits: int, seed: bytes, first: int, plain: Ints) -> bytes:
+    """What `Frame.mask` gives for the values from `first`, which begins a tile. Never for two `plain`s."""
+    codes = memoryview(bytearray(len(plain) // 8 * bits))
+    public = _public(terms_digest, index, first, len(plain))
+    _mask(codes, plain, public, draw_key(Stream(seed)), Stream(seed, DEGREE + first), bits)
+    return bytes(codes)
 
 
 class Prepared(NamedTuple):
@@ -67,23 +104,20 @@ class Prepared(NamedTuple):
 class Frame:
     """What is public of one layer under one set of terms. Keep it: it takes 4 bytes a value, and 1 ns."""
 
-    def __init__(self, terms_digest: bytes, index: int, layer: Layer, gains: Bytes, bits: int) -> None:
+    def __init__(
+        self, terms_digest: bytes, index: int, layer: Layer, gains: Bytes, bits: int, is_steady: bool = False
+    ) -> None:
+        """A steady one rotates alike under all terms, so that one round can take back another's noise."""
         self.values, self.bits = layer.size, bits
         self._gains = scales.decode(layer, gains)
-        self._seed = terms_digest + index.to_bytes(4, "little")
-        self._signs = self._derive("signs").digest(padded(layer.size) // 4)
-
-    def _derive(self, purpose: str) -> blake3:
-        """From a hash of the terms, so that nobody picks `a`."""
-        return blake3(self._seed, derive_key_context=f"layerfold masks 1 {purpose}")
+        self._place = terms_digest, index
+        self._signs = _derived(bytes(32) if is_steady else terms_digest, index, "signs").digest(
+            padded(layer.size) // 4
+        )
 
     @functools.cached_property
     def _public(self) -> Ints:
-        stream = Stream(self._derive("public").digest())
-        public = np.empty((-(-self.values // TILE), TILE), np.int32)
-        for tile in public:
-            _native.draw_public(tile, stream.draws(TILE))
-        return public.reshape(-1)
+        return _public(*self._place, 0, self.values)
 
     def prepare(self, delta: Floats, clip: float, steps_a_clip: float) -> Prepared:
         """A `clip` of 0 brings every delta to length 1."""
@@ -99,14 +133,11 @@ class Frame:
     def mask(self, codes: memoryview, plain: Ints, seed: bytes | None = None) -> Ints:
         """Fills `codes`, and returns the fresh key. Give a `seed` only to check a fixed vector."""
         key = self._draw_key(stream := Stream(seed or os.urandom(32)))
-        for at in range(0, len(plain), TILE):
-            part, into = plain[at : at + TILE], codes[at // 8 * self.bits : (at + TILE) // 8 * self.bits]
-            _native.mask(into, part, self._public[at : at + TILE], key, stream.draws(len(part)), self.bits)
+        _mask(codes, plain, self._public, key, stream, self.bits)
         return key
 
     def _draw_key(self, stream: Stream) -> Ints:
-        _native.draw_key(key := np.empty(DEGREE, np.int32), stream.draws(DEGREE))
-        return key
+        return draw_key(stream)
 
     def unmask(self, plain: Floats, total: Bytes, key: Ints) -> float:
         """Fills `plain`, which may cover only the first values. Returns their mean square, in steps."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks import committee, envelope, figures, sharing, vouchers
+from layerfold.masks import committee, envelope, figures, noise, sharing, vouchers
 from layerfold.masks.arithmetic import Frame, Ints
 from layerfold.masks.terms import LAYER_FIGURES, Round
 from layerfold.protocol.names import Bytes
@@ -27,9 +27,15 @@ class Content(NamedTuple):
 
 
 def of_delta(
-    round: Round, maker: str, sender: envelope.Sender, index: int, frame: Frame, delta: Floats
+    round: Round,
+    maker: str,
+    sender: envelope.Sender,
+    index: int,
+    frame: Frame,
+    delta: Floats,
+    layers: int = 0,
 ) -> Content:
-    """With a budget, a delta that is not finite counts as zeros, and there are no figures."""
+    """With a budget, the update's `layers` share one length, and what is not finite counts as zeros."""
     terms, delta = round.terms, np.ascontiguousarray(delta, np.float32)
     if maker not in terms.makers:
         raise LayerfoldError(f"the maker {maker} has no part in this round's terms")
@@ -39,10 +45,13 @@ def of_delta(
         if not terms.budget:  # No server can tell, so the phone must.
             raise LayerfoldError(f"layer {index} has a value that is NaN, infinite or nearly so")
         delta = np.zeros_like(delta)
+    if terms.budget:
+        steps = noise.steps_a_layer(round, maker, index, layers or terms.most_layers)
+        return Content([0] * LAYER_FIGURES, frame, frame.prepare(delta, 0, steps).plain)
     portion = terms.makers[maker][index]
     weight = round.weight(maker, index, sender.device_class, sender.examples)
     prepared = frame.prepare(delta, 0 if portion.fills else terms.layers[index].clip, weight / portion.step)
-    return Content([0] * LAYER_FIGURES if terms.budget else figures.of_layer(prepared), frame, prepared.plain)
+    return Content(figures.of_layer(prepared), frame, prepared.plain)
 
 
 def of_score(score: Sequence[float] | None) -> Content:
@@ -96,8 +105,5 @@ def check(
 ) -> Upload:
     """All that a server can tell before a receipt. `maker` and `phone` are the ticket's."""
     upload = parse(round, body)
-    if upload.head.sender(makers, holders)[:2] != (maker, phone):
-        raise Refusal(Reason.FORBIDDEN, "the envelope is another phone's")
-    for position in range(round.thresholds.holders):
-        upload.head.require_own(upload.head.box(upload.envelope, position), position)
+    upload.head.require_from(maker, phone, upload.envelope, makers, holders)
     return upload

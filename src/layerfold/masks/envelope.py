@@ -12,8 +12,9 @@ their own. It holds a share of each slot's row, or a seed. A holder gets only th
 """
 
 import os
+import re
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -25,14 +26,16 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 
 from layerfold.masks import committee, sharing, vouchers
 from layerfold.masks.terms import COMPARED_WORDS, DEVICE_CLASSES, Round
+from layerfold.protocol import tokens
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.update import MAX_EXAMPLES
 
 MARK_BYTES = 16
 NOISE = "noise:"
-"""What a maker's holder has in place of a voucher, before its name. No phone's name has a colon."""
+"""A holder's name in its maker's bucket, and the start of its voucher. No phone's name has a colon."""
 
+_HOLDERS_VOUCHER = re.compile(NOISE + r"(\S+) ([0-9a-f]{64})((?: [0-9a-f]{128}){1,4})")
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 MAGIC, _START = b"LFM1", struct.Struct("<4s32sBIHH")
 _HASH_BYTES, _SIGNATURE_BYTES, _SEALING_BYTES = 32, 64, 48
@@ -43,6 +46,25 @@ class Sender(NamedTuple):
     key: Ed25519PrivateKey
     device_class: int = 0
     examples: int = 1
+
+
+def _noise_statement(round: Round, maker: str, public: str) -> bytes:
+    return f"layerfold noise 1 {maker} {round.digest.hex()} {public}".encode()
+
+
+def of_holder(round: Round, maker: str, identities: Iterable[Ed25519PrivateKey]) -> Sender:
+    """Each of its identities vouches for a fresh key, so that pins can move in any order."""
+    public = tokens.public_hex(key := Ed25519PrivateKey.generate())
+    signatures = (each.sign(_noise_statement(round, maker, public)).hex() for each in identities)
+    return Sender(" ".join([NOISE + maker, public, *signatures]), key)
+
+
+def _holder_in(voucher: bytes, round: Round, holders: committee.Pins) -> vouchers.Vouched:
+    if found := _HOLDERS_VOUCHER.fullmatch(voucher.decode("latin-1")):
+        maker, public, signatures = found[1], found[2], map(bytes.fromhex, found[3].split())
+        if committee.is_signed(_noise_statement(round, maker, public), signatures, holders.get(maker, ())):
+            return vouchers.Vouched(maker, NOISE, public, "")
+    raise Refusal(Reason.BAD_TOKEN, "the noise is not signed by a key of its maker's holder")
 
 
 def split_marks(joined: bytes) -> list[bytes]:
@@ -106,11 +128,12 @@ class Head:
         if not 1 <= examples <= (1 if round.terms.budget else MAX_EXAMPLES):
             raise Refusal(Reason.BAD_EXAMPLES, f"this round takes no envelope with {examples} examples")
         self.slots: tuple[int, ...] = struct.unpack_from(f"<{count}i", data, _START.size)
-        self._check_slots()
 
         self._head = bytes(data[: self.signed_bytes - _SIGNATURE_BYTES])
         self._signature = bytes(data[len(self._head) : self.signed_bytes])
         self._voucher = self._head[voucher_at : self._hashes_at]
+        self._is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
+        self._check_slots()
         self._context = blake3(self._head[: self._hashes_at]).digest()
         self.mark = blake3(self._head).digest(MARK_BYTES)
         """Names this envelope in a plan. A phone's name would not do: it may have made two."""
@@ -122,9 +145,9 @@ class Head:
         slots, round = self.slots, self._round
         if not slots or slots[-1] < 0:
             raise Refusal(Reason.BAD_LAYOUT, "the update has no layer")
-        if list(slots) != sorted(set(slots)) or not (round.has_slot(slots[0]) and round.has_slot(slots[-1])):
+        if list(slots) != sorted(set(slots)) or not all(map(round.has_slot, slots)):
             raise Refusal(Reason.BAD_LAYOUT, "the envelope's slots do not rise, or are not this round's")
-        if (layers := sum(slot >= 0 for slot in slots)) > round.terms.most_layers:
+        if (layers := sum(slot >= 0 for slot in slots)) > round.terms.most_layers and not self._is_noise:
             raise Refusal(
                 Reason.TOO_MANY_LAYERS, f"{layers} layers, and the most is {round.terms.most_layers}"
             )
@@ -136,17 +159,23 @@ class Head:
 
     def sender(self, makers: vouchers.MakerKeys, holders: committee.Pins) -> vouchers.Vouched:
         terms = self._round.terms
-        if terms.budget and self._voucher.startswith(NOISE.encode()):
-            maker = self._voucher[len(NOISE) :].decode("latin-1")
-            found, keys = vouchers.Vouched(maker, NOISE, "", ""), holders.get(maker, ())
+        if self._is_noise:
+            found = _holder_in(self._voucher, self._round, holders)
         else:
             found = vouchers.verify(self._voucher, makers, terms.cluster, self._round.date_s)
-            keys = [found.phone_key]
-        if not committee.is_signed(self._head, [self._signature], keys):
+        if not committee.is_signed(self._head, [self._signature], [found.phone_key]):
             raise Refusal(Reason.BAD_TOKEN, "the envelope is not signed by the key that its voucher names")
         if found.maker not in terms.makers:
             raise Refusal(Reason.FORBIDDEN, f"the maker {found.maker} has no part in this round's terms")
         return found
+
+    def require_from(
+        self, maker: str, phone: str, envelope: Bytes, makers: vouchers.MakerKeys, holders: committee.Pins
+    ) -> None:
+        if self.sender(makers, holders)[:2] != (maker, phone):
+            raise Refusal(Reason.FORBIDDEN, "the envelope is another phone's")
+        for position in range(self._round.thresholds.holders):
+            self.require_own(self.box(envelope, position), position)
 
     def box(self, envelope: Bytes, position: int) -> memoryview:
         return memoryview(envelope)[self._box_at(position) : self._box_at(position + 1)]

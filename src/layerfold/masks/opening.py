@@ -7,17 +7,15 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from layerfold.errors import Unavailable
-from layerfold.masks import _native, arithmetic, figures, sharing
-from layerfold.masks.arithmetic import Frame, Ints
+from layerfold.masks import _native, arithmetic, figures, noise, sharing
+from layerfold.masks.arithmetic import ROOM, Frame, Ints
 from layerfold.masks.plan import Bucket, Flaw
 from layerfold.masks.terms import Portion, Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.weights import Floats
 
-ROOM = 5.0
-"""A step is chosen so that the codes' range holds this many deviations each way."""
 SPOILED = 2.4
-"""Over that deviation. Garbage has 2.9, and so has all that is opened with a wrong key."""
+"""Over the planned deviation. Garbage has 2.9, and so has all that is opened with a wrong key."""
 CLIPPED = 1.5
 """Over the length that is expected of the bucket's own phones."""
 FAINT = 0.1
@@ -25,6 +23,7 @@ FAINT = 0.1
 
 Fate = Literal["opened", "clipped", "too_long", "too_faint", "no_key", "lost"] | Flaw
 APPLIED: tuple[Fate, ...] = ("opened", "clipped")
+_SHUT: tuple[Fate, ...] = ("no_key", "too_long")
 
 
 class Shares(NamedTuple):
@@ -93,16 +92,21 @@ def _require_settled(shares: Shares, buckets: Iterable[Bucket]) -> None:
         raise Shut(shares, marks)
 
 
-def open_scores(
-    round: Round, bucket: Bucket, shares: Shares, is_difference: bool = False
-) -> figures.Scores | None:
+def open_figures(round: Round, bucket: Bucket, shares: Shares) -> list[int] | None:
     own, needed = shares.of(bucket), round.thresholds.shares
     best = None if bucket.flaw else next(_ranked(own, needed), None)
     if best and _is_borne_out(best, own, needed):
-        found = figures.scores(sharing.signed(best.row).tolist(), bucket.size)
-        return found if found and (is_difference or min(found.sums) >= 0) else None
+        return list(map(int, sharing.signed(best.row)))
     _require_settled(shares, [] if bucket.flaw else [bucket])
     return None
+
+
+def open_scores(
+    round: Round, bucket: Bucket, shares: Shares, is_difference: bool = False
+) -> figures.Scores | None:
+    sums = open_figures(round, bucket, shares)
+    found = figures.scores(sums, bucket.size) if sums else None
+    return found if found and (is_difference or min(found.sums) >= 0) else None
 
 
 class Opener:
@@ -122,13 +126,7 @@ class Opener:
         portion, clip = terms.makers[buckets[0].maker][self._index], terms.layers[self._index].clip
         total, weight, phones = np.zeros_like(self._plain), 0, 0
         for bucket in buckets:
-            codes = None if bucket.flaw else total_of(bucket)
-            one = (
-                Judged(bucket, bucket.flaw or "lost")
-                if codes is None
-                else self._judge(bucket, codes, portion)
-            )
-            judged.append(one)
+            judged.append(one := self._judge(bucket, total_of, portion))
             if one.fate in APPLIED:
                 size = min(1.0, one.norms.norm / clip) if portion.fills and one.norms else 1.0
                 if (factor := size * self._kept(bucket, portion, one.energy)) != 1:
@@ -141,26 +139,37 @@ class Opener:
         total = self._frame.restore(total)
         unit = portion.step * 2**terms.bits / arithmetic.MODULUS
         # No honest total is longer than this, whatever its maker has led the steps to expect.
-        most = math.inf if terms.budget else weight / math.sqrt(_native.squares(total) or 1.0)
+        most = weight / math.sqrt(_native.squares(total) or 1.0)
         total *= np.float32(clip * min(unit, most))
         return Opened(total, weight, phones, judged)
 
+    def open_noised(
+        self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]
+    ) -> tuple[Floats, list[Judged]]:
+        """As `open` under a budget, for all makers. The total is in deviations of one maker's noise."""
+        total, judged = np.zeros_like(self._plain), []
+        for bucket in buckets:
+            portion = self._round.terms.makers[bucket.maker][self._index]
+            judged.append(one := self._judge(bucket, total_of, portion))
+            if one.fate in APPLIED:
+                self._plain *= np.float32(portion.grain / noise.DEVIATION)
+                total += self._plain
+        _require_settled(self._shares, (one.bucket for one in judged if one.fate in _SHUT))
+        return self._frame.restore(total), judged
+
     def _is_in_doubt(self, one: Judged, portion: Portion) -> bool:
         """Where phones fill, the figures size the total, so they must not depend on who answered either."""
-        lacks_size = (
-            portion.fills and one.fate in APPLIED and one.norms is None and not self._round.terms.budget
-        )
-        return one.fate in ("no_key", "too_long") or lacks_size
+        return one.fate in _SHUT or (portion.fills and one.fate in APPLIED and one.norms is None)
 
     def _kept(self, bucket: Bucket, portion: Portion, energy: float) -> float:
-        if self._round.terms.budget:  # The next round takes part of this noise back, so it must stay whole.
-            return 1.0
         weights = bucket.weights
         expected = expected_energy(portion, sum(weights) ** 2, sum(each * each for each in weights))
         return min(1.0, CLIPPED * math.sqrt(expected / energy))
 
-    def _judge(self, bucket: Bucket, codes: Bytes, portion: Portion) -> Judged:
+    def _judge(self, bucket: Bucket, total_of: Callable[[Bucket], Bytes | None], portion: Portion) -> Judged:
         """Leaves the bucket's sum in `_plain` if it is applied."""
+        if bucket.flaw or (codes := total_of(bucket)) is None:
+            return Judged(bucket, bucket.flaw or "lost")
         round, phones, shares = self._round, bucket.size, self._shares.of(bucket)
         shut, tried = Judged(bucket, "no_key"), set[bytes]()
         for candidate in _ranked(shares, round.thresholds.shares):
@@ -173,10 +182,13 @@ class Opener:
             if (variance := self._unmask(codes, key)) is None:
                 shut = Judged(bucket, "too_long", norms=norms) if shut.fate == "no_key" else shut
                 continue
-            noise = arithmetic.cut_variance(phones, self._frame.bits)
-            energy = max(0.0, variance - noise) * len(self._plain) * portion.step**2
+            if round.terms.budget:  # Never clipped, since the next round takes back the whole noise.
+                most = noise.most_variance(round, bucket.maker, self._index, len(bucket.weights))
+                return Judged(bucket, "opened" if variance <= most else "too_long")
+            cut = arithmetic.cut_variance(phones, self._frame.bits)
+            energy = max(0.0, variance - cut) * len(self._plain) * portion.step**2
             fate: Fate = "too_faint"
-            if variance > (1 + FAINT) * noise:
+            if variance > (1 + FAINT) * cut:
                 fate = "clipped" if self._kept(bucket, portion, energy) < 1 else "opened"
             return Judged(bucket, fate, energy, norms, frozenset(shares) - candidate.backers)
         return shut

@@ -6,7 +6,7 @@ Aggregators fold before they know the plan, so a bucket is made of whole *cells*
 import itertools
 import operator
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -82,6 +82,8 @@ def _without_noise(phones: Sequence[str], weights: Sequence[int]) -> Sequence[in
 def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[int]) -> Flaw | None:
     """Holders apply this too."""
     weights = _without_noise(phones, weights)
+    if not weights and tuple(phones) == (NOISE,):
+        return None
     if len(weights) < terms.least_phones:
         return "too_small"
     if slot >= 0 and len(phones) > terms.most_phones:
@@ -109,13 +111,16 @@ def digest_of_slots(digests: dict[int, bytes]) -> bytes:
 class Plan:
     """Give it every counted cell, also those whose sums are lost: after a vote, no other plan opens."""
 
-    def __init__(self, round: Round, cells: Iterable[Cell]) -> None:
+    def __init__(self, round: Round, cells: Iterable[Cell], noises: Mapping[str, bytes] = {}) -> None:
+        """`noises` has the mark of each maker's, under a budget."""
         groups: dict[tuple[int, str], list[Cell]] = defaultdict(list)
+        groups.update({key: [] for key in itertools.product(round.noised_slots, noises)})
         for cell in cells:
             groups[cell.slot, cell.maker].append(cell)
         self.buckets: dict[int, list[Bucket]] = {}
-        for (slot, _), own in sorted(groups.items()):
-            self.buckets.setdefault(slot, []).extend(_buckets(round.terms, own))
+        for (slot, maker), own in sorted(groups.items()):
+            made = _buckets(round.terms, slot, maker, own, noises.get(maker))
+            self.buckets.setdefault(slot, []).extend(made)
         self.digests = {slot: digest_of_rolls(slot, self.rolls(slot)) for slot in self.buckets}
         self.digest = digest_of_slots(self.digests)
 
@@ -124,22 +129,25 @@ class Plan:
         return [bucket.roll for bucket in self.buckets[slot] if not bucket.flaw]
 
 
-def _buckets(terms: Terms, cells: list[Cell]) -> list[Bucket]:
-    slot, maker = cells[0].slot, cells[0].maker
+def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: bytes | None) -> list[Bucket]:
     phones = [member.phone for cell in cells for member in cell.members]
     if len(set(phones)) < len(phones) or len({cell.name for cell in cells}) < len(cells):
         raise LayerfoldError(f"a phone or a cell of {maker} is listed twice for slot {slot}")
 
     members_of = {cell.name: cell.members for cell in cells}
 
-    def joined(names: Iterable[str]) -> Bucket:
+    def joined(names: Iterable[str], *more: Member) -> Bucket:
         names = tuple(sorted(names))
-        members = sorted(itertools.chain.from_iterable(map(members_of.__getitem__, names)), key=_PHONE)
+        members = sorted(itertools.chain(more, *map(members_of.__getitem__, names)), key=_PHONE)
         own, weights = tuple(map(_PHONE, members)), tuple(map(_WEIGHT, members))
         roll = Roll(maker, own, b"".join(map(_MARK, members)))
         return Bucket(roll, names, tuple(_without_noise(own, weights)), flaw_of(terms, slot, own, weights))
 
-    # Scores have no step to suit, and a maker adds its noise once.
+    if noise:
+        whole = joined(members_of, holder := Member(NOISE, noise, 0))
+        # Without its phones the noise is still opened, as it takes back the last round's.
+        return [joined(members_of)._replace(flaw=whole.flaw), joined((), holder)] if whole.flaw else [whole]
+    # Scores have no step to suit.
     room = len(phones) if slot < 0 or terms.budget else cell_phones(terms, maker, slot)
     made = (joined(cell.name for cell in each) for each in _packed(cells, room))
     buckets = {bucket.cells: bucket for bucket in made}

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct, structs
 
 from layerfold.masks import arithmetic
-from layerfold.masks.opening import APPLIED, ROOM, Judged, expected_energy
+from layerfold.masks.opening import APPLIED, Judged, expected_energy
 from layerfold.masks.terms import LayerTerms, Portion, weight
 
 FIRST_COHERENCE = 0.25
@@ -81,7 +81,7 @@ def portion(
         (most * statistics.fmean(weights)) ** 2,
         most * statistics.fmean(each * each for each in weights),
     )
-    variance = (2 ** (limits.bits - 1) / ROOM) ** 2
+    variance = (2 ** (limits.bits - 1) / arithmetic.ROOM) ** 2
     variance = max(variance - arithmetic.cut_variance(most, limits.bits), variance / 4)
     step = math.sqrt(energy / arithmetic.padded(layer.values) / variance)
     return structs.replace(draft, step=_short(min(max(step, 2.0**-11), 2.0**25)))

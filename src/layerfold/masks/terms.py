@@ -14,21 +14,24 @@ from msgspec import Meta, Struct
 from layerfold.errors import LayerfoldError
 from layerfold.masks import arithmetic, sharing
 from layerfold.masks.committee import Name, Offer, Pins, Thresholds
+from layerfold.privacy import noised_scores
 from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.learning_settings import MAX_CLIP, MAX_WEIGHT, MIN_CLIP
 from layerfold.protocol.masking import LEAST_PHONES, MOST_HOLDERS, Hex32
 from layerfold.protocol.names import Bytes
-from layerfold.protocol.privacy import Bound
+from layerfold.protocol.privacy import MAX_EPSILON
 from layerfold.protocol.recipe import Recipe
 
 FORMAT = 1
 MOST_BYTES = 4 << 20
+MOST_PHONES = 250_000
 OLDEST_OFFER_S = 7 * 86_400
 SCORES, WORDS, COMPARED, COMPARED_WORDS = -1, -2, -3, -4
 """A *slot* is a layer's index, or one of these. They have buckets of their own, with figures and no key.
 
-A phone leaves out one that it has nothing for, unless there is a budget. So no sum is of only a few scores.
+A phone leaves out one that it has nothing for, so no sum is of only a few scores. With a budget there is only
+the first, which every phone sends: a row of `privacy/noised_scores.py`.
 """
 LAYER_FIGURES, SCORE_FIGURES = 3, 7
 WHOLE_FACTOR = 256
@@ -65,8 +68,34 @@ class Portion(Struct, frozen=True, omit_defaults=True):
     """No norm is known yet, so each phone brings its delta to length 1, and the figures give the size."""
     usual_norm: Annotated[float, Meta(ge=0)] = 0.0
     """For gradient importance, in place of the invitation's."""
-    noise: Annotated[float, Meta(ge=0, le=2.0**40)] = 0.0
-    """With a budget: the deviation of what the maker's holder adds to each value, in steps."""
+    grain: Annotated[int, Meta(ge=1, le=2**40)] = 1
+    """With a budget, in place of the step: one part of the modulus is so many of the noise's units."""
+
+
+class Schedule(Struct, frozen=True):
+    """What all rounds of one period of a budget share. The noise has a variance of 2^63."""
+
+    first_version: Annotated[int, Meta(ge=0, le=2**53)]
+    rounds: Annotated[int, Meta(ge=1, le=100_000)]
+    first_layer: Annotated[int, Meta(ge=0)]
+    values: Annotated[int, Meta(ge=1, le=2**50)]
+    """How many get noise: those of the layers from that one on, with their padding."""
+    decay: Annotated[int, Meta(ge=0, le=1023)]
+    """The share of each round's noise that the next takes back, in 1024ths."""
+    length: Annotated[int, Meta(ge=0, le=2**40)]
+    """The most that an update's norm can be, with each layer's integers times its grain."""
+    score_grain: Annotated[int, Meta(ge=0, le=2**24)]
+    """0 if the round takes no scores."""
+
+
+class BudgetTerms(Struct, frozen=True):
+    epsilon: Annotated[float, Meta(gt=0, le=MAX_EPSILON)]
+    delta: Annotated[float, Meta(gt=0, lt=1)]
+    schedule: Schedule
+    place: Annotated[int, Meta(ge=0)]
+    """Of the round in its period."""
+    losses: dict[Name, tuple[Annotated[float, Meta(ge=-1e6, le=1e6)], Annotated[float, Meta(ge=1, le=100)]]]
+    """The centre and the reach of the range to which each maker's phones cut their loss."""
 
 
 class Terms(Struct, frozen=True, kw_only=True):
@@ -83,12 +112,12 @@ class Terms(Struct, frozen=True, kw_only=True):
     recipe: Recipe
     compared: tuple[str, ...] = ()
     """The two manifests whose scores the slots of a comparison subtract."""
-    budget: Bound | None = None
+    budget: BudgetTerms | None = None
     """With one, a bucket is opened only together with its maker's noise."""
     holders: Annotated[tuple[Offer, ...], Meta(min_length=1, max_length=MOST_HOLDERS)]
     bits: Annotated[int, Meta(ge=arithmetic.LEAST_BITS, le=arithmetic.MOST_BITS)]
     least_phones: Annotated[int, Meta(ge=3)]
-    most_phones: Annotated[int, Meta(le=250_000)]
+    most_phones: Annotated[int, Meta(le=MOST_PHONES)]
     """In a layer's bucket. It sets how tightly keys are packed."""
     most_layers: Annotated[int, Meta(ge=1, le=1000)]
     most_examples: Annotated[int, Meta(ge=1, le=MAX_WEIGHT)]
@@ -102,6 +131,12 @@ class Terms(Struct, frozen=True, kw_only=True):
             raise ValueError("most_phones is below least_phones")
         if any(len(portions) != len(self.layers) for portions in self.makers.values()):
             raise ValueError("a maker needs one portion for each layer")
+        if budget := self.budget:
+            noised = (arithmetic.padded(one.values) for one in self.layers[budget.schedule.first_layer :])
+            if sum(noised) != budget.schedule.values or budget.place >= budget.schedule.rounds:
+                raise ValueError("the budget's schedule is not for these layers or this round")
+            if any(one.scales for one in self.layers) or budget.losses.keys() != self.makers.keys():
+                raise ValueError("a budget allows no scales, and needs a range of losses for each maker")
 
 
 def weight(factors: tuple[int, ...], most_examples: int, device_class: int, examples: int) -> int:
@@ -128,15 +163,24 @@ class Round:
         """By the holders' clocks. Vouchers are judged by it, so that everyone judges alike, at any time."""
         self.model: Model = terms.cluster, terms.model, terms.scope
         """Holders share out memory by it. Nothing secret may rest on it, since the operator writes it."""
+        self.noised_layers = (
+            range(terms.budget.schedule.first_layer, len(terms.layers)) if terms.budget else range(0)
+        )
+        has_scores = bool(terms.budget and terms.budget.schedule.score_grain)
+        self.noised_slots = (SCORES,) * has_scores + tuple(self.noised_layers)
 
     @classmethod
     def of(cls, terms: Terms) -> "Round":
         return cls(msgspec.json.encode(terms))
 
     def has_slot(self, slot: int) -> bool:
+        if self.terms.budget:
+            return slot in self.noised_layers or slot == self.noised_slots[0]
         return (COMPARED_WORDS if self.terms.compared else WORDS) <= slot < len(self.terms.layers)
 
     def row_words(self, slot: int) -> int:
+        if slot < 0 and self.terms.budget:
+            return noised_scores.PART_WORDS * (1 + bool(self.terms.compared))
         return SCORE_FIGURES if slot < 0 else self.packing.words + LAYER_FIGURES
 
     def code_bytes(self, slot: int) -> int:
@@ -154,7 +198,9 @@ class Round:
         own = self.terms.layers[index]
         if own.values != layout.layers[index].size or own.scales != hash_of_scales(gains):
             raise NotMasked(f"layer {index} or its scales are not those that the terms name")
-        return arithmetic.Frame(self.digest, index, layout.layers[index], gains, self.terms.bits)
+        return arithmetic.Frame(
+            self.digest, index, layout.layers[index], gains, self.terms.bits, bool(self.terms.budget)
+        )
 
     def require_safe(
         self,

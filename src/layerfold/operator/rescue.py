@@ -174,12 +174,11 @@ def _last_settings(opened: records.Round, config: records.Config, known: Manifes
     period = known.privacy.period if known.privacy and known.version > opened.number else None
     if period and not known.round and period.first_version <= opened.number:
         period = None  # An earlier rescue only copied it.
+    settings = config.settings
     if period:
-        return replace(config.settings, privacy=BudgetSettings(**asdict(period.budget)), masks="off")
+        settings = replace(settings, privacy=BudgetSettings(**asdict(period.budget)))
     was_masked = known.version > opened.number and known.round and known.round.layers[0].opened is not UNSET
-    if was_masked and not (config.settings.masking or config.settings.budget):
-        return replace(config.settings, masks=MaskSettings())
-    return config.settings
+    return replace(settings, masks=MaskSettings()) if was_masked and not settings.masking else settings
 
 
 def _loss(opened: records.Round, config: records.Config, known: Manifest, new: VersionRef) -> Loss:

@@ -71,6 +71,11 @@ def round_rho(period: Period) -> float:
     return shift**2 / (2 * VARIANCE) + period.score_rho
 
 
+def score_gain(period: Period, bound: int) -> int:
+    """What to multiply a sum by before its noise, if one phone's norm in it is at most `bound`."""
+    return math.floor(math.sqrt(2 * VARIANCE * period.score_rho) * (1 - 2.0**-20) / bound)
+
+
 def rho_before(budget: Budget, spent: Spending | None) -> float:
     return max(spent.rho if spent else 0.0, rho_of(budget.spent_at_least, budget.delta))
 

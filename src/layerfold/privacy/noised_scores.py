@@ -25,6 +25,9 @@ Each is within 1 of 0. The last is 0 unless both word scores are, so the norm is
 Other rows get other noise, so a change needs a new `LEDGER_FORMAT`: see `PrivateScheme.figures`.
 """
 _UNIT = 1 << 16
+BOUND = _UNIT + 1
+"""Of the norm of a phone's row."""
+PART_WORDS = len(_WEIGHTS)
 _LOSS_REACH = 3.0
 _COUNT_DEVIATIONS = 3
 """The count has noise too, so it must be this far above Q."""
@@ -41,10 +44,18 @@ class Range(NamedTuple):
 _DIFFERENCES = Range((0,) * 5, (0.5, *[0.25] * 4))
 
 
-def base_range(trend: Trend | None) -> Range:
+def loss_range(trend: Trend | None) -> tuple[float, float]:
     """Around the maker's last published loss."""
     last = trend.recent[-1].loss if trend else Estimate(2 * _LOSS_REACH, _LOSS_REACH)
-    return Range((last.mean, *[0.5] * 4), (_LOSS_REACH + min(last.margin, _LOSS_REACH), *[0.5] * 4))
+    return last.mean, _LOSS_REACH + min(last.margin, _LOSS_REACH)
+
+
+def around(loss: float, reach: float) -> Range:
+    return Range((loss, *[0.5] * 4), (reach, *[0.5] * 4))
+
+
+def base_range(trend: Trend | None) -> Range:
+    return around(*loss_range(trend))
 
 
 def _parts(rows: scoring.Rows, within: Range) -> Floats:
@@ -82,15 +93,24 @@ def _figures(sums: Floats, deviation: float, within: Range, quorum: int, phones:
     return Figures(round(count), loss, top1, top3, words)
 
 
+def rows(base: scoring.Rows, differences: scoring.Rows | None, within: Range) -> NDArray[np.int64]:
+    parts = [_parts(base, within), *([] if differences is None else [_parts(differences, _DIFFERENCES)])]
+    return np.array(np.trunc(_UNIT / math.sqrt(len(parts)) * np.hstack(parts)), np.int64)
+
+
+def read(
+    sums: NDArray[np.int64], deviation: float, within: Range, quorum: int, phones: int
+) -> list[Figures | None]:
+    """For the base version, and then for the comparison if there is one."""
+    ranges = [within, _DIFFERENCES][: len(sums) // PART_WORDS]
+    scale = _UNIT / math.sqrt(len(ranges))
+    parts = zip(np.split(sums / scale, len(ranges)), ranges, strict=True)
+    return [_figures(part, deviation / scale, of, quorum, phones) for part, of in parts]
+
+
 def figures(
     reports: Sequence[bytes], comparison: Comparison | None, within: Range, quorum: int, noised: NoisedSums
 ) -> list[Figures | None]:
-    """For the base version, and then for the comparison if there is one."""
-    ranges = [within, _DIFFERENCES] if comparison else [within]
-    scale = _UNIT / math.sqrt(len(ranges))
-
-    paired = [scoring.difference_rows(reports, comparison)] if comparison else []
-    rows = np.hstack(list(map(_parts, [scoring.base_rows(reports), *paired], ranges)))
-    sums, deviation = noised(np.trunc(scale * rows).astype(np.int64).sum(axis=0), _UNIT + 1)
-    parts = zip(np.split(sums / scale, len(ranges)), ranges, strict=True)
-    return [_figures(part, deviation / scale, of, quorum, len(reports)) for part, of in parts]
+    differences = scoring.difference_rows(reports, comparison) if comparison else None
+    sums = rows(scoring.base_rows(reports), differences, within).sum(axis=0)
+    return read(*noised(sums, BOUND), within, quorum, len(reports))

@@ -78,14 +78,21 @@ class PrivateRound:
     def prices(self, layers: Collection[int]) -> list[float]:
         return [0.0 if layer in layers else CLOSED_PRICE for layer in range(self.layers.stop)]
 
-    def count(self, ticket: Ticket, digest: str, update: Update) -> tuple[Receipt, list[Scaled]]:
-        """No value is refused, not even a NaN, since the refusal would tell of it."""
+    def require_turn(self, ticket: Ticket) -> None:
         if self.period is None or self.turns.rounds_to_wait(phone_key(ticket.maker, ticket.phone)):
             raise Refusal(Reason.FORBIDDEN, "the privacy budget allows this phone no turn in this round")
-        if tuple(update.layers) != ticket.layers or ticket.layers[0] not in self.layers:
+
+    def require_asked(self, ticket: Ticket, layers: Collection[int]) -> None:
+        if tuple(layers) != ticket.layers or ticket.layers[0] not in self.layers:
             raise Refusal(
                 Reason.BAD_LAYOUT, f"the round is private, and asked for layers {list(ticket.layers)}"
             )
+
+    def count(self, ticket: Ticket, digest: str, update: Update) -> tuple[Receipt, list[Scaled]]:
+        """No value is refused, not even a NaN, since the refusal would tell of it."""
+        self.require_turn(ticket)
+        self.require_asked(ticket, update.layers)
+        assert self.period
         norm = self.period.norm / math.sqrt(len(update.layers))
         scaled = [_bounded(layer, values, norm, self.period.shift) for layer, values in update.layers.items()]
         shown = tuple(CountedLayer(layer, 0.0, 1, 0.0, 0) for layer in update.layers)
@@ -128,7 +135,7 @@ class PrivateRound:
         `bound`, and in one call only.
         """
         assert self.period and self.period.score_rho
-        gain = math.floor(math.sqrt(2 * gaussian.VARIANCE * self.period.score_rho) * _FLOAT32_ROOM / bound)
+        gain = accounting.score_gain(self.period, bound)
         if gain == 0:
             return np.zeros_like(sums), math.inf
         secret = key.derive(

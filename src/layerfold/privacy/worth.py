@@ -13,10 +13,13 @@ from layerfold.protocol.settings import RoundSettings
 
 LEAST_PHONES_A_DEVIATION = 100
 """A round's updates, end to end, over the deviation of its noise: `journal/useless-budgets.md`."""
+_MASKED_DEVIATIONS = 3
+"""Each maker adds the whole noise. This is for nine, so that adding one never makes the settings wrong."""
 
 
-def least_phones(period: Period) -> int:
-    return math.ceil(LEAST_PHONES_A_DEVIATION * math.sqrt(gaussian.VARIANCE) / (period.norm << period.shift))
+def least_phones(period: Period, is_masked: bool = False) -> int:
+    deviation = math.sqrt(gaussian.VARIANCE) * (_MASKED_DEVIATIONS if is_masked else 1)
+    return math.ceil(LEAST_PHONES_A_DEVIATION * deviation / (period.norm << period.shift))
 
 
 def layer_quorum(phones: int, layers: int) -> int:
@@ -29,9 +32,10 @@ def may_idle(period: Period, place: int, resting: int) -> bool:
     return resting > 0 and 3 * place >= period.gap
 
 
-def is_out_of_turns(period: Period, place: int, fleet: int, resting: int) -> bool:
+def is_out_of_turns(period: Period, place: int, settings: RoundSettings, resting: int) -> bool:
     """No round can fill before the period moves on."""
-    return 0 < fleet < resting + least_phones(period) and may_idle(period, place, resting)
+    least = least_phones(period, bool(settings.masking))
+    return 0 < settings.fleet < resting + least and may_idle(period, place, resting)
 
 
 def _delta_for(fleet: int) -> float:
@@ -57,7 +61,7 @@ def objection(settings: RoundSettings, spent: Spending | None, layout: Layout) -
             "invited. Lower privacy.rounds or privacy.layers, or raise privacy.epsilon."
         )
         return too_thin if accounting.rho_left(budget, spent) else None
-    if settings.goal < (least := least_phones(period)):
+    if settings.goal < (least := least_phones(period, bool(settings.masking))):
         return (
             f"The noise of this privacy budget drowns a round of {settings.goal:,} phones, so it would be "
             f"spent for nothing. Raise goal to {least:,} at the very least, or raise privacy.epsilon."

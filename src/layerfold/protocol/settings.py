@@ -70,11 +70,6 @@ def check_reachable(settings: RoundSettings) -> None:
             f"quorum ({settings.quorum:,}) is above goal ({settings.goal:,}), so a full round could change "
             "no layer: lower quorum or raise goal"
         )
-    if settings.masking and settings.budget:
-        raise LayerfoldError(
-            "masks and a privacy budget cannot be on together, since the operator would see each bucket "
-            "before its noise: set masks=off or privacy=off"
-        )
     if settings.masking and settings.masking.least_phones > settings.goal:
         raise LayerfoldError(
             f"masks.least_phones ({settings.masking.least_phones}) is above goal ({settings.goal}), so a "

@@ -252,6 +252,15 @@ def terms(seen: Seen, name: str, record: bytes) -> Transaction:
     return Transaction("terms", unchanged(seen, records.ROUND, records.DRAWN), puts)
 
 
+def noise(
+    seen: Seen, leader: str, terms: str | None, maker: str, record: bytes, blobs: Sequence[str]
+) -> Transaction:
+    """A maker's first stands. Naming the terms again tells every aggregator to look."""
+    key, listed = records.NOISE + maker, records.ENVELOPES + records.OF_HOLDER + maker
+    guards = unchanged(seen, records.ROUND, records.STORAGE, records.MEMBER + leader) | {key: 0}
+    return Transaction("noise", guards, {key: record, listed: encode(blobs), records.DRAWN: encode(terms)})
+
+
 def votes(seen: Seen, record: bytes) -> Transaction:
     return Transaction("votes", unchanged(seen, records.ROUND, records.VOTES), {records.VOTES: record})
 

@@ -121,6 +121,8 @@ class Closer:
             return await self._move(state, "seal", sealed)
         if leads and not (book.scheme.is_prepared or view.is_ended or view.config.paused or book.failure):
             return await book.scheme.prepare(view)
+        if leads:
+            book.scheme.lead(view)
         if not leads or rules.hold(view, book, book.due_for_s(now_s())):
             return leads and rules.is_nearly_due(book, now_s()) and await self._plan(state)
         return await self._move(state, "close", replace(view.round, phase="closing"))

@@ -15,7 +15,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
 from layerfold.learning import scoring, trends
 from layerfold.protocol.messages import RoundRecord
-from layerfold.protocol.scores import ComparisonResult, Figures, RoundScores
+from layerfold.protocol.scores import ComparisonResult, Figures, RoundScores, Trend
 from layerfold.storage.interfaces import Blobs
 from layerfold.trust.seal import SealKey
 
@@ -28,19 +28,29 @@ async def stored(blobs: Blobs, record: RoundRecord | None) -> RoundScores:
     return RoundScores()
 
 
+def _basis(view: View) -> str:
+    recipe = view.round.settings.recipe
+    return f"{recipe.precision} {recipe.window}"
+
+
+def centres(view: View, before: RoundScores) -> dict[str, Trend]:
+    """The loss of weights that were given up may be so far off that its range would cut every score."""
+    since = revert.fresh_start(view.config, view.round.base.version)
+    known = before.trends if before.basis == _basis(view) else {}
+    return {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
+
+
 def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> RoundScores | None:
     """None if there is nothing to store."""
-    comparison, quorum, recipe = view.comparison, book.settings.quorum, book.settings.recipe
-    basis = f"{recipe.precision} {recipe.window}"
+    comparison, quorum, basis = view.comparison, book.settings.quorum, _basis(view)
     known = before.trends if before.basis == basis else {}
     since = revert.fresh_start(view.config, book.base.version)
-    # The loss of weights that were given up may be so far off that its range would cut every score.
-    centres = {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
     is_unread = bool(book.base.round and book.base.round.scores and not before.basis)
     commits = (one.table for one in book.receipts.commits)
     reports = {} if book.is_withheld else sealed_scores.opened(commits, key.for_round(book.number))
     enough = {maker: own for maker, own in reports.items() if len(own) >= quorum}
-    if (by_maker := book.scheme.figures(book.sealed(view), enough, None if is_unread else centres)) is None:
+    by_maker = book.scheme.figures(book.sealed(view), enough, None if is_unread else centres(view, before))
+    if by_maker is None:
         return None
     makers: dict[str, Figures] = {}
     differences: dict[str, Figures] = {}

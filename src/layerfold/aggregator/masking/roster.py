@@ -1,13 +1,15 @@
 """A sealed round's plan, and where its envelopes lie. Both follow from its commits alone."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.state.commits import Commit
 from layerfold.masks.envelope import MARK_BYTES, Head
 from layerfold.masks.plan import Cell, Member, Plan
 from layerfold.masks.terms import COMPARED_WORDS, Round
+from layerfold.protocol import records
+from layerfold.protocol.messages import Receipt
 
 _STRIDE = MARK_BYTES + 1
 
@@ -25,7 +27,12 @@ def mark_of(head: Head) -> bytes:
     return head.mark + bytes([sum(1 << ~slot for slot in head.slots if slot < 0)])
 
 
-def of(round: Round, commits: Sequence[Commit]) -> Roster:
+def has_scores(receipt: Receipt) -> bool:
+    return bool(receipt.mark[MARK_BYTES])
+
+
+def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}) -> Roster:
+    """`noises` has the mark of each maker's, under a budget."""
     cells, places = defaultdict[tuple[int, str, int], list[Member]](list), {}
     for place, commit in enumerate(commits):
         table = commit.table
@@ -42,5 +49,7 @@ def of(round: Round, commits: Sequence[Commit]) -> Roster:
             for slot in range(COMPARED_WORDS, 0):
                 if scored >> ~slot & 1:
                     cells[slot, maker, 0].append(Member(phone, mark, 1))
-    plan = Plan(round, (Cell(slot, maker, str(cell), own) for (slot, maker, cell), own in cells.items()))
-    return Roster(plan, [f"{commit.owner}/{commit.sequence}" for commit in commits], places)
+    places |= {mark: (place, 0) for place, mark in enumerate(noises.values(), len(commits))}
+    listed = (Cell(slot, maker, str(cell), own) for (slot, maker, cell), own in cells.items())
+    keys = [f"{commit.owner}/{commit.sequence}" for commit in commits]
+    return Roster(Plan(round, listed, noises), keys + [records.OF_HOLDER + maker for maker in noises], places)

@@ -1,8 +1,9 @@
 """From one layer's cells and shares to its mean, and what each maker's buckets showed. No I/O."""
 
 import itertools
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -34,10 +35,12 @@ def cells_of(bucket: Bucket) -> list[int]:
 def dropped(judged: Iterable[Judged]) -> tuple[Dropped, ...]:
     groups = defaultdict[tuple[str, str], list[Bucket]](list)
     for one in judged:
-        if one.fate not in APPLIED:
+        if one.fate not in APPLIED and one.bucket.weights:
             groups[one.bucket.maker, one.fate].append(one.bucket)
     return tuple(
-        Dropped(*key, sum(each.size for each in own), tuple(sorted(itertools.chain(*map(cells_of, own)))))
+        Dropped(
+            *key, sum(len(each.weights) for each in own), tuple(sorted(itertools.chain(*map(cells_of, own))))
+        )
         for key, own in sorted(groups.items())
     )
 
@@ -93,3 +96,33 @@ def unmask(
     mean /= np.float32(weight)
     applied = (cell for one in judged if one.fate in APPLIED for cell in cells_of(one.bucket))
     return Unmasked(opening, mean, names.digest(cells.codes(applied)))
+
+
+def unmask_noised(
+    round: Round,
+    layer: int,
+    frame: arithmetic.Frame,
+    buckets: Sequence[Bucket],
+    cells: CellTotals,
+    noises: Mapping[str, names.Bytes | None],
+    shares: Shares,
+) -> Unmasked:
+    """Under a budget. For the mean it gives the total, in deviations of all makers' noise together."""
+
+    def total_of(bucket: Bucket) -> names.Bytes | None:
+        noise, own = noises[bucket.maker], cells_of(bucket)
+        if noise is None or cells.phones(own) != len(bucket.weights):
+            return None
+        total = bytearray(noise)
+        if own:
+            arithmetic.fold(total, cells.codes(own), frame.bits)
+        return total
+
+    total, judged = Opener(round, layer, frame, shares).open_noised(buckets, total_of)
+    applied = [one.bucket for one in judged if one.fate in APPLIED]
+    pooled = {one.maker: Pooled(len(one.weights), 0.0, 0, None) for one in applied if one.weights}
+    opening = Opening(pooled, dropped(judged))
+    if not pooled:
+        return Unmasked(opening, None, "")
+    total /= np.float32(math.sqrt(len(applied)))
+    return Unmasked(opening, total, names.digest(cells.codes(itertools.chain(*map(cells_of, applied)))))

@@ -165,6 +165,7 @@ class Reporter:
             + server_warnings.shared(absences.shared_names(view))
             + distrust
             + of_holders
+            + book.scheme.warnings()
             + mask_reports.warnings(history)
             + [mask_reports.OUTDATED] * book.scheme.is_outdated
             + ([useless] if useless else [])

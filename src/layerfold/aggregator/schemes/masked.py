@@ -14,6 +14,7 @@ from layerfold.aggregator.masking import drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Scheme, Sealed, Start
+from layerfold.aggregator.state.commits import Commit
 from layerfold.aggregator.state.digest import Final
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
@@ -24,6 +25,7 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.masks import arithmetic, body, opening, plan, scales, terms
+from layerfold.masks.committee import Offer
 from layerfold.masks.figures import Scores
 from layerfold.protocol import names, records
 from layerfold.protocol.masking import MaskSettings, Opening
@@ -91,11 +93,16 @@ class MaskedScheme(Scheme[CellTotals]):
         earlier = last.round.terms.holders if last else ()
         offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles)
         keys = drawing.usable_keys(view.config, greetings)
-        drawn = drawing.draw_up(view, self._start, self.policy, self._masks, offers, keys)
+        drawn = await self._draw_up(view, offers, keys)
         await self._services.ledger.write(
             transactions.terms(view, _Terms(drawn).name, msgspec.msgpack.encode(drawn))
         )
         return True
+
+    async def _draw_up(
+        self, view: View, offers: tuple[Offer, ...], keys: dict[str, dict[str, str]]
+    ) -> drawing.Drawn:
+        return drawing.draw_up(view, self._start, self.policy, self._masks, offers, keys)
 
     async def catch_up(self, view: View) -> None:
         if not view.has_terms:
@@ -190,11 +197,14 @@ class MaskedScheme(Scheme[CellTotals]):
         if self._keys is None and sealed.counts.phones:
             round = self._terms.round
             self._cohort = await compute(lambda: Cohort.of(sealed.receipts.whole(), len(self.layers)))
-            listed = await compute(lambda: roster.of(round, sealed.receipts.commits))
+            listed = await compute(lambda: self._roster(sealed.receipts.commits))
             self._keys = Keys(round, listed, *self._services)
         if keys := self._keys_to_open():
             await keys.certify(sealed.view)
         return Final(self.number, sealed.counts, [], "")
+
+    def _roster(self, commits: Sequence[Commit]) -> roster.Roster:
+        return roster.of(self._terms.round, commits)
 
     def _keys_to_open(self) -> Keys | None:
         """A round that is being reverted opens nothing, and so needs no holder."""

@@ -2,9 +2,9 @@
 
 import logging
 from collections.abc import Callable
-from functools import partial
 
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
+from layerfold.aggregator.schemes.noised import NoisedScheme
 from layerfold.aggregator.schemes.plain import PlainScheme
 from layerfold.aggregator.schemes.private import PrivateScheme
 from layerfold.aggregator.schemes.scheme import AnyScheme, Start
@@ -13,6 +13,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.holder.client import Holders
 from layerfold.learning.state import LearningState, decode_state, initial_state
+from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -51,10 +52,17 @@ class Schemes:
             return make(Start(settings, base, _only_the_clips(learning, base), failure))
 
     async def _kind(self, view: View, base: Manifest) -> Callable[[Start], AnyScheme]:
-        budget = view.round.settings.budget
+        budget, masks = view.round.settings.budget, view.round.settings.masking
         turns = await self.turn_files.read(base.privacy.turns if budget and base.privacy else ())
-        if budget:
-            return partial(PrivateScheme, budget=budget, turns=turns, files=self.turn_files, key=self._key)
-        if masks := view.round.settings.masking:
-            return partial(MaskedScheme, masks=masks, view=view, services=self._services)
-        return PlainScheme
+
+        def make(start: Start) -> AnyScheme:
+            if not budget:
+                return MaskedScheme(start, masks, view, self._services) if masks else PlainScheme(start)
+            private = start, PrivateRound(budget, base, start.learning, turns), self.turn_files
+            return (
+                NoisedScheme(*private, masks, view, self._services)
+                if masks
+                else PrivateScheme(*private, self._key)
+            )
+
+        return make

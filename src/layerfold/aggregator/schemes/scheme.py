@@ -21,6 +21,7 @@ from layerfold.learning.optimiser import Step
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
+from layerfold.privacy import worth
 from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Manifest, Profile, Receipt
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import Spending
@@ -154,6 +155,17 @@ class Scheme(ABC, Generic[TotalT]):
     async def prepare(self, view: View) -> bool:
         """The leader's work while it is not prepared. Return whether that changed the ledger."""
         return False
+
+    def lead(self, view: View) -> None:
+        """The leader's work while the round is open, at each of its steps. It must not wait."""
+
+    def warnings(self) -> list[str]:
+        """For `status`."""
+        return []
+
+    def quorum(self, least_phones: int) -> int:
+        """Q. A privacy budget can raise it above the setting."""
+        return max(self.settings.quorum, worth.layer_quorum(least_phones, len(self.layers)))
 
     async def catch_up(self, view: View) -> None:
         """Read from the ledger what this view names, before `follow`."""

@@ -11,7 +11,6 @@ from layerfold.aggregator.state.commits import Commit, Receipts
 from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
 from layerfold.aggregator.state.round_clock import RoundClock
 from layerfold.aggregator.state.view import View
-from layerfold.privacy import worth
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Round
 
@@ -150,8 +149,7 @@ class Book:
 
     @property
     def quorum(self) -> int:
-        """Q. A privacy budget can raise it above the setting."""
-        return max(self.settings.quorum, worth.layer_quorum(self.least_phones, len(self.open_layers)))
+        return self.scheme.quorum(self.least_phones)
 
     @property
     def lacking(self) -> int:

@@ -181,11 +181,22 @@ class Phone:
         if isinstance(answer, ComeBack) or not self._needs_masks(answer):
             return answer
         try:
-            return bound(answer, await self.terms(answer))
+            await self._require_a_turn(round := await self.terms(answer), takes_it=False)
+            return bound(answer, round)
         except Refusal as refusal:
             if refusal.reason is not Reason.NOT_FOUND:
                 raise
             return ComeBack("round_closing", answer.next_check_in_s, answer.next_check_in_s)
+
+    async def _require_a_turn(self, round: terms.Round, takes_it: bool) -> None:
+        assert self.masking
+        if (most := self._required) and not await self._world.aside(
+            self.masking.affords, round, most, takes_it
+        ):
+            raise NotPrivate(
+                f"by this phone's own count, round {round.terms.round} would take it past an epsilon of "
+                f"{most.epsilon:g}"
+            )
 
     def _needs_masks(self, given: Invitation | str) -> bool:
         is_required = self.masking is not None and self.masking.is_required
@@ -456,17 +467,19 @@ class Phone:
         examples: int,
         scores: Mapping[int, Score | None],
     ) -> bytes:
+        self._require_privacy(invitation)
         key = await self._world.aside(fingerprint, invitation, deltas, examples, scores)
         if key not in self._masked.setdefault(model := invitation.base.model, {}):
             round, manifest = await self.terms(invitation), await self.manifest(invitation)
             gains = {
                 index: await self._small_file(invitation, files.scales.name, files.scales.size_bytes)
                 for index, files in enumerate(manifest.layers)
-                if files.scales and index in deltas
+                if files.scales and index in deltas and not round.terms.budget
             }
             assert self.masking
             given = invitation, round, manifest.layout, gains, deltas, examples, scores
             body = await self._world.aside(self.masking.encode, *given)
+            await self._require_a_turn(round, takes_it=True)
             self._masked[model] = {key: self._masked[model].get(key, body)}
         return self._masked[model][key]
 
@@ -504,7 +517,7 @@ class Phone:
             body = await self._world.aside(Body, [Piece(memoryview(body))])
         if self._needs_masks(invitation) and not body.is_masked:
             raise terms.NotMasked("this body has no masks, so it was not sent: make it with `encode`")
-        if _is_private(invitation):
+        if _is_private(invitation) and not body.is_masked:
             await self._world.aside(body.make_private)
         return await upload.upload(
             self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)

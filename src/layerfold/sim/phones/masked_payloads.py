@@ -14,8 +14,8 @@ import numpy as np
 from blake3 import blake3
 
 from layerfold.client.body import Piece
-from layerfold.masks import arithmetic, body, envelope, figures, sharing
-from layerfold.masks.terms import Round
+from layerfold.masks import arithmetic, body, envelope, figures, noise, sharing
+from layerfold.masks.terms import SCORES, Round
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Receipt
 from layerfold.support import files
@@ -57,6 +57,9 @@ class MaskedPool:
         rng = np.random.default_rng([layer, variant])
         plain = rng.standard_normal(arithmetic.padded(frame.values), np.float32)
         plain *= arithmetic.MODULUS / _BUCKET_DEVIATIONS / round.terms.most_phones**0.5
+        if round.terms.budget:
+            steps = noise.steps_a_layer(round, min(round.terms.makers), layer, round.terms.most_layers)
+            plain *= steps * arithmetic.MODULUS / 2**bits / np.linalg.norm(plain)
         codes, negative = bytearray(round.code_bytes(layer)), bytearray(round.code_bytes(layer))
         key = frame.mask(memoryview(codes), plain.astype(np.int32), rng.bytes(32))
         for _ in range(bits):  # times 2^bits - 1
@@ -73,6 +76,8 @@ class MaskedPool:
     def pieces(self, phone: str, sender: envelope.Sender, layers: Sequence[int]) -> list[Piece]:
         sent = {layer: self._sent(phone, layer) for layer in sorted(layers)}
         rows = {layer: np.append(self.round.packing.pack(key), _FIGURES) for layer, (key, _) in sent.items()}
+        if SCORES in self.round.noised_slots:
+            rows[SCORES] = np.zeros(self.round.row_words(SCORES), np.uint64)
         first = memoryview(body.padded(envelope.seal(self.round, sender, rows)))
         return [Piece(first), *(Piece(codes) for _, codes in sent.values())]
 

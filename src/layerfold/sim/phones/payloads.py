@@ -104,8 +104,9 @@ class PayloadSource:
         if not (invitation.terms and (own := client.masking)):
             return self.assemble(phone.name, layers, phone.examples)
         pool = self._masked_pool(await client.terms(invitation))
-        sender = Sender(own.voucher, own.key, phone.profile.device_class, phone.examples)
-        return Assembled(pool.pieces(phone.name, sender, layers), tuple(layers), phone.examples)
+        examples = 1 if invitation.private_layers else phone.examples
+        sender = Sender(own.voucher, own.key, phone.profile.device_class, examples)
+        return Assembled(pool.pieces(phone.name, sender, layers), tuple(layers), examples)
 
     def assemble(self, phone: str, layers: Sequence[int], examples: int) -> Assembled:
         metadata, entries, parts, position = {}, {}, [], 0

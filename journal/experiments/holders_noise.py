@@ -1,0 +1,105 @@
+"""The narrow study with each maker's noise: python -m journal.experiments.holders_noise NAME=VALUE...
+
+The terms' sizes, the holders' draws and masks, the opening, the step and the account are the product's. Only
+the phones are not masked one by one: a maker's are added as floats, given the error of as many cuts, and
+masked once. `real_text.py --long --only private` is the same run with the servers' noise.
+"""
+
+import json
+import math
+import sys
+from collections import Counter
+
+import msgspec
+import numpy as np
+
+from benchmarks.study import suite
+from benchmarks.study.private import Private
+from benchmarks.study.run import Run
+from layerfold.holder.noise import Draws, _derived
+from layerfold.masks import arithmetic, noise, terms
+from layerfold.protocol.masking import LEAST_PHONES
+from layerfold.sim.phones.population import MAKERS
+from tests.kit.masked import Parties
+
+OWN = {"bits": 0, "restarts": 0.0, "alone": 1}
+"""`bits` in place of the product's. A holder's chance of a restart in a round. Whether a small bucket's noise
+is still opened."""
+
+
+class Noised(Private):
+    def __init__(self, run, own):
+        super().__init__(run)
+        self.own, self.rng, self.fates = own, np.random.default_rng(run.seed), Counter()
+        self.parties, self.draws = Parties(1, MAKERS), {maker: Draws(maker) for maker in MAKERS}
+        self.makers = np.array([maker for maker, _ in self.fleet.kinds])
+
+    def terms(self):
+        private, layout, phones = self.server.private, self.engine.layout, self.run.phones
+        schedule = noise.schedule(private.period, layout)
+        self.bits = self.own["bits"] or noise.bits(schedule, len(private.layers), phones / 2, phones / 9)
+        budget = terms.BudgetTerms(8, 1e-7, schedule, private.place, dict.fromkeys(MAKERS, (6, 6)))
+        return terms.Round.of(
+            noise.under(self.parties.round(layout=layout, bits=self.bits).terms, budget, phones / 2)
+        )
+
+    def uploads(self, number, kinds, tokens):
+        round, layout, luck = self.terms(), self.engine.layout, Private.luck(self, number, len(kinds))
+        frames = {index: round.frame(layout, index, b"") for index in round.noised_layers}
+        whole, noises = np.zeros_like(self.engine.weights), Counter()
+        totals, weights = self.engine.by_layer(whole), np.zeros((len(kinds), self.layers))
+        for maker in MAKERS:
+            if self.rng.random() < self.own["restarts"]:
+                self.draws[maker] = Draws(maker)
+            draw, own = (
+                self.draws[maker].of(round, [self.parties.identities["h0"]]),
+                self.makers[kinds] == maker,
+            )
+            self.luck = lambda *_, own=own: luck[own]
+            trained = super().uploads(number, kinds[own], tokens[own])
+            for index, frame in frames.items():
+                phones, total = (
+                    np.count_nonzero(trained.weights[:, index]),
+                    self.engine.by_layer(trained.total)[index],
+                )
+                if phones < LEAST_PHONES:
+                    self.fates["too_small"] += phones
+                    phones, total = 0, 0 * total
+                if phones or self.own["alone"]:
+                    opened = self.through_the_wire(round, maker, index, frame, draw, total, phones)
+                    self.fates["too_long" if opened is None else "opened"] += phones
+                    if opened is not None:
+                        totals[index] += opened
+                        noises[index] += 1
+                        weights[own, index] = trained.weights[:, index] * bool(phones)
+        for index, count in noises.items():
+            totals[index] /= math.sqrt(count)
+        self.server.private.noise = lambda key, noise_id, index: np.zeros(len(totals[index]))
+        return trained._replace(total=whole, weights=weights, norms=weights, agreements=0 * weights)
+
+    def through_the_wire(self, round, maker, index, frame, draw, total, phones):
+        grain, step = round.terms.makers[maker][index].grain, arithmetic.MODULUS / 2**self.bits
+        period = self.server.private.period
+        kept = 2 * noise.steps_a_layer(round, maker, index, 4) * step * grain / (period.norm << period.shift)
+        steps = kept * np.linalg.norm(total) * noise.DEVIATION / grain / step
+        plain = frame.prepare(np.ascontiguousarray(total), 0, float(steps) or 1).plain
+        cuts = step * math.sqrt(arithmetic.cut_variance(max(0, phones - 1), self.bits))
+        plain += np.rint(self.rng.normal(0, cuts, len(plain))).astype(np.int32)
+        key = frame.mask(codes := memoryview(bytearray(round.code_bytes(index))), plain)
+        arithmetic.fold(codes, draw.codes(index, 0), self.bits)
+        key += arithmetic.draw_key(arithmetic.Stream(_derived(draw._secret, f"mask {index}")))
+        if frame.unmask(opened := np.empty(len(plain), np.float32), codes, key) > noise.most_variance(
+            round, maker, index, phones
+        ):
+            return None
+        return frame.restore(opened) * np.float32(grain / noise.DEVIATION)
+
+
+if __name__ == "__main__":
+    given = {name: json.loads(value) for name, value in (each.split("=") for each in sys.argv[1:])}
+    fields = suite.NARROW | suite.RUNS["private"] | {name: given[name] for name in given.keys() - OWN}
+    training = Noised(msgspec.convert(fields, Run), OWN | given)
+    gain = round(training.train().gain(), 4)
+    print(
+        json.dumps(given | {"gain": gain, "used_bits": training.bits, "fates": training.fates}, default=int)
+    )

@@ -1,0 +1,90 @@
+# Each maker's holder adds its own noise
+
+## The problem
+
+In a [private round](privacy-accounting.md) the aggregators draw the noise from the seal key, so the operator can draw it again and subtract it. In a [masked round](masks.md) the operator opens each
+maker's bucket, so noise that it added afterwards would hide nothing from it. The two were refused together. None of what follows has had an outside review.
+
+## The design
+
+1. The terms state the period's **schedule** (its rounds, the decay λ, and the length L of an update), the round's place in it, and a whole number G for each layer, the *grain*.
+2. Each maker's holder draws `z`, a discrete Gaussian of variance σ² = 2^63. It masks `round((z - floor(λ z_before)) / G)` exactly as a phone masks an update, and splits the key among all holders.
+3. The leader stores that like a commit, and only then invites the maker's phones.
+4. A phone scales its layers so that its integers, each times G, have a norm of at most L. It sends no norm and no number of examples. Its scores are the row that servers would have made of them.
+5. A maker has one bucket on each layer. No holder releases a share for phones without their own maker's noise.
+6. The step sees the sum of the buckets over the root of their number. The plan, turns, account and step are those of any private round (`schemes/budgeted.py`).
+
+## The claim
+
+Fix a phone of maker M. The adversary is the operator, with every key, disk and message, together with at most four of nine holders and every other phone, M's included. M's holder is honest. Its disk may be emptied or put back old at any time, and it may be restarted.
+[One plan](masks-one-plan.md) is assumed to hold, which takes one honest voter that remembers. Compare a run in which the phone sends anything with one in which it sends zeros and no scores, in the same rounds.
+
+- If the operator keeps to the turns and the account, the runs differ by at most the ρ that the manifest states.
+- Whatever it does, they differ by at most the ρ of the app's `max_epsilon`, as long as the phone keeps its file of turns.
+
+Both are computational: they rest on ring-LWE, HPKE, Ed25519, AES and BLAKE3.
+
+## The proof
+
+**1. Under one set of terms, the adversary learns at most one sum that has the phone's layer, and it has M's noise.** The phone accepts only terms whose holders it pins. Four shares say nothing of a key, so any sum needs an honest holder's share.
+That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms. That envelope is sealed to the same offers as the phone's.
+The noise's name cannot come twice either, so it is in no second bucket. A ciphertext outside the plan has a key that is never opened, and is as good as random. Those inside it can be simulated from their sum, as in any masked round.
+Two honest keys in a sum is the case that the lattice was sized for. The cut to the top bits is a public step. So the view follows from `x + round((z - floor(λ z_before)) / G)`, modulo the modulus.
+
+**2. That is a function of a private round's total.** `x` and G are integers, so it equals `round((G x + z - floor(λ z_before)) / G)`. Give the adversary what is inside the brackets, for every draw that M's holder ever makes, opened or not.
+That covers terms that no phone would accept, whose offers are the operator's own, and noise that is opened alone. It can only gain. Wrapping, dropped buckets and the step are then post-processing.
+
+**3. The draws form chains.** A holder makes one draw for a set of terms, from fresh random bytes. It takes back only a draw of the same schedule and layer sizes and of the place before, and forgets that draw as it does so.
+Draws are never stored. So each `z` is in at most two sums: its own, and one at the next place. A restart, with any disk, only ends chains. The operator can start as many chains as it likes, and choose where each goes on, but cannot fork one.
+A second draw under the same terms, after a restart, begins or continues another chain. The phone's update is opened with at most one of the two, by step 1.
+
+**4. Along a chain this is [the seven steps](privacy-accounting.md#the-proof).** Given the past, each sum is a discrete Gaussian shifted by an integer vector `d`, with `‖d[t]‖ ≤ L e[t] + sqrt(D) / (1 - λ)`.
+Here `e[t] = λ e[t-1]`, plus 1 in a turn, and D counts the padding too. Before the phone's first turn on a chain, `d` is 0. The norm `‖G x‖ ≤ L` holds for integers: the phone leaves 2^-16 for float32's error in the rotation, and `sqrt(n) / 2` for rounding.
+
+**5. Several chains cost no more than one.** Every term of `Σ e[t]²` is positive, so leaving out the pairs of turns that lie on different chains only lowers it. Each chain has floors of its own, and k turns touch at most k chains. So a period of T rounds has
+
+    ρ ≤ (L S + sqrt(k D T) / (1 - λ))² / 2σ²  +  k (g B)² / 2σ²
+
+where S² is `Σ e[t]²` for the phone's places, as if on one chain. The last term is the scores: a row of norm at most B, with fresh noise divided by g, by steps 1 and 2.
+
+**6. The cluster's account is unchanged.** L is the period's length less what pays for the extra floors, so the line above is at most the stated ρ when turns are `gap` apart. For the first t rounds, an operator that keeps to the rules has one draw at each place, and the floors are those of one chain.
+A period can so go on while masks are switched on or off: that only ends a chain.
+
+**7. The phone's own account.** Before it hands over a body, the phone adds the turn to its file, works out that line for each schedule it has met, and refuses if the sum passes its limit. Every number in it comes from terms that the holder drew its noise for.
+The bound then holds on every transcript, which is all that the supermartingale of the seven steps needs, even though the operator chooses schedules as it goes.
+
+**Several models.** A holder may see many models' budgets for the same phones, and it checks none of them: it could not, since it cannot know which phones were counted. A chain never crosses models, and each model's noise is its own, so their ρ add.
+Each manifest states only its model's. The phone's account ignores the model's name, which the operator writes, and so bounds the sum.
+
+**Not covered.** Who took part, when and with which layers. A holder resumed twice from a snapshot of its memory, which forks a chain. An app that loses its file of turns starts from nothing. M's holder can be slow or wrong, and the sampler's timing is not hidden.
+
+## Options
+
+| Who adds the noise | Verdict |
+|---|---|
+| Each phone a part | A phone is online once, so the parts must suffice for the fewest that might come. And the operator's own phones add none. |
+| Every holder a fifth, to one bucket of all makers | 1.34 times the noise in place of 3. A prototype gained 0.467 against 0.434. But one hostile phone spoils the whole layer, and a maker must trust four rivals' noise. |
+| **Each maker the whole, to its own bucket** | Chosen. |
+
+| When | Verdict |
+|---|---|
+| After the seal, bound to the bucket | Nothing to store. But an acknowledged update would then depend on one machine. |
+| With the terms, in one transaction | A holder that is down for ten seconds would keep its phones out of the round, and the round might never fill. |
+| **After the terms, maker by maker** | Chosen. The leader asks again every second, and a maker's phones are invited once its noise is stored. |
+
+| What a holder remembers | Verdict |
+|---|---|
+| Nothing: `z` follows from a key and the terms, which name the last round's | My first design, and broken. The operator draws up a thousand terms that all name one round, and the mean of their noise is `-λ z`. |
+| The same, with a synced note of what was taken back | An old disk forgets the note, and a holder cannot tell that its disk is old. |
+| **Only memory** | Chosen. A stolen disk then has no noise either. A restart leaves one draw of one maker in the weights for good. |
+| Take nothing back | No state at all, but the weights then gather one draw in every round. |
+
+A bucket that is too small is dropped, but its noise is opened alone, so that its chain goes on. No bucket is clipped, since the next round takes back the whole noise. One that is longer than honest phones and noise could be, by ten deviations of chance, is dropped.
+
+**Steps and bits use no private figure.** The range allows for the largest maker's phones all agreeing on one layer. The cut's error is never taken back, so the bits are the fewest that keep it below `(1 - λ) σ`, the part of the noise that is not taken back either.
+
+## What I got wrong
+
+- **The noise was taken back in another rotation.** Each round's terms gave new signs to the rotation, and the noise is added after it. So `-λ z_before` landed on other weights than `z_before` had, and doubled the noise where it should have cancelled it.
+  Every test passed, since the checker made the same mistake. The narrow study gained 0.180 in place of 0.439. Under a budget the signs are now fixed. The prototype had modelled only the noise's size.
+- **I first counted the floors once for a period.** An operator can put each turn on a chain of its own.

@@ -1,0 +1,220 @@
+"""A masked round under a privacy budget. Each maker's holder adds the noise, so no server can remove it."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from functools import partial
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from layerfold.aggregator.closing import summarise
+from layerfold.aggregator.closing.failures import Awaiting
+from layerfold.aggregator.masking import drawing, roster, unmasking
+from layerfold.aggregator.masking.cells import CellTotals
+from layerfold.aggregator.masking.keys import Keys
+from layerfold.aggregator.masking.noises import Noises
+from layerfold.aggregator.schemes.budgeted import BudgetedScheme
+from layerfold.aggregator.schemes.masked import MaskedScheme, Services
+from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Scheme, Sealed, Start
+from layerfold.aggregator.schemes.turn_files import TurnFiles
+from layerfold.aggregator.state.commits import Commit
+from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.view import View
+from layerfold.errors import Lost
+from layerfold.learning.fixed_point import Scaled
+from layerfold.learning.state import LearningState
+from layerfold.masks import noise, opening, terms
+from layerfold.masks.committee import Offer
+from layerfold.privacy import noised_scores
+from layerfold.privacy.rounds import PrivateRound
+from layerfold.protocol import names
+from layerfold.protocol.masking import MaskSettings, Opening
+from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Receipt
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.records import Count, Reduced
+from layerfold.protocol.scores import Figures, Trend
+from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.tokens import Caller
+from layerfold.support.clock import now_s
+from layerfold.support.tasks import each
+
+_LATE_S = 10.0
+
+
+class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
+    def __init__(
+        self,
+        start: Start,
+        round: PrivateRound,
+        files: TurnFiles,
+        masks: MaskSettings,
+        view: View,
+        services: Services,
+    ) -> None:
+        goal, makers = start.settings.goal, max(1, view.round.maker_count)
+        self._bucket_phones = goal * max(start.settings.max_maker_share, 1 / makers)
+        if round.period:
+            self._schedule = noise.schedule(round.period, start.base.layout)
+            bits = noise.bits(self._schedule, len(round.layers), self._bucket_phones, goal / makers)
+            masks = replace(masks, bits=max(masks.bits, bits))
+        MaskedScheme.__init__(self, start, masks, view, services)
+        self._spend(round, files)
+        self._noises, self._is_withheld = Noises(self.number, *services), False
+        self._phones = defaultdict[tuple[int, str], int](int)
+        """By layer and maker."""
+        self._score_sums: dict[str, tuple[list[int], int]] | None = None
+        """By maker, with how many phones they are of."""
+        self._drawn_at_s = math.inf
+
+    # Open
+
+    @property
+    def is_prepared(self) -> bool:
+        return self.is_spent or super().is_prepared
+
+    async def _draw_up(
+        self, view: View, offers: tuple[Offer, ...], keys: dict[str, dict[str, str]]
+    ) -> drawing.Drawn:
+        seated = {maker: own for maker, own in keys.items() if maker in view.config.holders}
+        if keys and not seated:
+            raise Awaiting("with a budget each maker needs a key holder of its own name, and none has one")
+        plain = terms.Round((await super()._draw_up(view, offers, seated)).terms).terms
+        before = await summarise.stored(self._services.blobs, self.base.round)
+        centres, budget = summarise.centres(view, before), self.round.budget
+        losses = {maker: noised_scores.loss_range(centres.get(maker)) for maker in seated}
+        stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place, losses)
+        return drawing.Drawn(msgspec.json.encode(noise.under(plain, stated, self._bucket_phones)), seated)
+
+    async def catch_up(self, view: View) -> None:
+        await super().catch_up(view)
+        await self._noises.catch_up(view)
+        if view.has_terms:
+            self._drawn_at_s = min(self._drawn_at_s, now_s())
+
+    def lead(self, view: View) -> None:
+        if self._drawn and view.has_terms and not view.is_ended:
+            self._noises.gather(view, self._drawn.round)
+
+    def end(self, leads: bool) -> None:
+        self._noises.end()
+        super().end(leads)
+
+    def warnings(self) -> list[str]:
+        config, is_late = self._view.config, self._drawn and now_s() > self._drawn_at_s + _LATE_S
+        whys = {
+            "no key holder has their name": config.makers.keys() - config.holders.keys(),
+            "their key holders have not given this round's noise": (
+                self._terms.maker_keys.keys() - self._noises.stored.keys() if is_late else set()
+            ),
+        }
+        return [
+            f"These makers' phones sit out, as {why}: {', '.join(sorted(own))}."
+            for why, own in whys.items()
+            if own
+        ]
+
+    # Invite, check and fold
+
+    def can_invite(self, caller: Caller, request: CheckIn) -> bool:
+        return caller.maker in self._noises.stored and super().can_invite(caller, request)
+
+    def invite(self, draft: Invitation, guest: Guest) -> Invitation:
+        return replace(super().invite(draft, guest), terms=self._terms.name)
+
+    def check(self, ticket: Ticket, digest: str, data: names.Bytes) -> tuple[Receipt, list[Scaled]]:
+        self.round.require_turn(ticket)
+        receipt, layers = super().check(ticket, digest, data)
+        self.round.require_asked(ticket, [one.layer for one in receipt.layers])
+        if roster.has_scores(receipt) != bool(self._schedule.score_grain):
+            raise Refusal(Reason.BAD_LAYOUT, "the round is private, so an update needs its slot of scores")
+        return receipt, layers
+
+    def toward_quorum(self, commit: Table) -> list[int]:
+        makers = (phone.partition("/")[0] for phone in commit.phones)
+        repeated = itertools.chain(*map(itertools.repeat, makers, commit.rows["layers"].tolist()))
+        for key in zip(commit.cells["layer"].tolist(), repeated, strict=True):
+            self._phones[key] += 1
+        found = [0] * len(self.base.layers)
+        for (layer, _), phones in self._phones.items():
+            found[layer] += phones * (self._masks.least_phones <= phones < terms.MOST_PHONES)
+        return found
+
+    # Release
+
+    def _roster(self, commits: Sequence[Commit]) -> roster.Roster:
+        marks = {maker: one.mark for maker, one in self._noises.stored.items()}
+        return roster.of(self._terms.round, commits, marks)
+
+    async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
+        self._is_withheld = sealed.is_withheld
+        return await super().finalise(sealed, compute)
+
+    def _keys_to_open(self) -> Keys | None:
+        return None if self._is_withheld else super()._keys_to_open()
+
+    async def release(
+        self, final: Final, layer: int, total: CellTotals, counted: Count, blank: Reduced, compute: Compute
+    ) -> Released:
+        if not (keys := self._keys_to_open()):
+            return Released(blank, None)
+        round, buckets, is_ended = self._terms.round, keys.plan.buckets[layer], self._view.is_ended
+        if not is_ended and any(total.phones(unmasking.cells_of(one)) != len(one.weights) for one in buckets):
+            raise Lost(f"a sum of layer {layer} does not hold the phones that its receipts name")
+        makers = list(self._noises.stored)
+        codes = await each(makers, lambda maker: self._noises.codes(maker, layer, is_ended))
+
+        def unmask(shares: opening.Shares) -> unmasking.Unmasked:
+            frame, noises = round.frame(self.base.layout, layer, b""), dict(zip(makers, codes, strict=True))
+            return unmasking.unmask_noised(round, layer, frame, buckets, total, noises, shares)
+
+        found, noised, total_hash = await keys.open(
+            layer, is_ended, lambda got: compute(partial(unmask, got))
+        )
+        is_enough = found.phones >= self.quorum(self._view.round.least_phones)
+        return Released(replace(blank, total_hash=total_hash, opening=found), noised if is_enough else None)
+
+    # Record
+
+    async def gather_figures(self) -> None:
+        async def read(shares: opening.Shares) -> dict[str, tuple[list[int], int]]:
+            return {
+                one.maker: (sums, len(one.weights))
+                for one in buckets
+                if len(one.weights) >= self.settings.quorum
+                and (sums := opening.open_figures(self._terms.round, one, shares))
+            }
+
+        keys = self._keys_to_open()
+        if keys and (buckets := keys.plan.buckets.get(terms.SCORES, [])) and self._score_sums is None:
+            self._score_sums = await keys.open(terms.SCORES, self._view.is_ended, read)
+
+    def figures(
+        self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
+    ) -> dict[str, list[Figures | None]]:
+        """The terms fix the ranges, so every publisher reads the same sums alike."""
+
+        def of(maker: str, sums: list[int], phones: int) -> list[Figures | None]:
+            within = noise.score_range(self._terms.round, maker)
+            deviation = noise.DEVIATION / self._schedule.score_grain
+            return noised_scores.read(np.array(sums), deviation, within, self.settings.quorum, phones)
+
+        return {maker: of(maker, *found) for maker, found in (self._score_sums or {}).items()}
+
+    def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
+        return Scheme.learnt(self, advanced, results)
+
+    def outcome(
+        self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int
+    ) -> LayerOutcome:
+        found = (result and result.opening) or Opening()
+        outcome = Scheme.outcome(self, final, layer, honoured, result, quorum)
+        is_applied = outcome.applied and found.phones >= quorum
+        return replace(outcome, applied=is_applied, opened=found.phones, dropped=found.dropped)
+
+    def _noise_key(self, view: View) -> str:
+        """No seal key's, so a round without masks that comes next takes nothing back."""
+        return "holders"

@@ -1,0 +1,209 @@
+"""The noise that holders add: each step of `journal/holders-noise.md` that code could break."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from layerfold.client.masking import Masking
+from layerfold.errors import LayerfoldError
+from layerfold.holder import noise as holder_noise
+from layerfold.holder.noise import Draws
+from layerfold.holder.shelf import require_apart
+from layerfold.masks import account, arithmetic, body, envelope, noise, plan, terms
+from layerfold.masks.opening import Opener
+from layerfold.privacy import accounting, noised_scores
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.privacy import Bound, Budget
+from layerfold.protocol.reasons import Refusal
+from tests.kit.masked import LAYOUT, Operator, Parties, Sent
+
+PARTIES = Parties(3, makers=("h0", "h1"))
+TALLOW = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"l{i}", (1_875_000,)),)) for i in range(4)))
+EIGHT = Budget(epsilon=8, rounds=30)
+
+
+def round_at(place, budget=EIGHT, layout=LAYOUT, version=1, phones=40, **changes):
+    schedule = noise.schedule(accounting.plan(budget, None, layout, version), layout)
+    stated = terms.BudgetTerms(budget.epsilon, budget.delta, schedule, place, {"h0": (6, 6), "h1": (6, 6)})
+    return terms.Round.of(noise.under(PARTIES.round(layout=layout, bits=12, **changes).terms, stated, phones))
+
+
+def draw_of(draws, round, maker="h0"):
+    return draws.of(round, [PARTIES.identities[maker]])
+
+
+class Noised(Operator):
+    """It has every key that an operator has, and h0's noise as its holder gave it."""
+
+    def __init__(self, round, draws):
+        super().__init__(PARTIES, round)
+        self.draw = draw = draw_of(draws, round)
+        upload = body.Upload(envelope.Head(round, draw.envelope), draw.envelope, {})
+        self.sent[draw.mark] = Sent("h0", envelope.NOISE, {}, upload)
+
+    def plan(self):
+        cells = [plan.Cell(*cell, members) for cell, members in self.cells.items()]
+        return plan.Plan(self.round, cells, {"h0": self.draw.mark})
+
+    def total(self, index=1):
+        def total_of(bucket):
+            pieces = holder_noise.pieces(self.frames[index].values)
+            total = bytearray(b"".join(self.draw.codes(index, piece) for piece in pieces))
+            for name in bucket.cells:
+                arithmetic.fold(total, self.sums[index, "h0", name], 12)
+            return total
+
+        opener = Opener(self.round, index, self.frames[index], self.shares(index))
+        total, judged = opener.open_noised(self.plan().buckets[index], total_of)
+        return total, [one.fate for one in judged]
+
+
+def test_with_every_key_of_the_operator_a_bucket_has_its_whole_noise_and_the_next_takes_most_back(
+    monkeypatch,
+):
+    monkeypatch.setattr(holder_noise, "PIECE_VALUES", arithmetic.TILE)
+    draws, left = Draws("h0"), []
+    for place in 0, 1:
+        operator = Noised(round_at(place), draws).play("h0", 40, coherence=1)
+        schedule, (total, fates) = operator.round.terms.budget.schedule, operator.total()
+        sent = sum(one.deltas.get(1, 0) for one in operator.sent.values())
+        sent *= schedule.length / math.sqrt(2) / noise.DEVIATION
+        assert fates == ["opened"] and abs((total - sent) @ sent) < 8 * np.linalg.norm(sent)
+        left.append(total - sent)
+    decay = schedule.decay / 1024
+    assert [each.var() for each in left] == pytest.approx([1, 1 + decay**2], rel=0.06)
+    assert (left[1] + decay * left[0]).var() == pytest.approx(1, rel=0.06)
+
+
+def test_no_draw_is_taken_back_twice_so_many_next_rounds_do_not_average_to_it():
+    draws = Draws("h0")
+    first = Noised(round_at(0), draws).total()[0]
+    others = [round_at(1, version=2), round_at(1, scope="other"), round_at(2), round_at(1), round_at(1)]
+    cosines = [np.corrcoef(first, Noised(each, draws).total()[0])[0, 1] for each in others]
+    assert [abs(cosine) > 0.05 for cosine in cosines] == [False, False, False, True, False]
+
+
+def test_a_holder_repeats_its_bytes_and_one_that_restarted_cannot_go_on_with_them():
+    round, draws, restarted = round_at(0), Draws("h0"), Draws("h0")
+    first = draw_of(draws, round)
+    assert draw_of(draws, round).envelope == first.envelope
+    assert draws.named(round.digest, first.mark).codes(0, 0) == first.codes(0, 0)
+    second = draw_of(restarted, round)
+    with pytest.raises(Refusal, match="no longer"):
+        restarted.named(round.digest, first.mark)
+    with pytest.raises(Refusal, match="twice"):
+        require_apart([plan.Roll("h0", (envelope.NOISE,), one.mark) for one in (first, second)])
+    for wrong in (
+        lambda: first.codes(2, 0),
+        lambda: first.codes(0, 1),
+        lambda: draw_of(draws, PARTIES.round()),
+    ):
+        with pytest.raises(Refusal, match="bad_request"):
+            wrong()
+
+
+def test_no_holder_opens_phones_without_their_own_makers_noise():
+    operator = Noised(round_at(0), Draws("h0")).play("h0", 12).play("h1", 12)
+    noised, bare = operator.plan().buckets[0]
+    borrowed = plan.Roll("h1", (envelope.NOISE, *bare.roll.phones), operator.draw.mark + bare.roll.marks)
+    few = plan.Roll("h0", noised.roll.phones[:2], noised.roll.marks[:32])
+    shares = operator.shelf(2).release(0, [noised.roll, bare.roll, borrowed, few], PARTIES.makers).shares
+    assert bare.flaw == "no_noise" and list(map(bool, shares)) == [True, False, False, False]
+
+
+def test_noise_needs_any_one_pinned_key_of_its_makers_holder():
+    round, own, other = round_at(0), PARTIES.identities["h0"], PARTIES.identities["h1"]
+
+    def sender(*identities):
+        return envelope.Head(round, Draws("h0").of(round, identities).envelope).sender({}, PARTIES.pins)
+
+    assert sender(own, other)[:2] == sender(other, own)[:2] == ("h0", envelope.NOISE)
+    with pytest.raises(Refusal, match="bad_token"):
+        sender(other)
+
+
+def test_a_phone_that_sends_far_more_than_its_bucket_could_has_it_dropped():
+    operator = Noised(round_at(0, phones=4000), Draws("h0")).play("h0", 12, layers=[1])
+    sender = PARTIES.sender("h0", "hostile")
+    content = body.of_delta(operator.round, "h0", sender, 1, operator.frames[1], np.ones(19_200), 1)
+    operator.count(
+        "h0", "hostile", body.encode(operator.round, sender, {1: content._replace(plain=400 * content.plain)})
+    )
+    assert operator.total()[1] == ["too_long"]
+
+
+@pytest.mark.parametrize("phones", [10, 100_000, 10**8])
+@pytest.mark.parametrize("layers", [[0], [0, 1]])
+def test_the_integers_that_a_phone_masks_are_within_the_schedules_length(phones, layers):
+    round, rng = round_at(0, phones=phones), np.random.default_rng(0)
+    shapes = rng.standard_normal, np.ones, lambda size: np.eye(1, size)[0], lambda size: np.full(size, np.nan)
+    for shape, scale in itertools.product(shapes, [0, 1e-30, 1e-12, 1, 1e15, 1e30]):
+        squares = 0
+        for index in layers:
+            frame = round.frame(LAYOUT, index, b"")
+            plain = body.of_delta(
+                round, "h0", None, index, frame, scale * shape(frame.values), len(layers)
+            ).plain
+            squares += int((plain.astype(np.int64) ** 2).sum()) * round.terms.makers["h0"][index].grain ** 2
+        assert squares <= (most := round.terms.budget.schedule.length**2)
+        assert squares > 0.99 * most or phones > 10 or scale != 1 or shape is shapes[-1]
+
+
+def turns_at(schedule, places):
+    return [account.Turn(str(at), place, schedule) for at, place in enumerate(places)]
+
+
+@pytest.mark.parametrize("layout", [LAYOUT, TALLOW])
+@pytest.mark.parametrize(
+    ("rounds", "turns"), [(1, 3), (10, 3), (1000, 1), (1000, 3), (500, 500), (52_560, 132)]
+)
+def test_a_phone_that_takes_every_turn_counts_no_more_than_the_cluster_states(layout, rounds, turns):
+    period = accounting.plan(Budget(epsilon=8, rounds=rounds, turns=turns), None, layout, 1)
+    schedule, places = noise.schedule(period, layout), range(0, rounds, period.gap)
+    assert 0.99 < account.rho(turns_at(schedule, places)) / accounting.spent_rho(period, rounds) <= 1
+    same = replace(period, norm=schedule.length, shift=0, values=schedule.values)
+    assert all(accounting.spent_rho(same, done) <= accounting.spent_rho(period, done) for done in (1, rounds))
+
+
+def test_a_phones_count_is_the_norm_of_its_shifts_for_any_turns():
+    schedule = replace(round_at(0).terms.budget.schedule, rounds=9, score_grain=0)
+    undo = np.linalg.inv(np.eye(9) - schedule.decay / 1024 * np.eye(9, k=-1))
+    for places in itertools.product(range(9), repeat=3):
+        exact = (schedule.length * np.linalg.norm(undo[:, places].sum(axis=1))) ** 2 / 2**64
+        assert exact <= account.rho(turns_at(schedule, places)) <= 1.001 * exact
+
+
+def test_epsilon_is_above_what_another_library_composes_from_the_terms_own_numbers():
+    """`journal/experiments/privacy_reference.py` prints the figures, by Google's `dp-accounting`."""
+    schedule = noise.schedule(accounting.plan(EIGHT, None, TALLOW, 1), TALLOW)
+    assert (schedule.decay, schedule.length, schedule.score_grain * noised_scores.BOUND) == (
+        837,
+        1228066837,
+        531570607,
+    )
+    for places, renyi, exact in [
+        ((0, 10, 20), 7.99936, 7.55886),
+        ((0, 1, 2), 12.26815, 11.62049),
+        ((7,), 3.96125, 3.73049),
+    ]:
+        ours = accounting.epsilon_of(account.rho(turns_at(schedule, places)), 1e-7)
+        assert exact < renyi <= ours <= 1.001 * renyi
+
+
+def test_a_phone_refuses_turns_that_come_too_soon_or_too_often_and_remembers_them(tmp_path):
+    def affords(round, takes_it=True):
+        own = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), "", turns_file=tmp_path / "app" / "turns")
+        return own.affords(round, Bound(8, 1e-7), takes_it)
+
+    assert all(affords(round_at(place), takes_it=False) for place in range(9))
+    first = round_at(0)
+    assert affords(first) and affords(round_at(10)) and not affords(round_at(11))
+    assert affords(round_at(20)) and affords(first)
+    assert not affords(round_at(0, version=31)) and not affords(round_at(0, model="other", scope="1"))
+    (tmp_path / "app" / "turns").write_text("[")
+    with pytest.raises(LayerfoldError, match="saved turns"):
+        affords(first)

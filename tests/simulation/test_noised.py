@@ -1,0 +1,242 @@
+"""Masked rounds under a budget. The world works out each step again from the holders' secrets."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from layerfold.aggregator.reports.status import Reporter
+from layerfold.protocol import records
+from layerfold.protocol.messages import CheckIn, ComeBack, Compare
+from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
+from layerfold.storage import garbage
+from tests.kit.masked_world import MASKS
+from tests.kit.noised_world import BUDGET, NoisedStorm, noised_rounds, simulated
+from tests.simulation.storm import EndingStorm
+from tests.simulation.world import PROFILE, World, counted, simulate, token, why_late
+
+
+async def fill(world, phones=4, maker="acme", layers=(1, 2), name="", **how):
+    await world.until(lambda: maker in world.noises(), what=f"{maker}'s noise")
+    for at in range(phones):
+        update = world.update(f"{name or maker}{world.history.round.number}-{at}", layers, maker=maker, **how)
+        await counted(world.servers[at % len(world.servers)], update)
+
+
+async def played(world, **how):
+    number = world.history.round.number
+    await world.until(lambda: len(world.noises()) == 2)
+    await fill(world, **how)
+    return await world.published(number)
+
+
+async def check_in(server, phone, maker="acme"):
+    await server.process.start(server.core.tracker.fresh())
+    return await server.process.start(
+        server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=True))
+    )
+
+
+async def status(server):
+    return await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+
+
+def fates(manifest, layer=2):
+    outcome = manifest.round.layers[layer]
+    return outcome.applied, outcome.opened, [(one.maker, one.why, one.phones) for one in outcome.dropped]
+
+
+def takes_back(world, number, maker="acme"):
+    taken = world.opened_noise(number, 2, maker)[1]
+    return taken and taken == world.opened_noise(number - 1, 2, maker)[0]
+
+
+@simulated
+async def test_a_period_runs_to_its_end_with_turns_and_each_round_takes_back_the_last_ones_noise(world):
+    server, *_ = await world.start(servers=4, aggregator={"bookkeepers": 1})
+    for number in range(1, 7):
+        await world.until(lambda: "acme" in world.noises())
+        answer = await check_in(server, "acme1-0")
+        assert isinstance(answer, ComeBack) == (number in (2, 3))
+        if number == 2:
+            assert await server.deliver(world.update("acme1-0", (1, 2))) == "forbidden"
+            assert await server.deliver(world.update("low", (0, 2))) == "bad_layout"
+            await fill(world, 2, "bolt", [2])
+        assert fates(await played(world, phones=3 if number == 2 else 4))[0]
+    assert fates(world.history.manifests[2]) == (True, 3, [("bolt", "too_small", 2)])
+    assert all(takes_back(world, number, maker) for number in range(2, 7) for maker in ("acme", "bolt"))
+    assert (answer.private_layers, answer.budget.epsilon) == ((1, 2), 50)
+    await asyncio.sleep(30)
+    assert isinstance(await check_in(server, "late"), ComeBack) and 7 not in world.rounds
+    assert 49.9 < (seen := await status(server)).privacy.epsilon <= 50 and "spent" in seen.waiting_for
+    world.configure(settings=replace(world.config.settings, privacy="off"))
+    await world.published(7)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+@simulated
+async def test_a_holder_that_restarts_loses_no_update_and_takes_nothing_back(world, is_wiped):
+    await world.start()
+    await played(world)
+    await fill(world, 2, name="early")
+    world.holders["acme"].is_up = False
+    world.servers.pop(0).crash()
+    await fill(world, 2)
+    assert fates(await world.published(2)) == (True, 4, []) and takes_back(world, 2)
+    world.holders["acme"].start(is_wiped=is_wiped)
+    await played(world)
+    await played(world)
+    assert (
+        world.opened_noise(3, 2, "acme")[1] is None and takes_back(world, 3, "bolt") and takes_back(world, 4)
+    )
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("when", ["before", "late"])
+@simulated
+async def test_a_leader_that_stalls_with_a_makers_noise_in_hand_stores_no_second(world, when, restarts):
+    first, second = await world.start(makers=["acme"])
+    await world.until(world.noises)
+    trap = first.link.trap("noise", when)
+    await fill(world)
+    await trap.sprung.wait()
+    first.pause()
+    if restarts:
+        world.holders["acme"].start()
+    await world.until(lambda: second.is_leader and world.noises())
+    await trap.release()
+    first.resume()
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+    assert bool(takes_back(world, 2)) != restarts
+
+
+@pytest.mark.parametrize("call", ["noise", "codes"])
+@simulated
+async def test_a_silent_holders_phones_sit_out_until_it_answers_and_rounds_go_on(world, call):
+    server, _ = await world.start(goal=6)
+    await world.until(lambda: len(world.noises()) == 2)
+    world.holders["bolt"].silent_on = call
+    for number in 1, 2:
+        await fill(world, 6)
+        assert fates(await world.published(number)) == (True, 6, [])
+    await asyncio.sleep(20)
+    assert isinstance(await check_in(server, "b", "bolt"), ComeBack) and (await check_in(server, "a")).terms
+    assert any("noise: bolt" in warning for warning in (await status(server)).warnings)
+    world.holders["bolt"].silent_on = None
+    await fill(world, 3, "bolt")
+    assert (await check_in(world.servers[1], "c", "bolt")).terms
+    assert not any("noise" in warning for warning in (await status(server)).warnings if "sit out" in warning)
+    await fill(world, 3)
+    assert fates(await world.published(3)) == (True, 6, [])
+
+
+@pytest.mark.parametrize("reverts", [False, True])
+@simulated
+async def test_a_round_that_is_ended_thin_or_reverted_opens_nothing_and_costs_nothing(world, reverts):
+    await world.start()
+    first = await played(world)
+    world.configure(is_public=True, settings=replace(world.config.settings, simulated_phones=True))
+    await fill(world)
+    await asyncio.sleep(30)
+    assert 2 not in world.history.manifests
+    world.configure(ended_round=2, revert=records.Revert("id", 2, world.history.refs[0]) if reverts else None)
+    ended = await world.published(2)
+    assert (ended.privacy.rho, ended.privacy.rounds, fates(ended)[0]) == (first.privacy.rho, 1, False)
+    assert world.rounds[2].digest not in {key[0] for key in world.opened}
+    await played(world)
+    assert world.opened_noise(3, 2, "acme")[1] is None, (
+        "round 2 had taken round 1's back, for all a holder knows"
+    )
+
+
+@simulated
+async def test_a_revert_after_the_seal_is_paid_for(world):
+    await world.start()
+    for holder in world.holders.values():
+        holder.silent_on = "release"
+    await fill(world)
+    await world.until(lambda: world.history.landed["votes"])
+    world.configure(ended_round=1, revert=records.Revert("id", 1, world.history.refs[0]))
+    assert (reverted := await world.published(1)).reverted_to == 0 and reverted.privacy.rho > 0
+
+
+@simulated
+async def test_noise_that_no_disk_has_costs_only_its_makers_bucket_once_the_round_is_ended(world):
+    server, _ = await world.start(goal=7)
+    await fill(world, 3, "bolt")
+    world.history.allows_loss = True
+    world.may_drop |= {"lost"}
+    names = garbage.live_sums(world.ledger.read(records.ENVELOPES + "noise/bolt"))
+    for node in world.storage.nodes:
+        world.storage.remove(node, names)
+    await fill(world)
+    await asyncio.sleep(60)
+    assert "end-round" in await why_late(server) and 1 not in world.history.manifests
+    world.configure(ended_round=1)
+    assert fates(await world.published(1)) == (True, 4, [("bolt", "lost", 3)])
+
+
+@simulated
+async def test_masks_go_off_and_on_within_a_period_and_no_noise_crosses_over(world):
+    [server] = await world.start(servers=1)
+    masked = world.config.settings
+    world.configure(settings=replace(masked, masks="off"))
+    await played(world)
+    world.configure(settings=masked)
+    await server.process.start(server.core.tracker.fresh())
+    private = server.core.tracker.state.book.scheme
+    fresh = private.round.noise(private._key, "id", 2)
+    private.round._last_noise_id = ""
+    assert (fresh == private.round.noise(private._key, "id", 2)).all()
+    assert await server.deliver(World.update(world, "acme1-0", [2])) == "forbidden"
+    world.configure(ended_round=2)
+    await world.published(2)
+    assert (await played(world)).privacy.rounds == 3 and world.opened_noise(3, 2, "acme")[1] is None
+
+
+@simulated
+async def test_a_budget_comes_after_masked_rounds_that_left_scales_and_a_maker_without_a_seat_sits_out(world):
+    [server] = await world.start(servers=1, privacy="off", masks=MASKS)
+    seats = {name: seat for name, seat in world.config.holders.items() if name != "bolt"}
+    await counted(server, world.update("first", (1, 2)))
+    world.configure(
+        settings=replace(world.config.settings, privacy=BUDGET, masks=replace(MASKS, bits=16)), holders=seats
+    )
+    for at in range(3):
+        await counted(server, world.update(f"p{at}", (1, 2)))
+    assert (await world.published(1)).layers[2].scales
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+    assert isinstance(await check_in(server, "b", "bolt"), ComeBack)
+    assert any("their name: bolt" in warning for warning in (await status(server)).warnings)
+
+
+@simulated
+async def test_scores_and_comparisons_have_their_makers_noise(world):
+    await world.start(goal=30)
+    refs = world.history.refs
+    world.configure(
+        comparison=Comparison(2, replace(refs[0], version=1), refs[0], 60, "float32"), ended_round=1
+    )
+    await world.published(1)
+    report = {BASE: Score(4, 0.25, 0.5, 0.125, 0.25), 0: Score(4, 0, 0), 1: Score(3.75, 0, 0)}
+    compare = Compare((refs[1], refs[0]), "float32")
+    file = (await played(world, phones=30, report=report, compare=compare)).round.scores
+    found = msgspec.json.decode(world.storage.find(file.name), type=RoundScores)
+    own, compared = found.base.makers["acme"], found.compared.makers["acme"]
+    for estimate, truth in (own.loss, 4), (own.top3, 0.5), (own.words.top1, 0.125), (compared.loss, -0.25):
+        assert abs(estimate.mean - truth) < 2 * estimate.margin
+    assert abs(own.loss.mean - 4) > 0.001 and own.loss.margin < 1 and list(found.base.makers) == ["acme"]
+
+
+class NoisedEndingStorm(NoisedStorm, EndingStorm):
+    pass
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_storms(seed):
+    with noised_rounds():
+        counts = simulate(lambda world: (NoisedStorm, NoisedEndingStorm)[seed % 2](world).run(), seed)
+    assert counts["versions"] >= 2
