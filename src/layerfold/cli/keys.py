@@ -118,7 +118,7 @@ def replace_all(
     settings = load(config or folder / "operator" / FILE_NAME)
     ring, left = asyncio.run(
         leak.replace_all(
-            folder, settings, keys.load_key(root), _numbering(root), wait, _tell, _naming(root, cluster)
+            folder, settings, keys.load_root_key(root), _numbering(root), wait, _tell, _naming(root, cluster)
         )
     )
     show(
@@ -156,7 +156,7 @@ def _endorse(
     from layerfold.protocol.tokens import public_hex
     from layerfold.trust import authority, keys
 
-    settings, root = load(config), keys.load_key(path)
+    settings, root = load(config), keys.load_root_key(path)
     authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
     ring = with_storage(
         settings,

@@ -43,6 +43,18 @@ def load_key(path: Path) -> Ed25519PrivateKey:
     return key
 
 
+def load_root_key(path: Path) -> Ed25519PrivateKey:
+    """What it has signed is noted beside it. `/dev/stdin` may lead to a file, but has nothing beside it."""
+    folder = path.absolute().parent.resolve()
+    is_a_descriptor = folder in (Path("/dev"), Path("/dev/fd")) or folder.is_relative_to("/proc")
+    if is_a_descriptor or (path.exists() and not path.is_file()):
+        raise LayerfoldError(
+            f"the root key must be a regular file, and {path} is not: its last keyring's number and its "
+            "clusters are kept beside it"
+        )
+    return load_key(path)
+
+
 def load_public_key(hex_or_path: str) -> str:
     """Return a public key in hex, given in hex or as a PEM file."""
     if re.fullmatch(r"[0-9a-fA-F]{64}", hex_or_path):
