@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import os
 import sys
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.recipe import Recipe
+from layerfold.trust.keys import load_key
 
 PHONES = 6  # The goal in settings.toml.
 DEVICE = Device(memory_bytes=700 << 20, battery_joules=100, flops_per_joule=2e10)
@@ -39,6 +41,10 @@ async def take_part(client, trainer, costs, text):
 
 async def main(options):
     cluster = settings.load(options.config)
+    # A real phone gets its token from its maker. A local test cluster holds the makers' keys.
+    makers = [(path.stem, load_key(path)) for path in options.key] or [*cluster.load_maker_keys().items()][:2]
+    if not makers:
+        raise LayerfoldError("pass a maker's private key with --key MAKER.pem")
     tokenizer = AutoTokenizer.from_pretrained(options.model)
     text = Text(text_files(options.folder), tokenizer)
     usual = Recipe()  # A phone plans before it is invited, for the recipe that it expects.
@@ -50,9 +56,8 @@ async def main(options):
     pins = await OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context()).pins()
 
     def phone(index):
-        # A real phone gets its token from its maker. A local test cluster holds the makers' keys.
-        maker = f"maker-{index % 2}"
-        token = tokens.sign(cluster.load_maker_keys()[maker], "phone", maker=maker, subject=f"phone-{index}")
+        maker, key = makers[index % len(makers)]
+        token = tokens.sign(key, "phone", maker=maker, subject=f"phone-{index}")
         return Client(cluster.aggregators, token, ca=cluster.ssl_context(), use_cdn=False, **pins)
 
     async with phone(0) as client:
@@ -75,7 +80,10 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path, help="holds .txt files")
     parser.add_argument("--model", default="distilbert/distilgpt2", help="as given to `layerfold init`")
     parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--config", type=Path, help="the cluster's operator.toml")
+    parser.add_argument("--key", type=Path, action="append", default=[], help="MAKER.pem, to sign tokens")
+    parser.add_argument(
+        "--config", type=Path, default=os.environ.get("LAYERFOLD_CONFIG"), help="the cluster's operator.toml"
+    )
     try:
         asyncio.run(main(parser.parse_args()))
     except LayerfoldError as error:

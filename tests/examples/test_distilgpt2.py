@@ -50,7 +50,7 @@ async def test_the_example_lowers_the_loss_that_evaluate_reports(start_cluster, 
     assert before.makers["acme"].loss == pytest.approx(model(acme, labels=acme).loss.item(), rel=1e-5)
 
     arguments = argparse.Namespace(
-        folder=tmp_path / "text", model=tmp_path / "model", rounds=2, config=cluster.config_path
+        folder=tmp_path / "text", model=tmp_path / "model", rounds=2, key=[], config=cluster.config_path
     )
     take_part = phones.take_part
 

@@ -24,6 +24,19 @@ def files_of(volume, secrets):
     return {item["path"]: base64.b64decode(data[item["key"]]) for item in items}
 
 
+def shadow(parent, folder, *hidden):
+    """So that names and mount points are added to a folder of ours."""
+    real, ours = folder / f"real-{parent.name}", folder / parent.name
+    real.mkdir(), ours.mkdir()
+    for entry in parent.iterdir():
+        if not entry.name.startswith(("hosts", "nsswitch", "layerfold", *hidden)):
+            (ours / entry.name).symlink_to(real / entry.name)
+    for name in "layerfold", "layerfold-holder":
+        (ours / name).mkdir()
+    run("mount", "--rbind", str(parent), str(real))
+    run("mount", "--bind", str(ours), str(parent))
+
+
 class Pods:
     def __init__(self, folder, pods, ca):
         """`pods` has a `spec`, its `namespace` and the `secrets` there, by host name."""
@@ -31,20 +44,8 @@ class Pods:
         self._trust, self._numbers = ssl.create_default_context(cafile=ca), itertools.count()
         self._addresses, self._running = {}, {}
         for parent in Path("/etc"), Path("/var/lib"):
-            self._shadow(parent)
+            shadow(parent, folder)
         (folder / "etc/nsswitch.conf").write_text("hosts: files\n")
-
-    def _shadow(self, parent):
-        """So that names and mount points are added to a folder of ours."""
-        real, ours = self._folder / f"real-{parent.name}", self._folder / parent.name
-        real.mkdir(), ours.mkdir()
-        for entry in parent.iterdir():
-            if not entry.name.startswith(("hosts", "nsswitch", "layerfold")):
-                (ours / entry.name).symlink_to(real / entry.name)
-        for name in "layerfold", "layerfold-holder":
-            (ours / name).mkdir()
-        run("mount", "--rbind", str(parent), str(real))
-        run("mount", "--bind", str(ours), str(parent))
 
     def _volume(self, volume, pod, home):
         claim = volume.get("persistentVolumeClaim")

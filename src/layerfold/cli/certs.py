@@ -59,7 +59,9 @@ def certs(
     for place in changed:
         typer.echo(f"wrote {place}")
     if changed:
-        typer.echo("Copy each host's folder to /etc/layerfold on that host. Certificates need no restart.")
+        typer.echo(
+            "`layerfold install` copies each host's folder to that host. Certificates need no restart."
+        )
     else:
         typer.echo(f"Everything in {folder} is up to date.")
     for note in notes:

@@ -53,7 +53,7 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         )
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        places = {host: _place(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators}
+        places = {host: place_of(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators}
         holders = {host: folder / "holders" / node_name(host) for host in hosts.holders}
         before = {
             place: _contents(place) for place in (*places.values(), *holders.values(), folder / "operator")
@@ -82,7 +82,7 @@ def left_to_replace(folder: Path) -> list[str]:
     """After a leak: the keys that are not in this folder's keeping."""
     hosts = read_hosts(folder)
     seal_key = folder / "operator" / seal.FILE_NAME
-    elsewhere = (host for host in hosts.aggregators if not _uses_own_seal_file(_place(folder, host)))
+    elsewhere = (host for host in hosts.aggregators if not _uses_own_seal_file(place_of(folder, host)))
     return [
         *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
         *_authorities_elsewhere(folder),
@@ -98,14 +98,14 @@ def _authorities_elsewhere(folder: Path) -> list[str]:
 
 
 def _foreign(folder: Path, hosts: Hosts) -> list[Path]:
-    places = [_place(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators]
+    places = [place_of(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators]
     issued = (
         place / f"{name}.crt" for place in (*places, folder / "operator") for name in ("cluster", "phones")
     )
     return list(filter(is_foreign, issued))
 
 
-def _place(folder: Path, host: str) -> Path:
+def place_of(folder: Path, host: str) -> Path:
     return folder / "hosts" / node_name(host)
 
 
@@ -191,7 +191,7 @@ def _seal_key(folder: Path, hosts: Hosts) -> Path | None:
     """A copy of the cluster's. The operator gets one, so that it outlives the aggregators."""
     places = [
         folder / "operator",
-        *filter(_uses_own_seal_file, (_place(folder, h) for h in hosts.aggregators)),
+        *filter(_uses_own_seal_file, (place_of(folder, h) for h in hosts.aggregators)),
     ]
     copies = [path for place in places if (path := place / seal.FILE_NAME).exists()]
     if not copies:

@@ -64,6 +64,14 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         hosts._check()
         return hosts
 
+    def chosen(self, names: Iterable[str]) -> list[str]:
+        """Those of the cluster's hosts that are named, or all of them."""
+        listed, names = list(self.storage | self.ledger | self.aggregators), list(names)
+        named = {_parse(text)[0] for text in _split(names) or names}
+        if unknown := sorted(named.difference(listed)):
+            raise LayerfoldError(f"{', '.join(unknown)}: not among the cluster's hosts, {', '.join(listed)}")
+        return [host for host in listed if host in named or not named]
+
     def _all(self) -> tuple[str, ...]:
         return *self.storage, *self.ledger, *self.aggregators, *self.holders, *self.public_names
 

@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# install-host.sh FOLDER ROLE...: installs this checkout and the host's FOLDER, and starts each ROLE, which is
+# storage, aggregator or holder. As root, on Debian 12. `layerfold install` runs it on every host.
+set -euo pipefail
+(($# > 1)) || { echo "usage: $0 FOLDER ROLE..." >&2 && exit 2; }
+folder=$(realpath "$1")
+shift
+cd "$(dirname "$0")/.."
+umask 022
+units=("${@/#/layerfold-}")
+for role; do ls "$folder/$role.toml" "deploy/layerfold-$role.service" >/dev/null; done
+
+source_id=$(find pyproject.toml src/layerfold -type f ! -name '*.pyc' ! -name '*.so' -exec sha256sum {} + | LC_ALL=C sort | sha256sum)
+if [ "$source_id" != "$(cat /opt/layerfold/source-id 2>/dev/null)" ]; then
+  if systemctl is-active --quiet layerfold-{storage,aggregator,holder}; then
+    echo "Its program is not this checkout's, and stays as it is while a server runs there."
+  else
+    rm -f /opt/layerfold/source-id
+    apt-get update -qq >&2
+    DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes -o DPkg::Lock::Timeout=300 python3-venv python3-dev gcc libc6-dev >&2
+    python3 -m venv /opt/layerfold
+    /opt/layerfold/bin/pip install --quiet . >&2
+    echo "$source_id" >/opt/layerfold/source-id
+  fi
+fi
+[[ " $* " != *" storage "* ]] || scripts/install-etcd.sh /opt/layerfold --strict >&2
+
+id layerfold &>/dev/null || useradd --system layerfold
+install -d -m 700 /etc/layerfold
+for role; do
+  old=/etc/layerfold/$role.toml
+  if [ -f "$old" ] && ! cmp -s "$old" "$folder/$role.toml"; then
+    cp -p --backup=numbered "$old" "$old.old"
+    echo "$old changed, which counts from its server's next start. The last one is $old.old."
+  fi
+done
+# Each file comes whole and with its owner, since a running server loads certificates as they change.
+new=$(mktemp -d -p /etc/layerfold)
+trap 'rm -rf "$new"' EXIT
+cp -aT "$folder" "$new"
+chown -hR layerfold:root "$new"
+(cd "$new" && find . -type d -exec install -d -o layerfold -m 700 ../{} \; -o -print0 | xargs -0 -I{} mv -fT {} ../{})
+for unit in "${units[@]}"; do install -m 644 "deploy/$unit.service" /etc/systemd/system/; done
+systemctl daemon-reload
+systemctl enable --quiet --now "${units[@]}"

@@ -1,0 +1,189 @@
+"""Puts the program and each host's folder on the hosts, by ssh, and starts their servers."""
+
+import asyncio
+import io
+import shutil
+import tarfile
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import aiohttp
+
+from layerfold.errors import LayerfoldError
+from layerfold.operator import deployment
+from layerfold.support import config
+from layerfold.trust.authority import is_elsewhere
+from layerfold.trust.hosts import Hosts, address
+
+_SOURCE = ("pyproject.toml", "README.md", "scripts/install-etcd.sh", "deploy/install-host.sh")
+_PATTERNS = (*_SOURCE, "deploy/*.service", "src/layerfold/**/*")
+_SSH = ("ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15")
+_COMMAND_PATIENCE_S = 1800
+_PROBE_PATIENCE_S = 10
+
+# What runs on a host, as root. No text of the user's is in any of them.
+_AS_ROOT = "$([ $(id -u) = 0 ] || echo sudo -n) sh -ec '{}'"
+_RUNNING_RELEASE = (
+    "if systemctl is-active --quiet layerfold-storage layerfold-aggregator; "
+    "then /opt/layerfold/bin/layerfold --version; fi"
+)
+_STOP = "if [ -f /etc/systemd/system/layerfold-{0}.service ]; then systemctl stop layerfold-{0}; fi"
+_INSTALL = (  # /tmp may forbid programs.
+    'work=$(mktemp -d -p /opt); trap "rm -rf $work" EXIT; cd $work; tar -xz --no-same-owner; '
+    "source/deploy/install-host.sh host {}"
+)
+
+
+class Server(NamedTuple):
+    host: str
+    role: str
+    port: int
+
+
+def _servers(hosts: Hosts) -> list[Server]:
+    roles = {"storage": hosts.storage | hosts.ledger, "aggregator": hosts.aggregators}
+    return [Server(host, role, port) for role, ports in roles.items() for host, port in ports.items()]
+
+
+async def install(
+    folder: Path,
+    source: Path,
+    names: Sequence[str],
+    restart: bool,
+    wait_s: float,
+    tell: Callable[[str], None],
+) -> None:
+    """No host is changed before every chosen one has answered."""
+    hosts, release = deployment.read_hosts(folder), _release_of(source)
+    if not (everyone := _servers(hosts)):
+        raise LayerfoldError(f"{folder} lists no hosts: name the folder that `layerfold certs` wrote")
+    chosen = hosts.chosen(names)
+    servers = [server for server in everyone if server.host in chosen]
+    for server in servers:
+        if not (path := deployment.place_of(folder, server.host) / f"{server.role}.toml").exists():
+            raise LayerfoldError(f"{path} is missing: run `layerfold certs {folder}`")
+
+    running = await _running_releases(hosts.chosen(()), chosen)
+    staying = {host: runs for host, runs in running.items() if not (restart and host in chosen)}
+    if others := [f"{host} runs {runs}" for host, runs in staying.items() if runs != release]:
+        raise LayerfoldError(
+            f"nothing was changed: this is {release}, and {', '.join(others)}. An upgrade stops every "
+            "server first: follow the changelog, and pass --restart with no host named"
+        )
+    # No aggregator is ready before `init`, nor a new node before `nodes add`.
+    is_whole_start = servers == everyone and not staying
+    unready = await asyncio.gather(*(_failure(server, "/readyz") for server in servers))
+    paths = {
+        server: "/readyz" if not why or (is_whole_start and server.role == "storage") else "/healthz"
+        for server, why in zip(servers, unready, strict=True)
+    }
+
+    async def put(host: str) -> None:
+        roles = " ".join(server.role for server in servers if server.host == host)
+        bundle = await asyncio.to_thread(_bundle, source, deployment.place_of(folder, host))
+        for line in (*await _run(host, _INSTALL.format(roles), bundle), "installed"):
+            tell(f"{host}: {line}")
+
+    for role in ("aggregator", "storage") if restart else ():
+        await _all(_run(host, _STOP.format(role)) for host in chosen)
+    tell(f"Installing {release} on {', '.join(chosen)}. The first time takes a few minutes.")
+    await _all(map(put, chosen))
+    await _all(_wait_for(server, path, wait_s) for server, path in paths.items())
+
+
+def _release_of(source: Path) -> str:
+    if not all((source / name).is_file() for name in _SOURCE):
+        raise LayerfoldError(f"{source.resolve()} is not a checkout of Layerfold: name one with --source")
+    return f"layerfold {config.read_toml(source / 'pyproject.toml')['project']['version']}"
+
+
+async def _running_releases(hosts: Iterable[str], needed: Sequence[str]) -> dict[str, str]:
+    """A host that is not needed may be down."""
+    running = dict[str, str]()
+
+    async def ask(host: str) -> None:
+        try:
+            lines = await _run(host, _RUNNING_RELEASE)
+            running.update((host, line) for line in lines if line.startswith("layerfold "))
+        except LayerfoldError:
+            if host in needed:
+                raise
+
+    try:
+        await _all(map(ask, hosts))
+    except LayerfoldError as error:
+        raise LayerfoldError(
+            f"nothing was changed. Neither `ssh HOST` nor `sudo` there may ask anything.\n{error}"
+        ) from None
+    return running
+
+
+def _bundle(source: Path, place: Path) -> bytes:
+    """Only listed files of the checkout go, since it may hold the operator's keys too."""
+    parts = {"source": (source, _PATTERNS), "host": (place, ("**/*",))}
+    try:
+        with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w:gz", compresslevel=1) as tar:
+            for name, (root, patterns) in parts.items():
+                for path in (path for pattern in patterns for path in root.glob(pattern)):
+                    if path.suffix not in (".so", ".pyc"):
+                        tar.dereference = not is_elsewhere(path)
+                        tar.add(path, name / path.relative_to(root), recursive=path.is_symlink())
+    except OSError as error:
+        raise LayerfoldError(f"cannot pack {place}: {error}") from None
+    return packed.getvalue()
+
+
+async def _run(host: str, script: str, given: bytes = b"") -> list[str]:
+    if not shutil.which(_SSH[0]):
+        raise LayerfoldError(f"{host}: this machine has no ssh")
+    pipe = asyncio.subprocess.PIPE
+    ssh = await asyncio.create_subprocess_exec(
+        *_SSH, host, _AS_ROOT.format(script), stdin=pipe, stdout=pipe, stderr=pipe
+    )
+    try:
+        streams = await asyncio.wait_for(ssh.communicate(given), _COMMAND_PATIENCE_S)
+    except TimeoutError:
+        raise LayerfoldError(f"{host}: not done after {_COMMAND_PATIENCE_S} s") from None
+    finally:
+        if ssh.returncode is None:
+            ssh.kill()
+            await ssh.wait()
+    said, errors = (stream.decode(errors="replace").splitlines() for stream in streams)
+    if ssh.returncode:
+        raise LayerfoldError(f"{host}: exit status {ssh.returncode}, after {errors[-8:]}")
+    return said
+
+
+async def _all(steps: Iterable[Awaitable[object]]) -> None:
+    """One host's failure cuts no other's step short."""
+    errors = [e for e in await asyncio.gather(*steps, return_exceptions=True) if isinstance(e, BaseException)]
+    for error in errors:
+        if not isinstance(error, LayerfoldError):
+            raise error
+    if errors:
+        raise LayerfoldError("\n".join(map(str, errors)))
+
+
+async def _failure(server: Server, path: str) -> str | None:
+    """It sends no secret, and a public certificate need not name the host, so none is checked."""
+    url, timeout = (
+        f"https://{address(server.host, server.port)}{path}",
+        aiohttp.ClientTimeout(_PROBE_PATIENCE_S),
+    )
+    try:
+        async with aiohttp.ClientSession(timeout=timeout) as session, session.get(url, ssl=False) as answer:
+            return None if answer.ok else f"{url} says {await answer.content.read(500)!r}"
+    except (aiohttp.ClientError, TimeoutError):
+        return f"{url} does not answer"
+
+
+async def _wait_for(server: Server, path: str, wait_s: float) -> None:
+    deadline_s = (clock := asyncio.get_running_loop().time)() + wait_s
+    while why := await _failure(server, path):
+        if clock() > deadline_s:
+            raise LayerfoldError(
+                f"{server.host}: installed, but {why}. "
+                f"Look at the firewall, and at `journalctl -u layerfold-{server.role}` there."
+            )
+        await asyncio.sleep(0.25)

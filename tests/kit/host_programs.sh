@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Stands in for each program that would reach a real host, a registry or systemd. See hosts.py.
+set -euo pipefail
+echo "${HOST:-operator} ${0##*/} $*" >>"$HOSTS/calls"
+
+start() {
+  local unit=/etc/systemd/system/$1.service pid=$HOSTS/$HOST/$1.pid
+  [ ! -f "$pid" ] || return 0
+  id "$(sed -n 's/^User=//p' "$unit")" >/dev/null
+  cd /
+  (
+    env -i $(sed -n 's/^Environment=//p; s/^ExecStart=//p' "$unit") &
+    echo $! >"$pid"
+    wait
+    rm "$pid"
+  ) </dev/null &>>"$HOSTS/$HOST/$1.log" &
+}
+
+case "${0##*/} $*" in
+"ssh "*)
+  while [[ $1 == -* ]]; do shift; done
+  [ -f "$HOSTS/$1/enter" ] || { echo "ssh: connect to host $1 port 22: No route to host" >&2 && exit 255; }
+  HOST=$1 PATH=$HOSTS/on-hosts:$PATH exec sh "$HOSTS/$1/enter" "$2"
+  ;;
+"apt-get "*) [ ! -f "$HOSTS/$HOST/apt-fails" ] || { echo "E: No space left on device" >&2 && exit 100; } ;;
+"useradd --system "*) echo "$2:x:0:0::/:/bin/false" >>/etc/passwd ;;
+"python3 -m venv "*) mkdir -p "$3/bin" && ln -sf "$(realpath "$0")" "$3/bin/pip" ;;
+"pip install --quiet .")
+  cp -rT . "$HOSTS/$HOST/source"
+  ln -sf "$(command -v layerfold)" "$(command -v etcd)" "${0%/*}"
+  ;;
+"systemctl daemon-reload") ;;
+"systemctl enable --quiet --now "*) for unit in "${@:4}"; do start "$unit"; done ;;
+"systemctl is-active --quiet "*)
+  for unit in "${@:3}"; do [ ! -f "$HOSTS/$HOST/$unit.pid" ] || exit 0; done
+  exit 3
+  ;;
+"systemctl stop "*)
+  [ ! -f "$HOSTS/$HOST/$2.pid" ] || kill "$(<"$HOSTS/$HOST/$2.pid")"
+  while [ -f "$HOSTS/$HOST/$2.pid" ]; do sleep 0.1; done
+  ;;
+*) echo "no stand-in for: $0 $*" >&2 && exit 127 ;;
+esac
