@@ -241,7 +241,7 @@ def test_fuzzed_tokens_are_refused_or_name_the_same_phone():
     mutants = [mangled(good.encode(), rng).decode(errors="surrogateescape") for _ in range(CASES)]
     mutants += [good[:-1] + chr(code) for code in range(128)]  # Four bits of its last letter are spare.
     taken = accepted(lambda text: tokens.verify(text, MAKERS, {}), mutants)
-    assert set(taken) == {(good, ("phone", "acme", "p", KEY_ID))}
+    assert set(taken) == {(good, ("phone", "acme", "p", KEY_ID, ()))}
 
 
 def test_a_maker_that_signs_nonsense_gets_a_refusal_or_a_well_formed_phone():
