@@ -94,7 +94,7 @@ def encode_int6(weights: Floats, version: int, name: str, momentum: Floats | Non
     """
     weights = np.require(weights, np.float32, ["C", "A"])
     groups, seed = np.empty(int6_shape(weights.size), np.uint8), xxh3_64_intdigest(name.encode(), version)
-    return groups if _codes.pack(groups, weights, 6, seed, _stakes(momentum)) else None
+    return groups if _codes.pack(groups, weights, 6, seed & 0xFFFF_FFFF, _stakes(momentum)) else None
 
 
 def _stakes(momentum: Floats | None) -> Floats:
