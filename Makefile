@@ -4,7 +4,7 @@ TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ON
 FUZZ_RUNS ?= 300
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint lint-chart transcripts phone phone-demo test-phone-sanitized test-phone-arm64
+.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -34,6 +34,10 @@ test-sanitized: setup
 
 test-newest-tls: setup
 	scripts/test-newest-tls.sh tests/support tests/trust/test_tls.py tests/trust/test_tls_choices.py
+
+# After a change to a setting, a command or their words.
+reference:
+	.venv/bin/python scripts/reference.py
 
 # After a change to what phones do. Both clients must replay these.
 transcripts:

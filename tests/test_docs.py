@@ -1,7 +1,9 @@
-"""Every relative link in a Markdown file leads to a file, and to a heading if it names one."""
+"""The links in all Markdown files, and the pages that are made from the source."""
 
 import re
 from pathlib import Path
+
+from scripts import reference
 
 ROOT = Path(__file__).parents[1]
 FOLDERS = ("benchmarks", "deploy", "docs", "examples", "journal", "tests")
@@ -33,3 +35,8 @@ def test_every_link_leads_somewhere():
         if not target.exists() or (anchor and anchor not in anchors(target))
     ]
     assert not broken, "\n".join(broken)
+
+
+def test_the_reference_is_up_to_date():
+    stale = [path.name for path, text in reference.pages().items() if path.read_text() != text]
+    assert not stale, "run `make reference`"

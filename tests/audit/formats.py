@@ -1,4 +1,4 @@
-"""Tokens, safetensors files and the arithmetic, written from docs/protocol.md and docs/learning.md alone."""
+"""Tokens, safetensors files and the arithmetic, written from the manual alone."""
 
 import base64
 import functools

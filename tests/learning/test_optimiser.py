@@ -77,7 +77,7 @@ def test_muon_keeps_the_singular_vectors_and_evens_out_the_values(shape, scale):
 
 
 def iterated(matrix):
-    """The five steps as docs/learning.md states them, in float64."""
+    """The five steps as docs/reference/formulas.md states them, in float64."""
     x = matrix.astype(np.float64)
     x /= np.linalg.norm(x)
     for _ in range(5):

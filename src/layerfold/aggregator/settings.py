@@ -29,20 +29,25 @@ class Places(NamedTuple):
 
 
 class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`layerfold aggregator` reads these from `aggregator.toml`, which `certs` writes."""
+
     storage: Annotated[list[str], Meta(min_length=1)]
-    """URLs of storage nodes. One that answers is enough to find the rest."""
+    """URLs of storage and ledger nodes. Most must be of current nodes."""
     name: str = ""
-    """Unique in the cluster. The default is the host's name and the port."""
+    """Unique in the cluster, and best kept across restarts. The default is the host's name and the port."""
     listen: str = "127.0.0.1:7300"
+    """The address for phones and operators. `[::]:PORT` is every address, IPv4 and IPv6, and `0.0.0.0:PORT`
+    is IPv4 only."""
     peer_address: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
-    """HOST:PORT at which other aggregators reach this one. The default is the address that it has toward
-    storage, and 1,000 above the port of `listen`."""
+    """`HOST:PORT` at which other aggregators fetch its sums. `certs` writes it. Change it behind a NAT. The
+    default is its address toward storage, and 1,000 above the port of `listen`."""
     scratch_dir: str | None = None
     """For slow and cut uploads. The default is the system's temporary folder."""
     files_url: Annotated[str, Meta(pattern=r"^(https?://[^/?#\s]|/)[^?#\s]*$")] = OWN_FILES
     """Where phones download from: a CDN's address, or this server's."""
     sealed_url: Annotated[str, Meta(pattern=r"^$|^https?://[^/?#\s][^?#\s]*$")] = ""
-    """Where phones first try for files that are encrypted once for all: a CDN, or `plain_listen`."""
+    """Where phones first try for [sealed files](docs/operations.md#sealed-files): a CDN, or
+    `plain_listen`."""
     cdn_file_mb: Positive = 450
     """The largest file that the CDN caches. Phones fetch larger ones in parts."""
     plain_listen: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
@@ -51,43 +56,59 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     an exception. Turn it on once the makers' apps do, if there is no CDN (journal/sealed-downloads.md)."""
 
     tls: Identity | None = None
+    """Its certificate toward phones."""
     cluster_tls: Identity | None = None
+    """Its certificate toward storage and other aggregators."""
     private_network: bool = False
+    """Allows [plain HTTP](docs/security.md#tls) everywhere."""
     proxy_ends_tls: bool = False
+    """Allows plain HTTP from phones, which come through a proxy that has TLS."""
 
     seal_key: str | None = None
-    """The file of the key that seals logs and sums. It must be set unless all storage is on loopback."""
+    """The [seal key's](docs/security.md#the-seal-key) file, required unless all storage is on loopback."""
 
     commit_interval_s: Interval = 1.5
-    """The least time between commits. Longer costs less, and makes phones wait longer for receipts."""
+    """The time between commits. Longer costs less, and delays receipts. Unless `invite_s=0`, slow commits
+    start sooner, to keep waits within 4/3 of it. A round's last updates do not wait."""
     busy_commit_interval_s: Interval = 3.0
-    """The same once `busy_updates` are waiting. Never less than `commit_interval_s`."""
+    """The same once `busy_updates` are waiting, and more are coming. Never less than `commit_interval_s`."""
     busy_updates: Positive = 48
+    """How many waiting updates make it busy."""
     poll_s: Period = 0.5
-    """How often the ledger is read, or a third as often in the middle of a long round."""
+    """How often the ledger is read. In the middle of a long round, reads are up to three times as far apart,
+    and up to 6 s once no aggregator has had a request for 90 s. A scrape with a token is one. An invitation,
+    `latest` and `release` wait for a read."""
     bookkeepers: Positive = 3
-    """This many aggregators read every beat and commit. The others read the leader's digest."""
+    """How many aggregators [read every commit](docs/architecture.md#following-the-ledger). Each holds the
+    round's receipts in memory. Give all the same value."""
     fence_after_s: Period = 2.5
-    """An aggregator that is silent this long is fenced, and its claims pass to others."""
+    """An aggregator that is silent this long, or half a second more, is fenced. Until then its phones cannot
+    be counted elsewhere. In an idle cluster it may take 20 s, or this long from the next request."""
     give_up_s: Period = 15.0
-    """An aggregator that cannot finish a claim, commit or close for this long fences itself."""
+    """One that cannot finish a claim, commit or close for this long fences itself. No aggregator joins until
+    it reaches most storage nodes."""
     flush_s: Period = 5.0
-    """How long a closing round waits for a commit, beyond three times what its aggregator expects."""
+    """How long a closing round waits for a late commit. [Its other
+    waits](docs/guarantees.md#what-a-close-waits-for) follow from this."""
     drain_s: Interval = 25.0
-    """How long SIGTERM waits for uploads that are still arriving."""
+    """How long SIGTERM waits for uploads that are still arriving. SIGHUP is only logged, by both servers."""
 
     threads: Annotated[int, Meta(ge=0, le=256)] = 0
     """For each of handshakes, uploads and downloads. The default is half the cores, and at most 16."""
     answer_s: Period = 2.5
     """A phone's small request that waits this long for storage is told to try again."""
     idle_s: Period = 30.0
+    """How long an upload or a download may stall."""
     max_open_uploads: Positive = 12_000
+    """Uploads in progress at once."""
     memory_gb: Annotated[float, Meta(ge=0, le=100_000)] = 0
-    """For the whole process. The default is four fifths of what the machine, or its control group, has."""
+    """[All of its memory](docs/operations.md#memory). Give all the same value, and set it if the host runs
+    other servers. The default is four fifths of the machine's, container's or unit's."""
     memory_mb: Positive = 1440
-    """The most of that for transfers. The slowest uploads go to files when it runs short."""
+    """The most of that for transfers, besides one update that is too large for it. When it runs short, the
+    slowest uploads go to files."""
     spool_mb: Positive = 32_768
-    """Scratch disk for the bodies of slow and cut uploads."""
+    """Room in `scratch_dir` for the bodies of slow and cut uploads. Each reserves its whole size."""
     resume_s: Interval = 120.0
     """How long the start of a cut upload is kept."""
 

@@ -53,9 +53,7 @@ def _guard_paths(app: typer.Typer) -> None:
             _guard_paths(group.typer_instance)
 
 
-def run() -> None:
-    # Layers are reduced in parallel already, and OpenBLAS's idle threads spin.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+def gathered() -> typer.Typer:
     app = typer.Typer(
         help="Federated fine-tuning in which each phone trains only the layers it can afford.",
         no_args_is_help=True,
@@ -67,6 +65,13 @@ def run() -> None:
         if not module.name.startswith("_"):
             importlib.import_module(f"{cli.__name__}.{module.name}").register(app)
     _guard_paths(app)
+    return app
+
+
+def run() -> None:
+    # Layers are reduced in parallel already, and OpenBLAS's idle threads spin.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    app = gathered()
     try:
         for value in (argument.rpartition("=")[2] for argument in sys.argv[1:]):
             if numbers.ROUND_THOUSANDS.fullmatch(value):

@@ -13,13 +13,15 @@ Keys = Annotated[tuple[Hex32, ...], Meta(min_length=1, max_length=8)]
 
 
 class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`name`, `data_dir`, `listen`, `tls` and `memory_mb` need a restart. The rest follow the file."""
+    """`layerfold holder` reads these from `holder.toml`. `name`, `data_dir`, `listen`, `tls` and `memory_mb`
+    need a restart. The rest follow the file."""
 
     name: Name
     """Its seat, which is its maker's name."""
     data_dir: str
     """Never back it up: whoever has five holders' old keys can read the updates of those days."""
     listen: str = "127.0.0.1:7500"
+    """`HOST:PORT`, for the aggregators."""
     tls: Identity | None = None
     """Only a caller whose certificate `ca` signed may ask. A holder's own must not be one that can call."""
 
@@ -32,6 +34,7 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     makers: dict[Name, Keys]
     """The public keys that vouch for each maker's phones."""
     least_phones: Annotated[int, Meta(ge=3)] = LEAST_PHONES
+    """It opens no bucket with fewer."""
 
     memory_mb: Annotated[int, Meta(ge=16)] = 2048
     """For shares. A phone with four layers takes 5 kB."""

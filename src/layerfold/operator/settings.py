@@ -25,6 +25,7 @@ Urls = Annotated[list[Annotated[str, Meta(pattern=r"^https?://[^/\s]+/?$")]], Me
 
 class Servers(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     aggregators: Urls
+    """Their URLs."""
     ca: str | None = None
     """What signed the aggregators' certificates, if the system does not trust it already."""
 
@@ -37,13 +38,19 @@ class Servers(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
 
 
 class OperatorSettings(Servers, frozen=True, kw_only=True):
+    """The commands read these from `operator.toml`, which `certs` and `up` write."""
+
     storage: Urls = []
+    """URLs of storage and ledger nodes."""
     operator_key: str = ""
+    """The file of the operator's private key. `init` makes the cluster trust it."""
     token_file: str | None = None
-    """Instead of `operator_key`: a viewer's or a scorer's token, for a machine that may do no more."""
+    """In place of `operator_key` and `storage`: a viewer's or a scorer's token, for a machine that only runs
+    `status` or `evaluate`."""
     maker_keys: str | None = None
     """A folder of MAKER.pem private keys. Only a test cluster has one: real makers keep their own."""
     cluster_tls: Identity | None = None
+    """The certificate for reaching storage nodes."""
     holders: dict[str, Seat] = {}
     """Key holders, to which `init` gives seats."""
 

@@ -1,4 +1,4 @@
-"""The learning settings of a round. `docs/learning.md` is their reference."""
+"""The learning settings of a round."""
 
 from typing import Annotated, Literal
 
@@ -14,26 +14,32 @@ _EARLIER_DEFAULTS = {"first_clip": 1, "reach_power": 4, "coverage_slope": 2}
 
 class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     optimiser: Literal["mean", "momentum", "adam", "muon"] = "muon"
-    """`mean` adds `rate` times the weighted mean. With the others, each layer finds its own rate."""
+    """`mean` adds `rate` times the weighted mean, so `recipe.rate` sets the size of its step. With the
+    others, each layer finds its own rate."""
     rate: Annotated[float, Meta(gt=0, le=1000)] = 1.0
-    """For all but `mean`, this multiplies each layer's first rate and the bounds of its search."""
+    """Multiplies every rate. Feedback undoes that, so except under `mean` it only moves the first rate, the
+    floor and the bounds. An untrained model can start at 10. After round 50, a value under 1 calms the
+    weights that phones train from."""
     reach_power: Annotated[float, Meta(ge=0, le=16)] = 6.0
     """A block's rate is at most the fastest block's times the share that can reach it, to this power."""
 
     weights: Literal["examples", "maker", "device"] = "device"
-    """By examples only, or also undoing the uneven coverage of makers, or of makers' device classes."""
+    """`device` undoes the uneven coverage of makers and their device classes, and `maker` ignores the
+    classes. `examples` has no such factor, and none of the limits on weights."""
     max_examples: Annotated[int, Meta(ge=1, le=MAX_WEIGHT)] = 4096
     """An update counts for at most this many examples."""
 
     first_clip: Annotated[float, Meta(ge=MIN_CLIP, le=MAX_CLIP)] | UnsetType = UNSET
-    """The largest norm of a layer's delta, until a round has measured the usual one. See `Policy.clip`."""
+    """The clip until some norm has been measured. It is `recipe.rate` unless set, or 1 under `mean` or a
+    `clip_factor` of 0."""
     clip_factor: Annotated[float, Meta(ge=0, le=1e6)] = 3.0
     """The clip as a multiple of the layer's last median norm. 0 fixes it at `first_clip`."""
 
     steering_gain: Annotated[float, Meta(ge=0, le=2)] = 1.0
-    """How far prices move in a round. 0 leaves the choice of layers to the phones."""
+    """A multiple of the prices' step. 0 makes all prices 0, except in late invitations."""
     coverage_slope: Annotated[float, Meta(ge=0, le=10)] = 7.0
-    """The log of the top layer's target coverage over the bottom layer's."""
+    """The log of the top layer's target odds over the bottom layer's. 0 asks for even odds, for the head
+    too."""
 
     decay_after_rounds: float | UnsetType = UNSET
     settle_after_rounds: float | UnsetType = UNSET

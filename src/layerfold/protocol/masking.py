@@ -12,11 +12,12 @@ Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 
 class MaskSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     bits: Annotated[int, Meta(ge=8, le=16)] = 8
-    """Of each value that a phone uploads."""
+    """Of each value that a phone uploads. `recipe.wire` is not used."""
     least_phones: Annotated[int, Meta(ge=3, le=1000)] = LEAST_PHONES
     """No smaller bucket is opened. Holders and apps refuse fewer than ten, unless their makers say so."""
     most_phones: Annotated[int, Meta(le=10_000)] = 74
-    """In a bucket. Larger ones take less of an aggregator's memory, and are less precise."""
+    """In a bucket. Larger buckets are less precise. The aggregators together keep one layer's upload in
+    memory for each bucket."""
 
     def __post_init__(self) -> None:
         if self.most_phones < 3 * self.least_phones:

@@ -21,16 +21,20 @@ class Budget(Struct, frozen=True, kw_only=True):
     """As a phone reads it."""
 
     epsilon: Annotated[float, Meta(ge=0.1, le=MAX_EPSILON)]
-    """The most that may ever be spent, earlier periods included."""
+    """The most that may ever be spent, earlier periods included. Raising it allows more, and gives nothing
+    back."""
     delta: Annotated[float, Meta(ge=1e-12, le=1e-4)] = DEFAULT_DELTA
+    """It must be below one over `fleet`. From 10 million phones, a new budget takes the largest power of ten
+    that is."""
     rounds: Annotated[int, Meta(ge=1, le=100_000)] = 1000
-    """What is left of the budget is spread over this many."""
+    """What is left of the budget is spread over this many rounds, called a *period*."""
     turns: Annotated[int, Meta(ge=1, le=1000)] = 3
-    """A phone counts at most this often in those rounds, and at least `rounds / turns` rounds apart."""
+    """A phone counts at most this often in a period, and at least `rounds / turns` rounds apart. The fleet
+    must have `goal × rounds / turns` phones to fill every round."""
     layers: Annotated[int, Meta(ge=1, le=65_535)] = 4
     """How many of the top layers are trained. Each gets the same noise, and they share the phones."""
     scores_share: Annotated[float, Meta(ge=0, le=0.9)] = 0.05
-    """The part of the budget that is kept for the phones' scores."""
+    """The part of the budget that pays for the [phones' scores](docs/scores.md#under-privacy)."""
     spent_at_least: Annotated[float, Meta(ge=0, le=MAX_EPSILON)] = 0.0
     """An epsilon to count as spent, for rounds that this cluster does not know of."""
 

@@ -31,9 +31,11 @@ class Recipe(Struct, frozen=True, kw_only=True):
     precision: str = "float32"
     """Which of a layer's files to train from."""
     recompute: bool = True
-    """Whether a phone should run blocks again on its way back, if it then reaches deeper ones."""
+    """Asks phones to spend up to twice the arithmetic where they then [reach deeper
+    layers](docs/learning.md#reach)."""
     importance: bool = True
-    """Whether a phone should also prefer the layers on which its own gradient is unusually large."""
+    """Asks phones to [prefer the layers](docs/learning.md#gradient-importance) where their own gradient is
+    unusually large."""
 
     # A later server may name a type that this release lacks. Every server has float32.
     @property
@@ -51,8 +53,12 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """As an operator writes it."""
 
     wire: Literal["float32", "bfloat16", "int8", "int4"] = "int4"
+    """The type of the uploads. Servers count every type in any round. `int8` is read as `int4`."""
     factors: bool = True
+    """Asks for `int4` with [a factor for each column](docs/protocol.md#column-factors), which costs less loss
+    for 0.5% more bytes."""
     precision: TrainingPrecision = "int6"
+    """The files that phones train from."""
 
     def __post_init__(self) -> None:
         """Earlier releases stored and offered `int8`, which has twice the bytes of `int4` and more error."""

@@ -16,12 +16,15 @@ Share = Annotated[float, Meta(gt=0, le=1)]
 
 
 class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`init` and `settings` take these, with `--set NAME=VALUE` or `--settings FILE`. A change applies from
+    the next round."""
+
     goal: Count = 5000
     """The round closes when this many phones are counted."""
     deadline_s: Seconds = 600.0
     """Or this long after it opened."""
     quorum: Count = 20
-    """Q: a layer changes only if this many phones trained it."""
+    """Q: a layer changes only if this many phones trained it. It may not be above `goal`."""
     quorum_wait_s: Seconds = 60.0
     """How much longer a round that could close waits for layers below Q."""
     invite_s: Seconds = 360.0
@@ -33,14 +36,18 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     max_layers: Count = 8
     """The most layers in one update."""
     max_maker_share: Share = 0.5
-    """The most that one maker may have of the goal, and of the weight in a layer's step."""
+    """The most that one maker may have of the invitations and the goal, [with
+    exceptions](docs/architecture.md#admission), and of the weight in a layer's step."""
     fleet: Annotated[int, Meta(ge=0, le=10**10)] = 0
-    """About how many phones are enrolled, for judging a privacy budget. 0 if nobody has said."""
+    """About how many phones are enrolled. Off loopback a [privacy budget](docs/privacy.md) needs it. 0 if
+    nobody has said."""
     simulated_phones: bool = False
     """Lets a test cluster off loopback take a budget that is useless. Off, because real phones would spend
     theirs for nothing: journal/useless-budgets.md."""
     learning: LearningSettings = field(default_factory=LearningSettings)
+    """How the servers [weigh updates and step](docs/learning.md)."""
     recipe: RecipeSettings = field(default_factory=RecipeSettings)
+    """How phones train. Every invitation carries it, so a change needs no app release."""
     privacy: BudgetSettings | Literal["off"] = "off"
     """A budget bounds what versions can tell of any one phone's text.
 

@@ -49,30 +49,45 @@ def _checked(nodes: dict[str, str]) -> dict[str, str]:
 
 
 class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`layerfold storage` reads these from `storage.toml`, which `certs` writes."""
+
     name: str
+    """This node's key in `nodes` or `ledger_nodes`."""
     data_dir: str
+    """A folder for this node alone."""
     nodes: dict[str, str]
-    """Name -> URL of every storage node. Once the cluster exists, the ledger's lists win."""
+    """`NAME = "URL"` for every storage node. Once the cluster exists the ledger's list wins, but keep this
+    one up to date."""
     ledger_nodes: dict[str, str] = {}
-    """The same for the ledger's own machines. Without any, the storage nodes keep the ledger."""
+    """The same for [the ledger's own machines](docs/storage.md#the-ledgers-own-machines), if it has any."""
     listen: str | None = None
-    """HOST:PORT. By default that of this node's URL."""
+    """`HOST:PORT`, by default that of this node's URL. etcd binds the same host."""
     ledger: Literal["etcd", "sqlite"] = "etcd"
+    """`"sqlite"` needs no etcd, and allows only one node."""
     etcd_client_port: Port | None = None
+    """By default its URL's port + 1. Fixed once the node has joined."""
     etcd_peer_port: Port | None = None
+    """By default its URL's port + 2. Fixed once the node has joined."""
     etcd_quota_mb: Annotated[int, Meta(ge=16, le=1 << 20)] = 8192
+    """The largest that etcd's file may grow."""
     untested_etcd: bool = False
     """Allows etcd 3.6 and later. It is for a cluster that already runs one, since its data cannot go back."""
     start_without_silent_s: Annotated[float, Meta(gt=0)] | None = None
     """After this long, a majority that is back from a full stop starts without the silent nodes.
 
     Off, since an old disk that no survivor can recognise would then lose writes. Turn it on where no disk is
-    ever put back from a copy while a node is silent. See journal/start-without-silent.md.
+    ever put back from a copy while a node is silent. See journal/start-without-silent.md, and
+    [the manual](docs/storage.md#starting-without-a-silent-node).
     """
     private_network: bool = False
+    """Allows plain HTTP off loopback."""
     cluster_tls: tls.Identity | None = None
+    """`cert`, `key` and `ca`, for mutual TLS on all three ports. The certificate must allow both server and
+    client use."""
     scrub_mb_per_s: Annotated[float, Meta(gt=0)] = 10.0
+    """How fast every blob is hashed again."""
     scrub_interval_s: Annotated[float, Meta(gt=0)] = 6 * 3600.0
+    """How often every blob is hashed again."""
 
     @property
     def map(self) -> StorageMap:

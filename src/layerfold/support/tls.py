@@ -29,11 +29,14 @@ HAS_PASSPHRASE = "the key has a passphrase; remove it with `openssl pkey -in OLD
 
 
 class Identity(Struct, frozen=True, forbid_unknown_fields=True):
-    """Paths of PEM files. With `ca`, a server also demands a certificate signed by it."""
+    """Paths of PEM files."""
 
     cert: str
+    """The certificate."""
     key: str
+    """Its private key."""
     ca: str | None = None
+    """With this, a server also demands a certificate signed by it."""
 
 
 class _Public(NamedTuple):
