@@ -18,7 +18,7 @@ if [ "$source_id" != "$(cat /opt/layerfold/source-id 2>/dev/null)" ]; then
     rm -f /opt/layerfold/source-id
     apt-get update -qq >&2
     DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes -o DPkg::Lock::Timeout=300 python3-venv python3-dev gcc libc6-dev >&2
-    python3 -m venv /opt/layerfold
+    /usr/bin/python3 -m venv /opt/layerfold # One on root's PATH may lie where the servers' user cannot read.
     /opt/layerfold/bin/pip install --quiet . >&2
     echo "$source_id" >/opt/layerfold/source-id
   fi

@@ -20,7 +20,7 @@ case "${0##*/} $*" in
 "ssh "*)
   while [[ $1 == -* ]]; do shift; done
   [ -f "$HOSTS/$1/enter" ] || { echo "ssh: connect to host $1 port 22: No route to host" >&2 && exit 255; }
-  HOST=$1 PATH=$HOSTS/on-hosts:$PATH exec sh "$HOSTS/$1/enter" "$2"
+  HOST=$1 BASH_ENV=$HOSTS/bash-env PATH=$HOSTS/on-hosts:$PATH exec sh "$HOSTS/$1/enter" "$2"
   ;;
 "apt-get "*) [ ! -f "$HOSTS/$HOST/apt-fails" ] || { echo "E: No space left on device" >&2 && exit 100; } ;;
 "useradd --system "*) echo "$2:x:0:0::/:/bin/false" >>/etc/passwd ;;

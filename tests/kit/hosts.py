@@ -60,6 +60,7 @@ def _lay_out(hosts, names):
         mounts = "".join(f'mount --bind "$HOSTS/$HOST/{own}" /{own}; ' for own in (*FOLDERS, "etc/passwd"))
         login = [*enter, "unshare", "--mount", "sh", "-ec", mounts + 'cd /; exec sh -c "$0"']
         (hosts / name / "enter").write_text(f'exec {shlex.join(login)} "$1"\n')
+    (hosts / "bash-env").write_text('/usr/bin/python3() { python3 "$@"; }\n')
     for place, programs in PROGRAMS.items():
         (hosts / place).mkdir()
         for program in programs:
