@@ -66,6 +66,35 @@ SlotRows score_rows(const Metadata& metadata, const std::vector<VersionRef>& com
     return rows;
 }
 
+/// Under a budget: the row of layerfold/privacy/noised_scores.py.
+SlotRows noised_score_rows(const Metadata& metadata, const Terms& terms,
+                           const std::vector<VersionRef>& compared) {
+    if (!terms.budget->schedule.score_grain) return {};
+    constexpr size_t PART = 8, SCORES_WITH_WORDS = 5;
+    constexpr double SHARES[PART] = {0.16, 0.56, 0.04, 0.04, 0.04, 0.04, 0.12, 0.08};
+    auto scores_of = [&](const std::string& suffix) {
+        auto scores = score_in(metadata, "score" + suffix), words = score_in(metadata, "words" + suffix);
+        if (!scores.empty() && !words.empty()) scores.insert(scores.end(), words.begin() + 1, words.end());
+        return scores;
+    };
+    Row row;
+    double unit = 0x1p16 / std::sqrt(terms.compared.empty() ? 1 : 2);
+    auto add = [&](const std::vector<double>& scores, const std::vector<double>& centres, double loss_reach,
+                   double reach) {
+        size_t known = std::min(scores.size(), centres.size());
+        double part[PART] = {double(known > 0)};
+        for (size_t i = 0; i < known; i++)
+            part[1 + i] = std::clamp((scores[i] - centres[i]) / (i ? reach : loss_reach), -1.0, 1.0);
+        part[6] = part[1] * part[1], part[7] = known && known < SCORES_WITH_WORDS;
+        for (size_t i = 0; i < PART; i++) row.push_back(element(unit * part[i] * std::sqrt(SHARES[i])));
+    };
+    add(scores_of(""), {terms.budget->loss_centre, 0.5, 0.5, 0.5, 0.5}, terms.budget->loss_reach, 0.5);
+    auto of = [&](const VersionRef& ref) { return scores_of("." + std::to_string(ref.version)); };
+    if (!compared.empty()) add(of(compared.front()), of(compared.back()), 0.5, 0.25);
+    row.resize(terms.compared.empty() ? PART : 2 * PART);
+    return {{SCORES, row}};
+}
+
 /// As many of a key's values go in each word as leave room for the sum of a whole bucket's.
 int key_width(const Terms& terms) {
     constexpr double KEY_ROOM = 7 * 4.5;
@@ -97,29 +126,38 @@ void apply_gains(float* values, const std::vector<const Tensor*>& tensors, float
 class Masker {
   public:
     Masker(const Model& model, const Weights& weights, const Terms& terms, const Sender& sender,
-           uint64_t examples)
-        : model_(model), weights_(weights), terms_(terms), sender_(sender), examples_(examples) {}
+           uint64_t examples, size_t layers)
+        : model_(model),
+          weights_(weights),
+          terms_(terms),
+          sender_(sender),
+          examples_(examples),
+          layers_(layers) {}
 
     /// Writes the layer's codes at `offset`, and moves that on.
     Row write(File& file, uint64_t& offset, size_t layer, float correction) const {
         const Terms::Layer& own = terms_.layers[layer];
-        std::string gains = sender_.scales_of(layer);
+        std::string gains = terms_.budget ? "" : sender_.scales_of(layer);
         require(own.scales_hash == (gains.empty() ? "" : blake3_hex(gains)), LF_NOT_MASKED,
                 "a layer's scales are not those that the terms name");
         Floats values = delta_of(layer, correction);
         double squares = lf_squares(values.data(), values.size());
-        apply_gains(values.data(), model_.layers()[layer], lf_shrink(squares, own.clip), gains);
+        apply_gains(values.data(), model_.layers()[layer], lf_shrink(squares, terms_.budget ? 0 : own.clip),
+                    gains);
         int64_t energy = std::llrint(std::min(lf_squares(values.data(), values.size()), 0x1p10) * 0x1p30);
-        lf_rotate(values.data(), in(derived("signs", layer, values.size() / 4)), values.size());
+        std::string digest = terms_.budget ? std::string(HASH_BYTES, 0) : terms_.digest;
+        lf_rotate(values.data(), in(derived("signs", digest, layer, values.size() / 4)), values.size());
         Row row = mask(file, offset, layer, values);
-        row.insert(row.end(),
-                   {squares > 0, element(squares > 0 ? lf_log_norm(squares) : 0), element(energy)});
+        Row figures{squares > 0, element(squares > 0 ? lf_log_norm(squares) : 0), element(energy)};
+        if (terms_.budget) figures = Row(LAYER_FIGURES);
+        row.insert(row.end(), figures.begin(), figures.end());
         return row;
     }
 
   private:
-    std::string derived(const std::string& purpose, uint32_t layer, size_t size_bytes) const {
-        return blake3_derived("layerfold masks 1 " + purpose, terms_.digest + packed(layer), size_bytes);
+    static std::string derived(const std::string& purpose, const std::string& digest, uint32_t layer,
+                               size_t size_bytes) {
+        return blake3_derived("layerfold masks 1 " + purpose, digest + packed(layer), size_bytes);
     }
 
     /// The rotation mixes a whole layer, so it cannot go in pieces.
@@ -134,7 +172,9 @@ class Masker {
                                 tensor->size());
         bool is_finite = true;
         for (size_t i = 0; i < count; i++) is_finite &= std::abs(values[i] *= correction) < 0x1p60f;
-        require(is_finite, LF_DIVERGED, "the change to layer " + std::to_string(layer) + " is not finite");
+        if (terms_.budget && !is_finite) std::fill_n(values.data(), count, 0);
+        require(is_finite || terms_.budget, LF_DIVERGED,
+                "the change to layer " + std::to_string(layer) + " is not finite");
         return values;
     }
 
@@ -146,11 +186,19 @@ class Masker {
         return std::max<uint64_t>(1, counted * 256 / most);
     }
 
+    /// The length of a clip, in parts of the modulus. Under a budget, as in layerfold/masks/noise.py.
+    double factor_of(const Terms::Layer& own, size_t values) const {
+        if (!terms_.budget)
+            return weight_of(own) / own.step * std::ldexp(double(LF_MODULUS), -int(terms_.bits));
+        double most = terms_.budget->schedule.length / own.grain / std::sqrt(layers_);
+        return std::max(most * (1 - 0x1p-16) - std::sqrt(values) / 2, 0x1p-19);
+    }
+
     /// Gives the fresh key, packed.
     Row mask(File& file, uint64_t& offset, size_t layer, const Floats& values) const {
-        const Terms::Layer& own = terms_.layers[layer];
-        float factor = weight_of(own) / own.step * std::ldexp(double(LF_MODULUS), -int(terms_.bits));
-        Keystream secret(random_bytes(SEED_BYTES)), shared(derived("public", layer, SEED_BYTES));
+        float factor = factor_of(terms_.layers[layer], values.size());
+        Keystream secret(random_bytes(SEED_BYTES)),
+            shared(derived("public", terms_.digest, layer, SEED_BYTES));
         auto draws = [](Keystream& stream, size_t count) {
             return stream(std::string(LF_DRAW_BYTES * count, 0));
         };
@@ -178,6 +226,7 @@ class Masker {
     const Terms& terms_;
     const Sender& sender_;
     uint64_t examples_;
+    size_t layers_;
 };
 
 /// What each holder gets. All but one of the shares that it takes are random anyway, so those are only seeds.
@@ -237,12 +286,13 @@ std::string envelope_of(const std::string& start, const SlotRows& rows, const Te
 void write_masked_body(File& file, const Model& model, const Weights& weights, const Scales& scales,
                        const Metadata& metadata, const Terms& terms, const Sender& sender) {
     uint32_t examples = std::stoul(metadata.at("examples"));
-    SlotRows rows = score_rows(metadata, sender.compared);
+    SlotRows rows = terms.budget ? noised_score_rows(metadata, terms, sender.compared)
+                                 : score_rows(metadata, sender.compared);
     for (auto [layer, correction] : scales)
         rows[layer].resize(lf_key_words(key_width(terms)) + LAYER_FIGURES);
     std::string start = start_of(rows, terms, sender, examples);
     uint64_t offset = round_up(envelope_bytes(start, rows, terms.holders.size()), ALIGNMENT);
-    Masker masker(model, weights, terms, sender, examples);
+    Masker masker(model, weights, terms, sender, examples, scales.size());
     for (auto [layer, correction] : scales) rows[layer] = masker.write(file, offset, layer, correction);
     std::string envelope = envelope_of(start, rows, terms, sender.masking.key);
     file.write(envelope.data(), envelope.size(), 0);

@@ -48,6 +48,7 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
     : world_(world),
       cancellation_(cancellation),
       masking_(app.masking),
+      account_{folder + "/turns", app.required},
       app_version_(std::move(app_version)),
       notes_path_(folder + "/notes"),
       body_path_(folder + "/body"),
@@ -125,6 +126,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
             "the cluster has no kit: its operator must run `layerfold kit`");
     std::optional<Terms> terms;
     if (!invited.terms.empty()) terms.emplace(phone_.terms(invited)).bind(invited);
+    if (terms) account_.require_a_turn(*terms, false);
     Manifest manifest = phone_.manifest(invited.base, invited.source, invited.precision);
     manifest.assets.clear();
     notes_.training_files = files_of(invited.base, manifest);
@@ -144,6 +146,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     TrainingHooks hooks{[&](const Scorer& score) { compare(invited, score); }, {}};
     if (terms)
         hooks.write = [&](auto&... trained) {
+            account_.require_a_turn(*terms, true);
             write_masked_body(trained..., *terms,
                               {*masking_, notes_.profile.device_class, invited.compared, scales_of});
         };

@@ -1,6 +1,7 @@
 // One call of lf_turn or lf_fetch_release: the order of its work, and what is saved before each step.
 #pragma once
 #include "notes.h"
+#include "protocol/account.h"
 #include "training.h"
 
 namespace layerfold {
@@ -35,6 +36,7 @@ class Visit {
     World& world_;
     const Cancellation& cancellation_;
     const std::optional<Masking>& masking_;
+    Account account_;
     std::optional<std::string> app_version_;
     std::string notes_path_, body_path_;
     std::shared_ptr<File> lock_;

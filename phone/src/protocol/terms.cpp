@@ -9,7 +9,7 @@ namespace layerfold {
 namespace {
 
 constexpr size_t MOST_HOLDERS = 15, MOST_IDENTITIES = 4, DEVICE_CLASSES = 8;
-constexpr double OLDEST_OFFER_S = 7 * 86'400;
+constexpr double OLDEST_OFFER_S = 7 * 86'400, PADDED_TO = 4096;
 
 void insist(bool holds, const std::string& otherwise) { require(holds, LF_NOT_MASKED, otherwise); }
 
@@ -38,7 +38,25 @@ Terms::Layer layer_of(const Json& json, const Json& portion) {
     expect(layer.factors.size() == DEVICE_CLASSES, "a portion needs a factor for each device class");
     if (portion.value("fills", false)) layer.clip = 0;
     if (portion.contains("usual_norm")) layer.usual_norm = real(portion.at("usual_norm"), 0, DBL_MAX);
+    if (portion.contains("grain")) layer.grain = real(portion.at("grain"), 1, 0x1p40);
     return layer;
+}
+
+Terms::Budget budget_of(const Json& json, const std::string& maker, const std::vector<Terms::Layer>& layers) {
+    auto schedule = Terms::Schedule::of(json.at("schedule"));
+    double values = 0;
+    for (uint64_t i = schedule.first_layer; i < layers.size(); i++) {
+        expect(layers[i].scales_hash.empty(), "a budget allows no scales");
+        values += std::ceil(layers[i].values / PADDED_TO) * PADDED_TO;
+    }
+    expect(values == schedule.values, "the budget's schedule is not for these layers");
+    const Json& losses = json.at("losses").at(maker);
+    return {real(json.at("epsilon"), 0, DBL_MAX),
+            real(json.at("delta"), 0, 1),
+            schedule,
+            whole(json.at("place"), 0, schedule.rounds - 1),
+            real(losses.at(0), -1e6, 1e6),
+            real(losses.at(1), 1, 100)};
 }
 
 bool is_pinned(const Terms::Offer& offer, const Masking& masking) {
@@ -51,11 +69,30 @@ bool is_pinned(const Terms::Offer& offer, const Masking& masking) {
 
 }  // namespace
 
+Terms::Schedule Terms::Schedule::of(const Json& json) {
+    return {serial(json.at("first_version")),
+            whole(json.at("rounds"), 1, 100'000),
+            serial(json.at("first_layer")),
+            serial(json.at("values")),
+            serial(json.at("length")),
+            serial(json.at("score_grain")),
+            whole(json.at("decay"), 0, 1023) / 1024.0};
+}
+
+Json Terms::Schedule::json() const {
+    return {{"first_version", first_version},
+            {"rounds", rounds},
+            {"first_layer", first_layer},
+            {"values", values},
+            {"length", length},
+            {"score_grain", score_grain},
+            {"decay", uint64_t(decay * 1024)}};
+}
+
 Terms::Terms(const std::string& text, const std::string& maker) : digest(from_hex(blake3_hex(text))) {
     read_json(text, "the terms", LF_NOT_MASKED, [&](const Json& json) {
         expect(json.at("format") == 1, "their format is not 1, so the app may need an update");
-        expect(optional(json, "budget").is_null() && json.at("makers").contains(maker),
-               "they have a privacy budget, or no part for this phone's maker");
+        expect(json.at("makers").contains(maker), "they have no part for this phone's maker");
         cluster = json.at("cluster"), base = json.at("base"), round = serial(json.at("round")),
         recipe = Recipe::of(json.at("recipe"));
         for (const Json& each : optional(json, "compared")) compared.push_back(each);
@@ -72,6 +109,8 @@ Terms::Terms(const std::string& text, const std::string& maker) : digest(from_he
         expect(!holders.empty() && own.size() == common.size(),
                "they need a holder, and a portion for each layer");
         for (size_t i = 0; i < own.size(); i++) layers.push_back(layer_of(common[i], own[i]));
+        if (const Json& stated = optional(json, "budget"); !stated.is_null())
+            budget = budget_of(stated, maker, layers);
     });
 }
 
@@ -87,8 +126,14 @@ void Terms::require_safe(const Masking& masking, const Invited& invited, const s
     insist(old <= count - votes, "too many holders' offers are over a week from this phone's date");
     insist(least_phones >= masking.least_phones, "smaller buckets would be opened than this app allows");
     insist(base == invited.base.manifest && round == invited.round && cluster == own_cluster &&
-               !invited.is_private() && layers.size() == invited.prices.size(),
+               layers.size() == invited.prices.size(),
            "the terms are for another cluster or round than the invitation");
+    const auto& asked = invited.private_layers;
+    insist(budget ? invited.budget && invited.budget->epsilon == budget->epsilon &&
+                        invited.budget->delta == budget->delta && !asked.empty() &&
+                        asked.front() >= budget->schedule.first_layer
+                  : asked.empty(),
+           "the terms have another privacy budget than the invitation");
 }
 
 void Terms::require_own_voucher(const Masking& masking, const Seat& seat) const {

@@ -28,7 +28,20 @@ struct Terms {
         double clip;  ///< 0 brings every delta to length 1.
         std::string scales_hash;
         std::vector<uint64_t> factors;
-        double step, usual_norm;
+        double step, usual_norm, grain = 1;
+    };
+    struct Schedule {
+        uint64_t first_version, rounds, first_layer, values, length, score_grain;
+        double decay;
+
+        static Schedule of(const Json&);
+        Json json() const;
+    };
+    struct Budget {
+        double epsilon, delta;
+        Schedule schedule;
+        uint64_t place;
+        double loss_centre, loss_reach;
     };
     std::string digest, cluster, base;
     uint64_t round;
@@ -38,6 +51,7 @@ struct Terms {
     size_t bits, least_phones, most_phones, most_layers;
     uint64_t most_examples;
     std::vector<Layer> layers;
+    std::optional<Budget> budget;
 
     /// This and the next two throw LF_NOT_MASKED.
     Terms(const std::string& text, const std::string& maker);
