@@ -12,6 +12,7 @@ from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.cli._signals import run_stoppably
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Precision, Wire
+from layerfold.protocol.records import MOST_MODELS
 
 if TYPE_CHECKING:
     from layerfold.sim.bench.load import Load
@@ -42,6 +43,19 @@ AggregatorSet = Annotated[
     list[str] | None,
     typer.Option("--aggregator-set", metavar="NAME=VALUE", help="Such as commit_interval_s=2."),
 ]
+
+_FOR_MODELS: dict[str, Any] = {
+    "phones": 200_000,
+    "population": 50_000_000,
+    "model": "small",
+    "crest": 1.5,
+    "processes": 6,
+}
+_FOR_MODELS |= {"aggregators": 4, "storage_nodes": 3} | dict.fromkeys(
+    ("paced", "lean", "tls", "reconnect"), True
+)
+_PHONES_FOR_A_CHECK_IN_A_S = 175
+"""Of the goal. A fleet that comes back as it is told settles at this rate."""
 
 bench = typer.Typer()
 
@@ -94,12 +108,31 @@ def _load(options: dict[str, Any], seed: int) -> "Load":
     )
 
 
+def _with_defaults_for_models(context: typer.Context) -> dict[str, Any]:
+    options = context.params
+    if options["warm_up"] or options["flood"]:
+        raise LayerfoldError("--models takes neither --warm-up nor --flood")
+    sources = {name: context.get_parameter_source(name) for name in options}
+    given = {name: options[name] for name, source in sources.items() if source and source.name != "DEFAULT"}
+    options = options | _FOR_MODELS | {"cdn": not options["downloads"]} | given
+    return options | {"check_ins": options["phones"] / _PHONES_FOR_A_CHECK_IN_A_S} | given
+
+
 @bench.callback(invoke_without_command=True)
 def local(
     context: typer.Context,
     phones: Phones = 5000,
     population: PopulationSize = 2_000_000,
     model: Model = "tallow",
+    models: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            max=MOST_MODELS,
+            help="Share the phones among this many models of very different sizes. Other defaults then "
+            "change: 200,000 small, lean updates in paced waves, with TLS, no downloads and 4 + 3 servers.",
+        ),
+    ] = None,
     lean: Lean = False,
     wire: WireType = None,
     layers: Layers = "skewed",
@@ -147,20 +180,23 @@ def local(
     """Take one round through a fresh local cluster, measure it, and recompute its totals."""
     if context.invoked_subcommand:
         return
+    from layerfold.sim.bench import several
     from layerfold.sim.bench.local import Bench, run
     from layerfold.support.config import assignments, merged
 
-    seed = random.randrange(1 << 31) if seed is None else seed
+    seed, options = random.randrange(1 << 31) if seed is None else seed, context.params
+    if models:
+        options = _with_defaults_for_models(context)
     plan = Bench(
-        phones=phones,
-        load=_load(context.params, seed),
-        processes=processes,
-        shape=model,
-        aggregators=aggregators,
-        storage_nodes=storage_nodes,
-        tls=tls,
+        phones=options["phones"],
+        load=_load(options, seed),
+        processes=options["processes"],
+        shape=options["model"],
+        aggregators=options["aggregators"],
+        storage_nodes=options["storage_nodes"],
+        tls=options["tls"],
         warm_up=warm_up,
-        kill=kill or ("aggregator" if paced else "none"),
+        kill=kill or ("aggregator" if options["paced"] else "none"),
         round_settings=merged({"masks": {}} if masked else {}, assignments(round_settings or [])),
         aggregator_settings=assignments(aggregator_settings or []),
         directory=directory,
@@ -169,7 +205,8 @@ def local(
         flood_per_s=flood,
         sealed_files=sealed_files,
     )
-    _finish({"seed": seed} | run_stoppably(run(plan, _say)), as_json)
+    playing = several.run(plan, models, speed == 1, _say) if models else run(plan, _say)
+    _finish({"seed": seed} | run_stoppably(playing), as_json)
 
 
 @bench.command("slice")

@@ -64,6 +64,8 @@ class FleetSettings(Struct, frozen=True, kw_only=True):
     """Fleets with different indices of the same number of slices never share a phone."""
     verify: bool = True
     """One slice of many cannot check a round alone."""
+    model: str = ""
+    """Its name. Empty for the first."""
 
 
 class RoundReport(NamedTuple):
@@ -97,6 +99,9 @@ class Fleet:
         self._quota = asyncio.Semaphore(settings.quota if settings.quota is not None else 1 << 62)
         self._logs: dict[int, RoundLog] = {}
         self._quota_filled = asyncio.Event()
+        self.neighbours: Callable[[Phone], Sequence[Fleet]] = lambda phone: ()
+        """Those of the other models that a phone offers. The one whose model invites it takes it over."""
+        self._numbers = range(0)
         self.on_published: Callable[[], object] = lambda: None
         self.check_ins = self.counted = 0
         self.making_s = 0.0
@@ -128,7 +133,7 @@ class Fleet:
             self._client(self._population.phone(0)) as self._observer,
             asyncio.TaskGroup() as self._group,
         ):
-            base = await self._observer.latest()
+            base = await self._observer.latest(self._settings.model)
             self._layout = (await self._observer.manifest(base)).layout
             self._numbers = range(base.version + 1, base.version + 1 + count)
             self._arrivals = self._group.create_task(self._arrive())
@@ -149,7 +154,7 @@ class Fleet:
         return self._logs[number]
 
     async def _finish(self, number: int) -> RoundReport:
-        while (await self._observer.latest()).version < number:
+        while (await self._observer.latest(self._settings.model)).version < number:
             await self._until_next_poll()
         log, published_at = self._log(number), time.time()
         log.published.set()
@@ -160,7 +165,10 @@ class Fleet:
             await asyncio.wait(log.visits)
         self._numbers = range(number + 1, self._numbers.stop)
         del self._logs[number]
-        manifest, problems = await self._observer.manifest(await self._observer.version(number)), []
+        manifest, problems = (
+            await self._observer.manifest(await self._observer.version(number, self._settings.model)),
+            [],
+        )
         if self._settings.verify:
             if isinstance(self._source, PayloadSource):
                 hashes = await self._source.total_hashes(applied(manifest, log.outcomes), log.terms)
@@ -207,26 +215,37 @@ class Fleet:
             if delay_s := settings.waves.delay_s(time.time()):
                 await asyncio.sleep(delay_s)
             async with self._client(phone) as client:
-                answer = await client.check_in(phone.profile)
+                fleets = {one._settings.model: one for one in (self, *self.neighbours(phone)) if one._numbers}
+                answer = await client.check_in(phone.profile, list(fleets) or [settings.model])
                 self.check_ins += 1
                 held.callback(self._phones.book, phone.index, time.monotonic() + told_wait_s(answer))
-                if not self._takes_part(phone, answer):
+                fleet = fleets.get(answer.model, self) if isinstance(answer, Invitation) else self
+                if isinstance(answer, Invitation) and fleet._takes_part(phone, answer):
+                    await fleet._take_part(phone, answer, client, free_quota, free_worker)
+                else:
                     free_quota()
-                    await self._rest(answer)
-                    return
-                assert isinstance(answer, Invitation)
-                log = self._log(answer.round)
-                visit = Visit(phone, answer, log, settings.churn, settings.speed, settings.waves)
-                if visit.outcome.fate == "late":
-                    free_quota()
-                log.invited.add(phone.index)
-                task = self._group.create_task(self._visit(visit, phone, answer, client, free_worker))
-                log.visits.add(task)
-                task.add_done_callback(log.visits.discard)
-                await task
-                if visit.outcome.receipt is None:
-                    free_quota()
-                    log.invited.discard(phone.index)
+                    await fleet._rest(answer)
+
+    async def _take_part(
+        self,
+        phone: Phone,
+        invitation: Invitation,
+        client: Client,
+        free_quota: Callable[[], None],
+        free_worker: Callable[[], None],
+    ) -> None:
+        log, settings = self._log(invitation.round), self._settings
+        visit = Visit(phone, invitation, log, settings.churn, settings.speed, settings.waves)
+        if visit.outcome.fate == "late":
+            free_quota()
+        log.invited.add(phone.index)
+        task = self._group.create_task(self._visit(visit, phone, invitation, client, free_worker))
+        log.visits.add(task)
+        task.add_done_callback(log.visits.discard)
+        await task
+        if visit.outcome.receipt is None:
+            free_quota()
+            log.invited.discard(phone.index)
 
     async def _rest(self, answer: Invitation | ComeBack) -> None:
         """Invitations to the round after the last would be wasted, and leave it waiting for nobody."""
@@ -239,13 +258,9 @@ class Fleet:
             else:
                 await asyncio.sleep(_TURNED_AWAY_S)
 
-    def _takes_part(self, phone: Phone, answer: Invitation | ComeBack) -> bool:
+    def _takes_part(self, phone: Phone, answer: Invitation) -> bool:
         """A phone never trains twice for one round, though a server may invite it twice."""
-        return (
-            isinstance(answer, Invitation)
-            and answer.round in self._numbers
-            and phone.index not in self._log(answer.round).invited
-        )
+        return answer.round in self._numbers and phone.index not in self._log(answer.round).invited
 
     async def _visit(
         self,

@@ -75,7 +75,7 @@ def wait_for_the_word() -> None:
         raise LayerfoldError("the benchmark ended before its load began")
 
 
-def main(kind: type[T], work: Callable[[T], Coroutine[Any, Any, msgspec.Struct]]) -> None:
+def main(kind: type[T], work: Callable[[T], Coroutine[Any, Any, object]]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent gets Ctrl-C too, and ends us.
     try:
         say(asyncio.run(work(msgspec.json.decode(sys.stdin.buffer.readline(), type=kind))))

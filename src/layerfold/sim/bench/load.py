@@ -2,8 +2,9 @@
 
 import asyncio
 import itertools
+from collections import defaultdict
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 
 from msgspec import Struct
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator.settings import OperatorSettings
+from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.update import Wire
 from layerfold.sim.bench.children import Child, spawn
@@ -19,8 +21,8 @@ from layerfold.sim.phones.outcomes import Outcome
 from layerfold.sim.phones.payloads import Choice
 
 RECORD_FORMAT = 1
-PUBLISHED = "published"
-"""A load process's other notes are how many more of its phones have been counted."""
+PUBLISHED = "published:"
+"""And a model's name. A load process's other notes are how many more of its phones have been counted."""
 
 
 class Load(Struct, frozen=True, kw_only=True):
@@ -46,10 +48,17 @@ class Load(Struct, frozen=True, kw_only=True):
         return replace(self, fleet=part)
 
 
-class Job(Struct, frozen=True):
-    cluster: OperatorSettings
+class Part(Struct, frozen=True):
+    """Phones of one model."""
+
     pool: str
     load: Load
+
+
+class Job(Struct, frozen=True):
+    cluster: OperatorSettings
+    parts: list[Part]
+    """Of different models."""
 
 
 class Generator(Struct, frozen=True, kw_only=True):
@@ -90,14 +99,23 @@ def merge(records: list[Record]) -> Record:
 
 
 class RunningLoad:
-    def __init__(self, processes: list[Child]) -> None:
-        self._processes = processes
+    def __init__(self, processes: list[Child], models: set[str]) -> None:
+        self._processes, self._unpublished = processes, models
         self.counted = 0
         self.published = asyncio.Event()
 
     async def run(self) -> Record:
         """Start every process at once, and return when the round is published."""
-        return merge(await asyncio.gather(*(child.run(Record, self._note) for child in self._processes)))
+        (record,) = (await self.run_all()).values()
+        return record
+
+    async def run_all(self) -> dict[str, Record]:
+        """The same for several models, by name."""
+        by_model = defaultdict[str, list[Record]](list)
+        for some in await asyncio.gather(*(child.run(list[Record], self._note) for child in self._processes)):
+            for record in some:
+                by_model[model_ids.name_of(record.manifest.model or "")].append(record)
+        return {name: merge(records) for name, records in by_model.items()}
 
     async def reaches(self, phones: int) -> None:
         """Wait until so many are counted, or the round is over."""
@@ -105,16 +123,21 @@ class RunningLoad:
             await asyncio.sleep(0.02)
 
     def _note(self, note: str) -> None:
-        if note == PUBLISHED:
-            self.published.set()
+        if note.startswith(PUBLISHED):
+            self._unpublished.discard(note.removeprefix(PUBLISHED))
+            if not self._unpublished:
+                self.published.set()
         else:
             self.counted += int(note)
 
 
-@asynccontextmanager
-async def prepare(
+def prepare(
     cluster: OperatorSettings, pool: Path, load: Load, count: int
-) -> AsyncIterator[RunningLoad]:
-    jobs = (Job(cluster, str(pool), load.share(index, count)) for index in range(count))
+) -> AbstractAsyncContextManager[RunningLoad]:
+    return started([Job(cluster, [Part(str(pool), load.share(index, count))]) for index in range(count)])
+
+
+@asynccontextmanager
+async def started(jobs: list[Job]) -> AsyncIterator[RunningLoad]:
     async with spawn("layerfold.sim.bench.generator", jobs) as processes:
-        yield RunningLoad(processes)
+        yield RunningLoad(processes, {part.load.fleet.model for job in jobs for part in job.parts})
