@@ -85,7 +85,7 @@ async def test_a_full_batch_of_claims_does_not_wait(world):
     claims = claims_of(server, patience_s=3600)
     waits = asyncio.gather(*(claims.claim(f"acme/{phone}") for phone in range(200)))
     assert all(await asyncio.wait_for(waits, 0.1))
-    assert world.history.landed["claim"] == 2
+    assert world.history.landed["claim"] == 4
 
 
 @simulated
@@ -95,6 +95,20 @@ async def test_a_phone_that_is_taken_costs_its_batch_one_more_write(world):
     claims = claims_of(server, patience_s=1)
     assert await asyncio.gather(*(claims.claim(f"acme/{phone}") for phone in "abc")) == [True, False, True]
     assert server.link.calls["claim"] == 2
+
+
+@simulated
+async def test_a_commit_does_not_wait_to_learn_the_fate_of_a_phone_that_is_taken(world):
+    other, server = await world.start(goal=1000, aggregator={"commit_interval_s": 1})
+    assert await claims_of(other, patience_s=0).claim("acme/b")
+    await counted(server, world.update("first"))
+    began_s, search = now_s(), server.link.trap("read", "before", lambda keys: records.ROUND in keys)
+    taken = watched(server.upload(world.update("b")))
+    await counted(server, world.update("a"))
+    assert now_s() - began_s < 1.2
+    await asyncio.wait_for(search.sprung.wait(), 1)
+    assert not taken.done()
+    await search.release()
 
 
 @simulated

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.counting.finder import Finder
@@ -16,7 +16,8 @@ from layerfold.storage.interfaces import Ledger, Span
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Gathering, spawn
 
-_MAX_BATCH = 100
+_MAX_BATCH = 50
+"""Each claim is written and read in one call, which may have 128 operations."""
 _CLAIMS_A_SWEEP = 1000
 
 
@@ -24,6 +25,13 @@ class _Batch(NamedTuple):
     phones: list[str]
     gathering: Gathering
     claimed: asyncio.Task[set[str]]
+    won: asyncio.Task[set[str]]
+    """Of the rest, whose fates must first be found."""
+
+
+class _Tried(NamedTuple):
+    has_landed: bool
+    unclaimed: Sequence[str] = ()
 
 
 class Claims:
@@ -43,18 +51,25 @@ class Claims:
         if self._batch:
             self._batch.gathering.shorten(0.0)
 
-    async def claim(self, phone: str, now: bool = False) -> bool:
+    async def claim(
+        self, phone: str, now: bool = False, on_contested: Callable[[], object] = lambda: None
+    ) -> bool:
         """Whether this incarnation may fold the phone's update. Only one call for a phone may run.
 
         This never returns while a write of its own could still land before the seal, so it leaves no claim
         without an owner. If it cannot find out, the incarnation retires, which frees all of its claims.
+        `on_contested` is called if the answer will take several more calls to the ledger.
         """
         if self._batch is None or self.waiting >= _MAX_BATCH:
             phones, gathering = list[str](), Gathering(self.patience_s)
-            self._batch = _Batch(phones, gathering, spawn(self._claim_together(phones, gathering)))
-        self._batch.phones.append(phone)
-        self._batch.gathering.join(0.0 if now or self.waiting >= _MAX_BATCH else self.patience_s)
-        return phone in await asyncio.shield(self._batch.claimed)
+            claimed = spawn(self._claim_together(phones, gathering))
+            self._batch = _Batch(phones, gathering, claimed, spawn(self._contest(phones, claimed)))
+        (batch := self._batch).phones.append(phone)
+        batch.gathering.join(0.0 if now or self.waiting >= _MAX_BATCH else self.patience_s)
+        if phone in await asyncio.shield(batch.claimed):
+            return True
+        on_contested()
+        return phone in await asyncio.shield(batch.won)
 
     async def is_free(self, phone: str) -> bool:
         fate = await self._finder.find(await self._tracker.recent(), phone)
@@ -65,9 +80,19 @@ class Claims:
         await gathering.wait(now_s())
         if self._batch and self._batch.phones is phones:
             self._batch = None
-        if await self._write(await self._tracker.recent(), dict.fromkeys(phones, 0)):
-            return set(phones)
-        return await self._claim_what_is_free(phones)
+        hoped: Sequence[str] = phones
+        while hoped:
+            tried = await self._write(await self._tracker.recent(), dict.fromkeys(hoped, 0))
+            if tried.has_landed:
+                break
+            # A claim stays until the round is published, so a write that met one can never land.
+            hoped = tried.unclaimed if len(tried.unclaimed) < len(hoped) else ()
+        return set(hoped)
+
+    async def _contest(self, phones: list[str], claiming: asyncio.Task[set[str]]) -> set[str]:
+        claimed = await claiming
+        rest = [phone for phone in phones if phone not in claimed]
+        return await self._claim_what_is_free(rest) if rest else set()
 
     async def _claim_what_is_free(self, phones: Sequence[str]) -> set[str]:
         me = self._me
@@ -85,7 +110,7 @@ class Claims:
                     for phone, fate in fates.items()
                     if not (fate.receipt or fate.holder)
                 }
-                if not free or await self._write(state, free):
+                if not free or (await self._write(state, free)).has_landed:
                     return {phone for phone, fate in fates.items() if phone in free or fate.holder == me.id}
         return set()
 
@@ -93,14 +118,17 @@ class Claims:
         """A closing round still takes what arrived while it was open."""
         return view.round.number == self._round and view.round.phase != "sealed"
 
-    async def _write(self, state: State, replaces: Mapping[str, int]) -> bool:
-        """`replaces` gives the revision of each phone's claim. After False it may still land."""
+    async def _write(self, state: State, replaces: Mapping[str, int]) -> _Tried:
+        """`replaces` gives the revision of each phone's claim. One that has not landed still may."""
         (view, book), me = state, self._me
         keys = {view.round.claim_key(phone): revision for phone, revision in replaces.items()}
         transaction = transactions.claim(view, me.guard, (me.id, book.sequences[me.id] + 1), keys)
-        with contextlib.suppress(Unavailable):
-            return self._is_open(view) and bool(await self._tracker.write(transaction))
-        return False
+        if self._is_open(view):
+            with contextlib.suppress(Unavailable):
+                after = await self._tracker.write_and_read(transaction, list(keys))
+                pairs = zip(replaces, keys, strict=True)
+                return _Tried(after.applied, [phone for phone, key in pairs if key not in after.entries])
+        return _Tried(False)
 
 
 async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:

@@ -220,14 +220,18 @@ class Tracker:
 
     async def write(self, transaction: Transaction) -> int | None:
         """As `Ledger.write`, for one that compares this incarnation. It is a beat and a poll as well."""
+        after = await self.write_and_read(transaction, ())
+        return after.revision if after.applied else None
+
+    async def write_and_read(self, transaction: Transaction, also: Sequence[str]) -> Snapshot:
         beat, serve = self.take_beat(transaction.label), self.fresh.beside()
-        reply = await self._call(transactions.together(transaction, beat) if beat else transaction)
+        reply = await self._call(transactions.together(transaction, beat) if beat else transaction, also=also)
         if beat and not reply.snapshot.applied:
             self.on_beat_lost()
         if not self._taking_in.locked():
             self._beside.add(task := spawn(self._take_in_beside(reply, serve)))
             task.add_done_callback(self._beside.discard)
-        return reply.snapshot.revision if reply.snapshot.applied else None
+        return reply.snapshot
 
     async def _take_in_beside(self, reply: _Reply, serve: Callable[[State], None]) -> None:
         with contextlib.suppress(Unavailable):
@@ -262,7 +266,9 @@ class Tracker:
     def is_catching_up(self, view: View) -> bool:
         return self.is_bookkeeper(view) and not view.is_booked
 
-    async def _call(self, transaction: Transaction | None, whole: bool = False) -> _Reply:
+    async def _call(
+        self, transaction: Transaction | None, whole: bool = False, also: Sequence[str] = ()
+    ) -> _Reply:
         transaction, asked = transaction or transactions.nothing(), list[str | Span]([under(records.LIVE)])
         if self.state and not whole:
             view, book = self.state
@@ -275,8 +281,9 @@ class Tracker:
             self._claims_asked.clear()
             if view.round.phase != "open" and not (view.is_booked or book.final):
                 asked.append(records.FINAL)
-            asked += extras[: _MOST_ASKED - len(asked) - len(transaction.puts) - len(transaction.deletes)]
-        return await self._read(asked, transaction)
+            taken = len(asked) + len(also) + len(transaction.puts) + len(transaction.deletes)
+            asked += extras[: _MOST_ASKED - taken]
+        return _Reply(asked, (await self._read([*asked, *also], transaction)).snapshot)
 
     async def _read(self, asked: Sequence[str | Span], after: Transaction) -> _Reply:
         self.ledger.follow_rescue(snapshot := await self.ledger.read(*asked, after=after))
