@@ -62,12 +62,7 @@ class Crowd:
 
 
 def limit_commits(monkeypatch, servers, per_s):
-    """These servers' commits share one link, which carries so many updates a second.
-
-    So each update adds its bytes, as with a model that no commit comes near filling.
-    """
-    counted = CommitSpeed.counted
-    monkeypatch.setattr(CommitSpeed, "counted", lambda speed, n, _, *times: counted(speed, n, 0.0, *times))
+    """These servers' commits share one link, which carries so many updates a second."""
     delay_commits(monkeypatch, servers, lambda updates: updates / per_s[0])
 
 
@@ -367,6 +362,18 @@ def test_slow_commits_lengthen_and_keep_the_pace_from_the_first_phone(monkeypatc
         assert (await world.published(1, 45)).round.phones >= ROUND["goal"]
         assert crowd.p99_s() < longest_wait_s
         assert world.history.landed["commit"] < (55 if commit_s < 0.5 else 70)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize(("commit_s", "lasting_s"), [(2, 100), (4, 100), (7, 1.5)])
+def test_full_commits_that_turn_slow_at_any_size_keep_the_round_whole(monkeypatch, commit_s, lasting_s):
+    async def main(world):
+        servers = await world.start(1, aggregator={"commit_interval_s": 1.5}, **ROUND)
+        slow_s = now_s() + 25
+        delay_commits(monkeypatch, servers, lambda _: commit_s if 0 < now_s() - slow_s < lasting_s else 0.3)
+        Crowd(world)
+        assert (await world.published(1, 90)).round.phones >= ROUND["goal"]
 
     simulate(main)
 

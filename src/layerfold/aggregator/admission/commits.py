@@ -55,6 +55,8 @@ class Commits:
     @property
     def promising(self) -> Commit | None:
         """The later of the last two that shows a full commit to be bearable. One bad commit shuts nothing."""
+        if self.speed.is_linear:
+            return None
         for one in itertools.islice(reversed(self.speed.recent), 2):
             if one.seconds <= self._unless_others_are_quick(
                 max(one.fullness, self.speed.is_flat) * _LONGEST_S

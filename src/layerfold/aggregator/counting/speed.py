@@ -8,6 +8,7 @@ _ENOUGH_BYTES, _RECENT_BYTES = 200e6, 2e9
 _RECENT_COMMITS, _ALIKE = 4, 1.2
 _LEAST_FLAT_S = 2.5
 """Shorter commits are alike too if they only queue behind those of other servers."""
+_CHEAPER, _MUCH_LARGER = 1.4, 4
 FULL_OF_SUMS = 0.45
 """A log of every layer's own sum, with its part of a checkpoint, as a share of the running sums."""
 
@@ -28,6 +29,9 @@ class CommitSpeed:
         """What a commit takes however small it is: the quickest since about the last of one update."""
         self.is_flat = False
         """The recent commits took the same time, though some had twice the updates of others."""
+        self.is_linear = False
+        """Time grows with updates though bytes do not, as on a busy processor, so size gains nothing."""
+        self._least_update_s, self._fewest_so_cheap = math.inf, 0
         self.last_stored = 0.0, 0
         """How many seconds the last commit took to store, and how many bytes."""
         self._stored_s = self._stored_bytes = 0.0
@@ -55,3 +59,15 @@ class CommitSpeed:
         self.fixed_s = min(*seconds, math.inf if updates == 1 else self.fixed_s or math.inf)
         are_alike = len(seconds) == _RECENT_COMMITS and max(seconds) < _ALIKE * min(seconds)
         self.is_flat = min(seconds) > _LEAST_FLAT_S and are_alike and max(counts) >= 2 * min(counts)
+        if fullness < 1 or self.is_flat:
+            self._least_update_s, self.is_linear = math.inf, False
+        else:
+            self._compare_full(updates, self.last.seconds / updates)
+
+    def _compare_full(self, updates: int, update_s: float) -> None:
+        """With the cheapest, since any other may have queued behind another server's."""
+        if _CHEAPER * update_s < self._least_update_s:
+            self._least_update_s, self._fewest_so_cheap, self.is_linear = update_s, updates, False
+        elif update_s < _CHEAPER * self._least_update_s:
+            self._fewest_so_cheap = min(updates, self._fewest_so_cheap)
+        self.is_linear |= updates >= _MUCH_LARGER * self._fewest_so_cheap
