@@ -30,6 +30,17 @@ async def test_sigterm_loses_no_upload_that_has_begun(start_cluster, tiny_checkp
     await phones.check_version(1, counted + await phones.count(later))
 
 
+async def test_a_phone_that_says_how_long_it_waits_is_answered_before_a_late_commit(
+    start_cluster, tiny_checkpoint
+):
+    late = {"commit_interval_s": 0.1, "busy_updates": 1, "busy_commit_interval_s": 3600}
+    phones = Phones(await start_cluster(aggregator_settings=late), tiny_checkpoint.layout)
+    told, still_sending = await phones.cohort((0,), (0,))
+    async with begun(phones, still_sending, 100):
+        answer = await phones.ask("PUT", told.path, told.ticket, headers={"Prefer": "wait=0"}, data=told.body)
+    assert answer.reason in ("in_progress", "unavailable")
+
+
 async def operate(phones, method, path, message=None):
     token, headers = phones.cluster.operator_token, await marked(phones.cluster, path)
     return await phones.ask(method, f"/v1/admin/{path}", token, headers=headers, json=message)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from dataclasses import dataclass
 
 from layerfold.aggregator.uploads.attempt import Attempt
@@ -44,5 +45,7 @@ class Sender:
         yield self.body
 
 
-async def upload(aggregator, credential, digest, body, offset=None, **how):
-    return await aggregator.uploads.take(Attempt(credential, digest, offset, Sender(body, **how), now_s()))
+async def upload(aggregator, credential, digest, body, offset=None, says_it_waits_s=math.inf, **how):
+    attempt = Attempt(credential, digest, offset, Sender(body, **how), now_s())
+    attempt.patience_s = says_it_waits_s
+    return await aggregator.uploads.take(attempt)

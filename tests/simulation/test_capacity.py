@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from benchmarks.admission_model import FULL_COMMIT_MB, LEAN, Cluster, WalkIns, play
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.counting.commit import Committer
-from layerfold.aggregator.counting.speed import CommitSpeed
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.clock import now_s

@@ -22,6 +22,20 @@ async def test_no_server_asks_for_a_body_that_another_is_saving(world):
 
 
 @simulated
+async def test_a_phone_hears_of_a_slow_commit_in_time_and_admission_still_sees_it_wait(world):
+    [server] = await world.start(servers=1)
+    update, commit = world.update("a"), server.link.trap("commit")
+    assert await server.upload(update, patience_s=4, says_it_waits_s=4) == "in_progress"
+    assert len(server.core.load.commits.waiting) == 1
+    asking = watched(server.look_up(update))
+    await commit.release()
+    assert isinstance(await asyncio.wait_for(asking, 0.1), Receipt)
+    await asyncio.sleep(0.1)
+    assert not server.core.load.commits.waiting
+    assert isinstance(await server.upload(world.update("b"), says_it_waits_s=4), Receipt)
+
+
+@simulated
 async def test_the_body_is_asked_for_once_its_holder_is_fenced(world):
     first, second = await world.start()
     update, commit = world.update("a"), first.link.trap("commit")

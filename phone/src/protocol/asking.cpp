@@ -24,8 +24,8 @@ void doubting(const std::function<void()>& check) try { check(); } catch (const 
 Aggregators::Aggregators(const Urls& urls, World& world, const Timeouts& timeouts)
     : world(world), timeouts(timeouts), urls(world.shuffled(urls)) {}
 
-double Aggregators::limit_s(double longest_s, double scale) const {
-    return std::min(longest_s, scale * silences_.stretch(world.now_s()) * timeouts.first_s);
+double Aggregators::limit_s(double longest_s) const {
+    return std::min(longest_s, silences_.stretch(world.now_s()) * timeouts.first_s);
 }
 
 void Aggregators::persist(const Take& attempt, double patience_s) {

@@ -26,7 +26,7 @@ class Aggregators {
     Aggregators(const Urls&, World&, const Timeouts&);
 
     /// How long a silence may last now. `longest_s` is its limit in `timeouts`.
-    double limit_s(double longest_s, double scale = 1) const;
+    double limit_s(double longest_s) const;
     /// Gives `attempt` a server's address until it throws no `Setback`.
     void persist(const Take& attempt, double patience_s);
     void go_back_to(const std::string& url);

@@ -148,7 +148,10 @@ class Upload {
         if (offset) request.headers["Upload-Offset"] = std::to_string(*offset);
         if (servers_.takes_expect) request.headers["Expect"] = "100-continue";
         request.limits.idle_s = servers_.limit_s(servers_.timeouts.idle_s);
-        request.limits.receipt_s = servers_.limit_s(servers_.timeouts.receipt_s, 1.25);
+        const double receipt_s = servers_.limit_s(servers_.timeouts.receipt_s);
+        request.limits.receipt_s = receipt_s;
+        // No server holds an answer back for a minute.
+        request.headers["Prefer"] = "wait=" + std::to_string(static_cast<int>(std::min(receipt_s, 60.0)));
         request.sending = &sending;
         Answer answer;
         try {

@@ -30,7 +30,7 @@ _OF_A_FRONT_END = {
 @dataclass(frozen=True, kw_only=True)
 class Timeouts:
     first_s: float = 4.0
-    """A server answers in 3 s, so a silence is first given only this long, and a receipt a quarter more.
+    """A server answers in 3 s, so a silence is first given only this long.
     That doubles while silences keep coming, as on a slow link, up to the next three limits."""
     answer_s: float = 10.0
     """For a connection and a short answer."""

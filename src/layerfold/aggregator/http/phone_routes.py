@@ -1,5 +1,6 @@
 """What one model answers to phones. `switchboard.py` has the table of their routes."""
 
+import re
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
@@ -33,6 +34,7 @@ Work = Callable[[], Awaitable[object]]
 """Gives a message, or a file that was `Found`."""
 
 _Placed = TypeVar("_Placed", Release, ServerInfo)
+_WAIT = re.compile(rb"wait=([0-9]{1,4})")
 
 
 class PhoneRoutes:
@@ -49,7 +51,10 @@ class PhoneRoutes:
         waits = headers.get(b"expect", b"").lower() == b"100-continue"
         reader = BodyReader(self.bodies, connection, int(length) if length else None, call.body, waits)
         offset = headers.get(b"upload-offset", b"").decode("latin-1") if call.method == "PATCH" else None
-        return partial(self._take, Attempt(call.token, digest, offset, reader, now_s()), reader)
+        attempt = Attempt(call.token, digest, offset, reader, now_s())
+        if wait := _WAIT.fullmatch(headers.get(b"prefer", b"")):
+            attempt.patience_s = int(wait[1])
+        return partial(self._take, attempt, reader)
 
     async def _take(self, attempt: Attempt, reader: BodyReader) -> Receipt:
         try:

@@ -78,6 +78,8 @@ class Attempt:
     """Where the request's bytes begin in the update, and the update's size."""
     first_round = 0
     """The first round that was not known to be closing when it began."""
+    patience_s = math.inf
+    """How long its phone says that it waits for an answer after the last byte."""
     ended: asyncio.Event | None = None
     """For a later request by its phone that waits for its body to end."""
     settled: asyncio.Event | None = None

@@ -17,7 +17,7 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Awaited, Key, Unsaved
 from layerfold.aggregator.uploads.entrance import Entrance
-from layerfold.aggregator.uploads.verdicts import OF_THE_PHONE, Verdicts
+from layerfold.aggregator.uploads.verdicts import OF_THE_PHONE, Verdicts, being_saved, waiting_for_storage
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
@@ -28,6 +28,8 @@ from layerfold.trust.seal import SealKey
 
 RECEIPT_WAIT_S = 30.0
 """From a body's last byte."""
+_ANSWER_EARLY_S = 0.5
+"""Before a phone's patience ends, since its body may have waited to be heard."""
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
 _WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING)
 """Seats and the body's reader give these, and know nothing of the phone's other attempts."""
@@ -83,13 +85,16 @@ class Uploads:
     async def take(self, attempt: Attempt) -> Receipt:
         """An update that has an answer already gets it, however full the server is."""
         self._begin(attempt)
-        receipt = None
+        receipt, is_handed_on = None, False
         try:
             if found := await self._screening.run(self._screen, attempt):
                 return self._notary.receipt(found)
             self._entrance.let_in(attempt)
             try:
                 received_s = await self._receive_and_fold(attempt)
+                if is_handed_on := await self._outlasts_its_phone(attempt, received_s):
+                    spawn(self._see_out(attempt, received_s))
+                    raise being_saved() if self._tracker.read_at_s > received_s else waiting_for_storage()
                 receipt = await self._outcome(attempt, received_s)
             except Refusal as refusal:
                 if not (receipt := await self._despite(refusal, attempt)):
@@ -99,7 +104,8 @@ class Uploads:
             self._turn_away(attempt, error)
             raise self._in_progress_if_late(error, attempt.key) from None
         finally:
-            self._entrance.let_out(attempt, receipt is not None)
+            if not is_handed_on:
+                self._entrance.let_out(attempt, receipt is not None)
             if attempt.stage < Stage.WHOLE:
                 self._awaited.drop(attempt)
 
@@ -216,6 +222,21 @@ class Uploads:
             else:
                 self._awaited.give_up(attempt, now_s())
 
+    async def _outlasts_its_phone(self, attempt: Attempt, received_s: float) -> bool:
+        """A phone that hears nothing takes this server for dead, and tries others that may really be."""
+        if attempt.settled is None or attempt.patience_s >= RECEIPT_WAIT_S:
+            return False
+        await wait_for_event(attempt.settled, received_s + attempt.patience_s - _ANSWER_EARLY_S - now_s())
+        return not attempt.settled.is_set()
+
+    async def _see_out(self, attempt: Attempt, received_s: float) -> None:
+        """Admission and the metrics go by the whole wait."""
+        receipt = None
+        try:
+            receipt = await self._outcome(attempt, received_s)
+        finally:
+            self._entrance.let_out(attempt, receipt is not None)
+
     async def _outcome(self, attempt: Attempt, received_s: float) -> Receipt:
         book = (await self._tracker.recent()).book
         if attempt.settled:
@@ -261,7 +282,7 @@ class Uploads:
         state = self._tracker.state
         tally = self._tally_for(state) if state and state.book.number == key[0] else None
         if isinstance(error, Late) and error.has_ledger and tally and tally.settling(key[1]):
-            return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved")
+            return being_saved()
         return error
 
     # For the reader of a body

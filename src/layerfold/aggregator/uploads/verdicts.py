@@ -36,6 +36,15 @@ def _stale(ticket: Ticket) -> Refusal:
     return Refusal(Reason.STALE, f"round {ticket.round} was sealed without this update")
 
 
+def being_saved() -> Refusal:
+    """The phone may ask again at once, since this server then does the waiting."""
+    return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved", 0)
+
+
+def waiting_for_storage() -> Refusal:
+    return Refusal(Reason.UNAVAILABLE, "this server is waiting for storage")
+
+
 class Verdicts:
     def __init__(
         self,
@@ -52,9 +61,10 @@ class Verdicts:
         """Return the receipt, or None if the round is open to this phone."""
         phone = _phone(ticket)
         self._awaited.heard((ticket.round, phone), now_s())
-        if receipt := await self.decided(await self._tracker.lately(), ticket, digest):
+        if receipt := await self.decided(state := await self._tracker.lately(), ticket, digest):
             return receipt
-        state = await self._tracker.fresh_soon()
+        if not self.settling(state, ticket):
+            state = await self._tracker.fresh_soon()
         if settled := self.settling(state, ticket):
             await wait_for_event(settled, _RETRY_WAIT_S)
             if phone not in state.book.receipts:
@@ -91,7 +101,7 @@ class Verdicts:
         try:
             return await within(_LAST_LOOK_S, self.look_up(ticket, digest))
         except TimeoutError:
-            raise Refusal(Reason.UNAVAILABLE, "this server is waiting for storage") from None
+            raise waiting_for_storage() from None
 
     async def decided(self, state: State, ticket: Ticket, digest: str) -> Receipt | None:
         """The receipt or the final refusal, if this state settles the matter for good."""
@@ -128,7 +138,7 @@ class Verdicts:
         if ticket.round > book.number:
             return Refusal(Reason.BEHIND, f"this server has not seen round {ticket.round}")
         if self.settling(state, ticket):
-            return Refusal(Reason.IN_PROGRESS, "an attempt by this phone is being saved")
+            return being_saved()
         if lost_rounds.holds_the_round(view.config.loss):
             return Refusal(Reason.UNAVAILABLE, "the ledger was rescued, and this round will be dropped", 30)
         if book.failure:

@@ -105,10 +105,10 @@ class Aggregators:
         self._failover = Failover(world.shuffled(urls), world)
         self.go_back_to = self._failover.go_back_to
 
-    def limit_s(self, longest_s: float, scale: float = 1.0) -> float:
+    def limit_s(self, longest_s: float) -> float:
         """How long a silence may last now. `longest_s` is its limit in `timeouts`."""
         stretch = self._failover.silences.stretch(self.world.now_s())
-        return min(longest_s, scale * stretch * self.timeouts.first_s)
+        return min(longest_s, stretch * self.timeouts.first_s)
 
     async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
         return await self._failover.persist(attempt, patience_s)

@@ -16,6 +16,8 @@ from layerfold.protocol.reasons import Reason, Refusal
 
 _ABOUT_THE_REQUEST = (Reason.BAD_TICKET, Reason.BAD_REQUEST, Reason.NOT_FOUND, Reason.CONFLICT)
 """A counted update gets these too, if its request was spoiled on the way or reached another cluster."""
+_LONGEST_WAIT_S = 60
+"""No server holds an answer back for so long."""
 
 
 class _NotReceived(NamedTuple):
@@ -49,9 +51,9 @@ async def _send(
         headers["Upload-Offset"] = str(offset)
     if servers.take_expect:
         headers["Expect"] = "100-continue"
-    limits = Limits(
-        idle_s=servers.limit_s(timeouts.idle_s), receipt_s=servers.limit_s(timeouts.receipt_s, 1.25)
-    )
+    receipt_s = servers.limit_s(timeouts.receipt_s)
+    headers["Prefer"] = f"wait={int(min(receipt_s, _LONGEST_WAIT_S))}"
+    limits = Limits(idle_s=servers.limit_s(timeouts.idle_s), receipt_s=receipt_s)
     method, sending = "PUT" if offset is None else "PATCH", Sending(body, offset or 0, timeouts)
     request = Request(method, f"{url}/v1/updates/{body.digest}", headers, limits, sending)
     try:
