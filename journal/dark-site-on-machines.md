@@ -15,3 +15,7 @@ That makes 19 machines of servers, and ten of phones, since one moves 70 to 140 
 
 **Our guess, before the run.** Ten aggregators each take 10 updates a second. Six storage nodes of nine are up, so a commit is sent three times over, and each node takes half of all commits:
 about 80 MB/s at 0.4 bytes for each one uploaded. That is near what these machines carry. So we expect the pace to hold, by longer commits, and a p99 of 5 or 6 s.
+
+## A second question
+
+The pace held, and the p99 was 13 s. Its traces showed two causes that loopback hides. Do their fixes remove that tail, and what does each gain? That takes two more rounds on the same layout.
