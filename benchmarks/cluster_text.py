@@ -8,6 +8,9 @@ Every round is verified against what they sent, and every version is scored.
 
 Equal runs end about 0.01 apart. To compare settings, give each run `--paired` and the same `--seed`. They
 then have the same phones and text, no churn, and servers that sample the same values for the makers' votes.
+
+`--set masks.bits=8` starts nine key holders. Nine makers need thousands of phones to fill their buckets, so
+`--alike N` gives all phones one maker and the top N layers. A goal of 64 then makes one full bucket a layer.
 """
 
 import argparse
@@ -41,6 +44,7 @@ from layerfold.models import tensor_files
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
 from layerfold.operator import fragility
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.update import encode_update
 from layerfold.sim.fleet import Fleet, FleetSettings
@@ -78,7 +82,7 @@ class Worker:
         costs = battery_costs(blocks(layout)) + [0.0] * (len(layout.layers) - blocks(layout))
         priced = replace(invitation, prices=np.add(invitation.prices, costs).tolist())
         deltas = self.trainer.follow(priced, phone.profile, torch.from_numpy(batches).split(1), rng)
-        return encode_update(layout, deltas, len(batches), recipe.known_wire)
+        return deltas if invitation.terms else encode_update(layout, deltas, recipe.steps, recipe.known_wire)
 
     def score(self, maker):
         batch = subjects.windows(
@@ -126,7 +130,8 @@ class Phones:
             path = self._folder / f"{version}.safetensors"
             self._downloads[version] = asyncio.create_task(self._download(client, invitation, path))
             path.with_stem(str(version - 3)).unlink(missing_ok=True)
-        return await self._work(await asyncio.shield(self._downloads[version]), "update", phone, invitation)
+        made = await self._work(await asyncio.shield(self._downloads[version]), "update", phone, invitation)
+        return await client.encode(invitation, made, invitation.recipe.steps) if invitation.terms else made
 
     async def losses(self, client, version):
         """By maker, with the weights that a release of the version would have."""
@@ -144,8 +149,9 @@ async def run(options, folder, pool):
     small = {"goal": options.goal, "quorum": 2, "quorum_wait_s": 0, "invite_s": 0, "return_rate": 0.2}
     settings = config.convert(config.merged(small, config.assignments(options.set)), RoundSettings, "--set")
     model, phones = checkpoint(options.model), Phones(options, pool, folder)
-    results, problems = Counter(), []
+    results, dropped, problems = Counter(), [], []
     servers = {"aggregator_settings": PATIENT, "module": paired.__name__ if options.paired else "layerfold"}
+    servers["holders"] = len(MAKER_SHARES) if settings.masking else 0
     async with (
         LocalCluster(folder / "cluster", options.storage_nodes, 2, tls=True, **servers) as cluster,
         Client(cluster.urls, cluster.operator_token, ca=cluster.ssl_context) as client,
@@ -157,14 +163,18 @@ async def run(options, folder, pool):
             seed=options.seed, layers=blocks(model.layout), recomputing=float(settings.recipe.recompute)
         )
         if options.paired:
-            fleet = Cohorts(cluster, settings, population, phones)
+            alike = options.alike and Profile(options.alike, len(model.layout.layers) - options.alike, 0)
+            fleet = Cohorts(cluster, settings, population, phones, alike)
         else:
             plan = FleetSettings(workers=options.workers + 1)
-            fleet = Fleet(cluster.urls, cluster.maker_keys, population, phones, plan, cluster.ssl_context)
+            given = cluster.urls, cluster.maker_keys, population, phones, plan, cluster.ssl_context
+            fleet = Fleet(*given, holders=cluster.seats)
         async with aclosing(fleet.rounds(options.rounds)) as reports:
             async for report in reports:
                 results.update(outcome.result for outcome in report.outcomes)
                 problems += report.problems
+                for at, layer in enumerate(report.manifest.round.layers):
+                    dropped += [(report.manifest.version, at, one.why) for one in layer.dropped or ()]
                 gc.collect()  # Cycles hold a gigabyte of each round's arrays, and few objects are made.
                 losses.append(await phones.losses(client, report.manifest.version))
                 print(
@@ -178,6 +188,7 @@ async def run(options, folder, pool):
         "worst_maker_gain": np.subtract(losses[0], losses[-1]).min().round(4),
         "losses": overall.tolist(),
         "phones": results,
+        "dropped": dropped,
         "problems": problems,
     }
 
@@ -190,6 +201,7 @@ def main():
     parser.add_argument("--goal", type=int, default=24)
     parser.add_argument("--seed", type=int, default=0, help="of the phones and their text")
     parser.add_argument("--paired", action="store_true", help="make runs of one seed comparable")
+    parser.add_argument("--alike", type=int, metavar="N", help="with --paired: one maker, the top N layers")
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a round setting")
