@@ -76,7 +76,8 @@ class History:
     def _on_round(self, old, new):
         self.round = new
         if new.number == old.number:
-            assert PHASES.index(new.phase) == PHASES.index(old.phase) + 1, f"{old.phase} -> {new.phase}"
+            step = -1 if old.settings.masking and (old.phase, new.phase) == ("closing", "open") else 1
+            assert PHASES.index(new.phase) == PHASES.index(old.phase) + step, f"{old.phase} -> {new.phase}"
             assert new.settings == old.settings, "the settings changed within a round"
             may_close = not self._config.paused or self._config.ended_round == new.number
             assert new.phase != "closing" or may_close, "closed while paused"

@@ -121,7 +121,7 @@ async def test_a_round_stays_open_while_no_bucket_could_be_opened(world):
     await fill(world, 2, "a")
     await fill(world, 2, "b", maker="bolt")
     await asyncio.sleep(30)
-    assert "from makers with 3 or more" in await why_late(world.servers[0])
+    assert "in buckets of 3 or more of one maker" in await why_late(world.servers[0])
     assert (await check_in(world.servers[1], "last0")).terms
     await fill(world, 1, "last")
     assert fates(await world.published(1)) == (True, 3, [("bolt", "too_small", 2)])
@@ -129,7 +129,7 @@ async def test_a_round_stays_open_while_no_bucket_could_be_opened(world):
 
 @simulated
 async def test_a_round_stays_open_while_one_phone_outweighs_its_bucket(world):
-    await world.start()
+    await world.start(quorum=4)
     await fill(world)
     await world.published(1)
     await fill(world, 1, "heavy", examples=32)
@@ -138,6 +138,57 @@ async def test_a_round_stays_open_while_one_phone_outweighs_its_bucket(world):
     assert 2 not in world.history.manifests
     await fill(world, 1, "last")
     assert fates(await world.published(2)) == (True, 9, [])
+
+
+@simulated
+async def test_a_lopsided_bucket_of_an_even_maker_does_not_count_for_the_quorum(world):
+    await world.start(servers=1, goal=12, quorum=12)
+    await fill(world, 12)
+    await world.published(1)
+    await fill(world, 1, "heavy", examples=32)
+    await fill(world, 11)
+    await asyncio.sleep(30)
+    assert "(the best has 6)" in await why_late(world.servers[0])
+    await fill(world, 3, "last")
+    assert fates(await world.published(2)) == (True, 15, [])
+
+
+@simulated
+async def test_a_round_opens_again_if_a_phone_that_its_close_counts_leaves_no_layer_at_quorum(world):
+    first, second = await world.start()
+    await fill(world)
+    await world.published(1)
+    await fill(world, 3)
+    tally = second.core._tally
+    add = tally.add
+
+    async def add_in_the_close(*given, **named):
+        await world.until(lambda: world.history.round.phase == "closing")
+        await add(*given, **named)
+
+    tally.add = add_in_the_close
+    heavy = asyncio.ensure_future(counted(second, world.update("heavy", (0, 1), examples=32)))
+    await asyncio.sleep(0.1)
+    await counted(first, world.update("fourth", (0, 1)))
+    await heavy
+    tally.add = add
+    await asyncio.sleep(30)
+    assert world.history.landed["reopen"] == 1 and "stays open" in await why_late(first)
+    assert (await check_in(second, "last0")).terms
+    await fill(world, 2, "last", examples=16)
+    assert fates(await world.published(2)) == (True, 7, [])
+
+
+@simulated
+async def test_status_says_so_if_garbage_leaves_no_layer_at_quorum(world):
+    [server] = await world.start(servers=1)
+    world.may_drop.add("too_long")
+    await fill(world, 3)
+    hostile = world.update("hostile", (0, 1))
+    await counted(server, altered(world, hostile, hostile.body[:-8192] + bytes(8192)))
+    assert (await world.published(1)).layers == world.history.manifests[0].layers
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 1))
+    assert any("8 too_long" in one and "no weight changed" in one for one in status.warnings)
 
 
 @pytest.mark.parametrize("change", ["seats", "keys"])

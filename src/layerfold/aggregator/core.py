@@ -295,11 +295,11 @@ class Aggregator:
     def _tell_the_leader(self) -> None:
         """At once, if a close is waiting for something that has changed."""
         me, state = self.me, self.tracker.state
-        if me and state and state.view.round.phase == "closing":
-            said, now = (
-                state.view.beats.get(me.id, records.Beat()),
-                self._with_flushing(records.Beat(), state),
-            )
+        if not (me and state):
+            return
+        said, phase = state.view.beats.get(me.id, records.Beat()), state.view.round.phase
+        if phase == "closing" or (phase == "open" and said.flushed and said.round == state.book.number):
+            now = self._with_flushing(records.Beat(), state)
             if _for_the_leader(said) != _for_the_leader(now):
                 self._presence.beat_now.set()
 

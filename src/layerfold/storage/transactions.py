@@ -17,7 +17,7 @@
 | plan | me | the reducers that the leader means to name |
 | terms | round; the name of the last terms | a masked round's terms, and their name |
 | votes | round; the votes | the holders' votes for a masked round's plan |
-| close, seal | round; config | the round's phase |
+| close, reopen, seal | round; config; for a masked seal, roster and sequences | the round's phase |
 | final | round | the sealed round's exact counts and rules |
 | reduce, redo | round; the layer's result | or deletes that result |
 | publish | round; storage; config | the next round, the version; deletes the work |
@@ -238,8 +238,14 @@ def replay(seen: Seen, me: Guards, logs: Guards, owner: str, stored: Holds) -> T
     return Transaction("replay", guards, stored.puts, [stored.old_logs, records.SUMS + owner], share)
 
 
-def move(seen: Seen, label: Literal["close", "seal"], to: records.Round) -> Transaction:
+Move = Literal["close", "reopen", "seal"]
+
+
+def move(seen: Seen, label: Move, to: records.Round, members: Sequence[str] = ()) -> Transaction:
+    """Given members, it lands only if none of them has committed since, and nobody has joined."""
     guards = unchanged(seen, records.ROUND, records.CONFIG)
+    if members:
+        guards |= unchanged(seen, records.ROSTER, *(records.SEQUENCE + member for member in members))
     return Transaction(label, guards, {records.ROUND: encode(to)}, witness=records.ROUND)
 
 

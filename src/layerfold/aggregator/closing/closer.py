@@ -8,7 +8,6 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Collection
-from typing import Literal
 
 from msgspec.structs import replace
 
@@ -113,6 +112,8 @@ class Closer:
             fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
             if not (leads and rules.may_seal(view, quiet_s, self._flush_s, fenced_in_s)):
                 return leads and await self._plan(state)
+            if rules.must_reopen(view, book):
+                return await self._move(state, "reopen", replace(view.round, phase="open"))
             reducers = view.reducers or plan.reducers(view, book)
             unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
@@ -142,8 +143,9 @@ class Closer:
         self._bases.expect([i for i, owner in shares.items() if owner == self._me.id and book.by_layer[i]])
         return self._bases
 
-    async def _move(self, state: State, label: Literal["close", "seal"], to: records.Round) -> bool:
-        if await self._tracker.ledger.write(transactions.move(state.view, label, to)):
+    async def _move(self, state: State, label: transactions.Move, to: records.Round) -> bool:
+        members = rules.may_undo_quorum(*state) if label == "seal" else []
+        if await self._tracker.ledger.write(transactions.move(state.view, label, to, members)):
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted)
         return True
 

@@ -6,13 +6,14 @@ from typing import Literal
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 
-Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum"]
+Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
 _VALUES_A_FLUSH = 4_000_000
+_MOST_GUARDS = 100
 MOST_SHARED_REPLAYS = 2
 """Each takes a model's worth of memory and of sending from every reducer. More are replayed one each."""
 
@@ -34,9 +35,23 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return None if book.is_idle else "thin"
     if starved == len(book.open_layers):
         return "any_quorum"
+    if len(unflushed(view)) < len(view.beats):
+        return "reopened"  # Those beats are of the last close, and would cut the next one short.
     if starved and due_for_s < book.settings.quorum_wait_s:
         return "quorum"
     return None
+
+
+def must_reopen(view: View, book: Book) -> bool:
+    """Where not every phone counts for Q, those that a close took in can leave no layer with it."""
+    may_be_thin = view.is_ended or book.is_spent or book.is_idle
+    return bool(book.counts.toward_quorum) and not (book.is_enough or may_be_thin)
+
+
+def may_undo_quorum(view: View, book: Book) -> list[str]:
+    """The members whose next commit the seal must not pass over, the likeliest first."""
+    members = dict.fromkeys([*unflushed(view), *view.members] if book.counts.toward_quorum else ())
+    return list(members)[:_MOST_GUARDS]
 
 
 def is_nearly_due(book: Book, now_s: float) -> bool:

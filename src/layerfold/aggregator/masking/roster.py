@@ -1,7 +1,8 @@
 """A sealed round's plan, and where its envelopes lie. Both follow from its commits alone."""
 
+import itertools
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.state.commits import Commit
@@ -10,6 +11,7 @@ from layerfold.masks.plan import Cell, Member, Plan
 from layerfold.masks.terms import COMPARED_WORDS, Round
 from layerfold.protocol import records
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.receipt_table import Table
 
 _STRIDE = MARK_BYTES + 1
 
@@ -27,28 +29,36 @@ def mark_of(head: Head) -> bytes:
     return head.mark + bytes([sum(1 << ~slot for slot in head.slots if slot < 0)])
 
 
+def members(table: Table) -> Iterator[tuple[tuple[int, str, int], Member]]:
+    """Each with its slot, maker and cell."""
+    layers = zip(
+        table.cells["layer"].tolist(), table.sums.tolist(), table.cells["weight"].tolist(), strict=True
+    )
+    for row, (key, count) in enumerate(zip(table.phones, table.rows["layers"].tolist(), strict=True)):
+        maker, _, phone = key.partition("/")
+        mark, scored = _mark(table, row), table.marks[row * _STRIDE + MARK_BYTES]
+        for layer, cell, weight in itertools.islice(layers, count):
+            yield (layer, maker, cell), Member(phone, mark, weight)
+        for slot in range(COMPARED_WORDS, 0):
+            if scored >> ~slot & 1:
+                yield (slot, maker, 0), Member(phone, mark, 1)
+
+
+def _mark(table: Table, row: int) -> bytes:
+    return table.marks[row * _STRIDE : row * _STRIDE + MARK_BYTES]
+
+
 def has_scores(receipt: Receipt) -> bool:
     return bool(receipt.mark[MARK_BYTES])
 
 
 def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}) -> Roster:
     """`noises` has the mark of each maker's, under a budget."""
-    cells, places = defaultdict[tuple[int, str, int], list[Member]](list), {}
+    cells, places = defaultdict[tuple[int, str, int], list[Member]](list), dict[bytes, tuple[int, int]]()
     for place, commit in enumerate(commits):
-        table = commit.table
-        layers = zip(
-            table.cells["layer"].tolist(), table.sums.tolist(), table.cells["weight"].tolist(), strict=True
-        )
-        for row, (key, count) in enumerate(zip(table.phones, table.rows["layers"].tolist(), strict=True)):
-            maker, _, phone = key.partition("/")
-            end = row * _STRIDE + MARK_BYTES
-            mark, scored = table.marks[end - MARK_BYTES : end], table.marks[end]
-            places[mark] = place, row
-            for layer, cell, weight in (next(layers) for _ in range(count)):
-                cells[layer, maker, cell].append(Member(phone, mark, weight))
-            for slot in range(COMPARED_WORDS, 0):
-                if scored >> ~slot & 1:
-                    cells[slot, maker, 0].append(Member(phone, mark, 1))
+        places |= {_mark(commit.table, row): (place, row) for row in range(len(commit.table))}
+        for key, member in members(commit.table):
+            cells[key].append(member)
     places |= {mark: (place, 0) for place, mark in enumerate(noises.values(), len(commits))}
     listed = (Cell(slot, maker, str(cell), own) for (slot, maker, cell), own in cells.items())
     keys = [f"{commit.owner}/{commit.sequence}" for commit in commits]

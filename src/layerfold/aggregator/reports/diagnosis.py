@@ -141,9 +141,9 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             )
         case "any_quorum" if masks := settings.masking:
             return (
-                f"No layer has its quorum of {book.quorum} phones, from makers with {masks.least_phones} or "
-                f"more on it, of even weight (the best has {max(book.toward_quorum)}), so the round stays "
-                "open. If that many cannot come, close it with `layerfold end-round`."
+                f"No layer has its quorum of {book.quorum} phones, in buckets of {masks.least_phones} or "
+                f"more of one maker, of even weight (the best has {max(book.toward_quorum)}), so the round "
+                "stays open. If that many cannot come, close it with `layerfold end-round`."
             )
         case "any_quorum":
             return (

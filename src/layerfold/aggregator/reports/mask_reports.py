@@ -62,7 +62,11 @@ def dropped(record: RoundRecord) -> dict[str, int]:
 
 
 def warnings(history: Sequence[VersionSummary]) -> list[str]:
-    if not history or sum((last := history[-1]).dropped.values()) <= _NAMED_SHARE * sum(last.by_layer):
+    if not history or not (last := history[-1]).dropped:
+        return []
+    is_vain = max(last.by_layer) < last.quorum
+    if not is_vain and sum(last.dropped.values()) <= _NAMED_SHARE * sum(last.by_layer):
         return []
     reasons = ", ".join(f"{phones:,} {why}" for why, phones in last.dropped.items())
-    return [f"Round {last.version} opened {sum(last.by_layer):,} phones' layers, and dropped {reasons}."]
+    told = f"Round {last.version} opened {sum(last.by_layer):,} phones' layers, and dropped {reasons}."
+    return [told + " That left no layer its quorum, so no weight changed." * is_vain]

@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
@@ -13,6 +12,7 @@ from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.masking import drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
+from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.commits import Commit
 from layerfold.aggregator.state.digest import Final
@@ -20,11 +20,11 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
 from layerfold.holder.client import Holders
 from layerfold.learning import optimiser
-from layerfold.learning.cohort import Cohort, Reals
+from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
-from layerfold.masks import arithmetic, body, opening, plan, scales, terms
+from layerfold.masks import arithmetic, body, opening, scales, terms
 from layerfold.masks.committee import Offer
 from layerfold.masks.figures import Scores
 from layerfold.protocol import names, records
@@ -67,8 +67,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
-        self._groups: dict[str, Reals] = {}
-        """A maker's phones, their weight and the heaviest's, each by layer."""
+        self._quorums: Quorums | None = None
         self._judged: object = None
         self._rules: dict[int, Rule] = {}
         """Of the layers that this aggregator has released."""
@@ -179,17 +178,8 @@ class MaskedScheme(Scheme[CellTotals]):
             self._services.holders.flush()
 
     def toward_quorum(self, commit: Table) -> list[int]:
-        """Those whose maker's phones on the layer would make a bucket without a flaw."""
-        cohort, found = Cohort.of(commit, len(self.layers)), np.zeros(len(self.layers))
-        for at, maker in enumerate(cohort.makers):
-            phones, weights, heaviest = self._groups.setdefault(maker, np.zeros((3, len(found))))
-            layers, own = (each[cohort.maker[cohort.phone] == at] for each in (cohort.layer, cohort.weight))
-            np.add.at(phones, layers, 1)
-            np.add.at(weights, layers, own)
-            np.maximum.at(heaviest, layers, own)
-        for phones, weights, heaviest in self._groups.values():
-            found += phones * (phones >= self._masks.least_phones) * (plan.EVEN_PHONES * heaviest <= weights)
-        return list(map(int, found))
+        self._quorums = self._quorums or Quorums(self._terms.round, self.settings.quorum)
+        return self._quorums.add(commit)
 
     # Release
 

@@ -168,7 +168,7 @@ class Scheme(ABC, Generic[TotalT]):
         return max(self.settings.quorum, worth.layer_quorum(least_phones, len(self.layers)))
 
     async def catch_up(self, view: View) -> None:
-        """Read from the ledger what this view names, before `follow`."""
+        """Read from the ledger what this view names, before its commits and before `follow`."""
 
     def follow(self, view: View) -> None:
         """Each view of its round, in order, before anything acts on it. It must not wait."""

@@ -316,11 +316,11 @@ class Tracker:
                     self._lost_member_s = now_s()
             same_round = self.state and self.state.book.number == view.round.number
             book = self.state.book if self.state and same_round else await self._open(view)
+            await book.scheme.catch_up(view)
             if self.is_bookkeeper(view) and not await self._catch_up(book, view, reply.snapshot.entries):
                 return None
             if book.is_in_doubt:
                 raise LayerfoldError("an error spoiled this aggregator's counts: start it again")
-            await book.scheme.catch_up(view)
             book.is_informed |= view.is_booked
             book.follow(view)
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))

@@ -70,6 +70,8 @@ class Awaited:
         """Of the round that this process takes for the open one. This drops what has had its time."""
         if phase != "open" and self._closing[0] != number:
             self._closing = number, now_s
+        elif phase == "open" and self._closing[0] == number:
+            self._closing = 0, math.inf
         phones, lost, has_unread = list[str](), list[str](), False
         for key, fellows in list(self._attempts.items()):
             if key[0] < number:

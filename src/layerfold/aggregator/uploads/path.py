@@ -308,6 +308,8 @@ class Uploads:
 
     def unsaved(self, state: State) -> Unsaved:
         view, book = state
+        if view.round.phase == "open":
+            self._hearing = None  # It may have opened again.
         found = self._awaited.review(book.number, view.round.phase, book.receipts, now_s())
         if found.lost and view.round.phase == "closing" and not (self._search and not self._search.done()):
             self._search = spawn(self._forget_the_counted(state, found.lost))

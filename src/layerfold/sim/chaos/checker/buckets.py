@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -12,6 +12,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from layerfold.protocol.layout import Layer
+from layerfold.protocol.masking import Dropped
 from layerfold.protocol.messages import CountedLayer, LayerOutcome, Manifest, Receipt
 from layerfold.sim.chaos.checker import arithmetic
 from layerfold.sim.chaos.checker.history import History, Violation
@@ -56,6 +57,14 @@ class Buckets:
                 )
             if any(len(roll.phones) < terms["least_phones"] for roll in rolls):
                 yield Violation("privacy", f"slot {slot} of round {terms['round']} opened too small a bucket")
+
+    def with_keys(self, receipts: Sequence[Receipt], layer: int) -> int:
+        """The phones of a round whose buckets holders opened. Only then can one turn out to be garbage."""
+        if not receipts:
+            return 0
+        secrets = self._history.record.read(self._history.updates[receipts[0].digest].secrets)
+        given = self._given[msgspec.msgpack.decode(secrets, type=Secrets).terms, layer]
+        return sum(len(answers[0].phones) for answers in given.values())
 
     def violations(
         self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
@@ -134,12 +143,6 @@ class Buckets:
             yield "did not move by a blend of its buckets' means"
 
 
-def in_large_groups(receipts: Sequence[Receipt], layers: int, least: int) -> list[int]:
-    """By layer, the phones whose maker has enough there for a bucket."""
-    groups = Counter((one.layer, receipt.maker) for receipt in set(receipts) for one in receipt.layers)
-    return [sum(n for (at, _), n in groups.items() if at == layer and n >= least) for layer in range(layers)]
-
-
 def _weight(terms: Any, receipt: Receipt, layer: int) -> int:
     most, factor = (
         terms["most_examples"],
@@ -205,6 +208,21 @@ def _misjudged(
         ]
         if sum(sizes) != one.phones or (one.why == "too_small" and max(sizes) >= terms["least_phones"]):
             yield f"misstates {one}"
+        if one.why == "lopsided" and not _has_a_heavy_phone(one, sent):
+            yield f"misstates {one}"
+
+
+def _has_a_heavy_phone(dropped: Dropped, sent: Mapping[bytes, _Sent]) -> bool:
+    """Cells that are each even make only even buckets."""
+    cells = (
+        [
+            one.counted.weight
+            for one in sent.values()
+            if (one.maker, one.counted.cell) == (dropped.maker, cell)
+        ]
+        for cell in dropped.cells
+    )
+    return any(3 * max(weights, default=0) > sum(weights) for weights in cells)
 
 
 def _is_key(shares: Mapping[int, bytes], key: Any) -> bool:

@@ -9,7 +9,7 @@ from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest, Receipt, RoundRecord
 from layerfold.sim.chaos.checker import arithmetic
 from layerfold.sim.chaos.checker.arithmetic import Total
-from layerfold.sim.chaos.checker.buckets import Buckets, in_large_groups
+from layerfold.sim.chaos.checker.buckets import Buckets
 from layerfold.sim.chaos.checker.history import History, Violation, describe
 from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
 
@@ -79,8 +79,8 @@ class Audit:
         if outcome.unhonoured or any(layer.lost for layer in outcome.layers):
             yield Violation("durable", f"{name} gave up updates, and only a minority of disks was lost")
         due = [total.phones for total in totals]
-        if self._buckets:  # What a bucket holds shows only once the round is sealed.
-            due = in_large_groups(receipts, len(totals), self._settings["masks"]["least_phones"])
+        if self._buckets:
+            due = [self._buckets.with_keys(receipts, layer) for layer in range(len(totals))]
         if not outcome.ended and max(due) < self._settings["quorum"]:
             yield Violation("quorum", f"{name} was published with no layer at quorum")
         for index, total in enumerate(totals):
