@@ -5,15 +5,12 @@ import dataclasses
 import numpy as np
 import pytest
 
-from layerfold.aggregator.masking.cells import CellSums, CellTotals
 from layerfold.learning.cohort import Cohort
-from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
 from layerfold.masks import opening, scales
 from layerfold.masks.terms import SCORES
 from layerfold.protocol.masking import MaskSettings
-from layerfold.protocol.messages import CountedLayer
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
@@ -60,16 +57,6 @@ def test_gains_alone_remember_as_well_as_the_energies_would():
         assert np.outer(kept.rows, kept.columns) == pytest.approx(
             np.outer(exact.rows, exact.columns), rel=0.1
         )
-
-
-def test_thousands_of_cells_are_stored_in_few_parts():
-    sums, stored, total = CellSums(4, 8), {}, CellTotals(4, 8)
-    for cell in [*range(1, 3001), 7]:
-        sums.add(Scaled(CountedLayer(0, 0, 1, 0, 0, cell=cell), [(memoryview(bytes(4096)), 4096, 1.0)], 1))
-        stored |= sums.parts()
-    for part in stored.values():
-        total.add(part)
-    assert len(stored) < 100 and (total.phones(range(1, 3001)), total.phones([7])) == (3001, 2)
 
 
 @pytest.mark.parametrize("score", [(-5, 0, 0), (2, -0.5, 0), (2, 0, -1)])

@@ -8,7 +8,7 @@ from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.records import MOST_MODELS
-from layerfold.support import pages
+from layerfold.support import pages, spill
 
 _PROGRAM_BYTES = 400_000_000
 """The interpreter, its threads' temporaries, and the records of a round of 200,000 phones."""
@@ -88,6 +88,8 @@ class Plan(NamedTuple):
     least_bytes: int
     borrowed_layers: int
     """So many more fit in the room of a replay, until one begins."""
+    spare_bytes: int
+    """For a masked round's full cells."""
 
 
 def training_files(book: Book) -> list[FileRef]:
@@ -166,6 +168,7 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
         needs.pool_bytes(parts),
         needs.total_bytes(least),
         borrowed,
+        memory_bytes - needs.total_bytes(parts),
     )
 
 
@@ -197,6 +200,7 @@ class Budget:
     def take(self, planned: Plan) -> None:
         self._taken[self] = planned
         pages.keep_at_most(sum(one.pool_bytes for one in self._taken.values()))
+        spill.after(planned.spare_bytes, self._settings.scratch_dir)
 
     def give_back(self) -> None:
         self._taken.pop(self, None)

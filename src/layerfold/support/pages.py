@@ -84,8 +84,8 @@ class _Pool:
         """A view may go at any moment, also in a thread that holds the lock."""
         self.size_bytes, self.overflow_bytes = RECYCLED_BYTES, 0
 
-    def lend(self, size_bytes: int) -> tuple[memoryview, Callable[[], None], Extent]:
-        """The memory, and what gives it back. It is fresh if there is no gap."""
+    def lend(self, size_bytes: int) -> tuple[memoryview, Callable[[], None], Extent] | None:
+        """The memory, and what gives it back. None if there is no gap."""
         with self._lock:
             while self._returned:
                 (_, lent), extent = self._returned.pop()
@@ -99,7 +99,7 @@ class _Pool:
                 start = next_end
             if start + size_bytes > self.size_bytes:
                 self.overflow_bytes += size_bytes
-                return uncleared_buffer(size_bytes), lambda: None, [0, 0]
+                return None
             bisect.insort(lent, extent := [start, start + _in_pages(size_bytes)])
         give_back = functools.partial(self._returned.append, (arena, extent))
         return memory[start : start + size_bytes], give_back, extent
@@ -125,14 +125,18 @@ def overflow_bytes() -> int:
 @contextlib.contextmanager
 def borrowed(size_bytes: int) -> Iterator[memoryview]:
     """A recycled buffer that goes back when the block ends, whatever views of it linger."""
-    memory, give_back, _ = _pool.lend(size_bytes)
+    memory, give_back, _ = _pool.lend(size_bytes) or (uncleared_buffer(size_bytes), lambda: None, None)
     try:
         yield memory
     finally:
         give_back()
 
 
-def recycled_buffer(size_bytes: int, fill: Callable[[memoryview], int] = len) -> memoryview:
+def recycled_buffer(
+    size_bytes: int,
+    fill: Callable[[memoryview], int] = len,
+    otherwise: Callable[[int], memoryview] = uncleared_buffer,
+) -> memoryview:
     """Not cleared. Its pages are kept when the last view of it goes, so it suits what is needed again soon.
 
     Fresh pages cost more than most work on them: they were a fifth of an aggregator's working threads.
@@ -140,7 +144,9 @@ def recycled_buffer(size_bytes: int, fill: Callable[[memoryview], int] = len) ->
     """
     if size_bytes < _LEAST_RECYCLED_BYTES:
         return (small := uncleared_buffer(size_bytes))[: fill(small)]
-    memory, give_back, extent = _pool.lend(size_bytes)
+    if not (found := _pool.lend(size_bytes)):
+        return (fresh := otherwise(size_bytes))[: fill(fresh)]
+    memory, give_back, extent = found
     try:
         size_bytes = fill(memory)
     finally:

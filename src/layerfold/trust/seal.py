@@ -7,6 +7,7 @@ import contextlib
 import operator
 import os
 import secrets
+from collections.abc import Callable
 from pathlib import Path
 
 from blake3 import blake3
@@ -67,9 +68,9 @@ class Seal:
             target[:_NONCE_BYTES] = nonce = os.urandom(_NONCE_BYTES)
             self._cipher.encrypt_into(nonce, piece, None, target[_NONCE_BYTES : sealed_bytes(len(piece))])
 
-    def open(self, sealed: Bytes) -> memoryview:
+    def open(self, sealed: Bytes, allocate: Callable[[int], memoryview] = recycled_buffer) -> memoryview:
         starts = range(0, len(sealed), sealed_bytes(_PIECE_BYTES))
-        plain = recycled_buffer(len(sealed) - _OVERHEAD_BYTES * len(starts))
+        plain = allocate(len(sealed) - _OVERHEAD_BYTES * len(starts))
         for number, start in enumerate(starts):
             piece = memoryview(sealed)[start:][: starts.step]
             target = plain[number * _PIECE_BYTES :][:_PIECE_BYTES]

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from layerfold.aggregator.peers.messages import Tagged
+from layerfold.aggregator.peers.messages import Tagged, room_for
 from layerfold.aggregator.schemes.scheme import AnyScheme, LayerSum
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.workers import compute_each
@@ -45,7 +45,7 @@ def grouped(layers: Iterable[Scaled]) -> dict[int, list[Scaled]]:
 
 
 def opened(part: records.Part, data: names.Bytes, seal: Seal, layout: Layout) -> SumPart:
-    values = seal.open(data) if part.sealed else memoryview(data)
+    values = seal.open(data, room_for(part.dtype)) if part.sealed else memoryview(data)
     if part.dtype == "~i4":
         return SumPart(unsqueezed(values, 4 * layout.layers[part.layer].size), "<i4", part.shift)
     return SumPart(values, part.dtype, part.shift)
@@ -75,13 +75,24 @@ class Sums:
         running = self._sum(layer)
         return running.own_bytes(updates) if isinstance(running, RunningSum) else math.inf
 
+    async def merged(self, arrived: dict[int, list[Scaled]]) -> dict[int, list[Scaled]]:
+        """Fewer updates with the same sum, where the scheme has a way."""
+        jobs = {
+            layer: self.sizes_bytes[layer] for layer, some in arrived.items() if self._scheme.can_merge(some)
+        }
+        if not jobs:
+            return arrived
+        return arrived | await compute_each(self._me, jobs, lambda layer: self._scheme.merge(arrived[layer]))
+
     async def fold(
         self, arrived: Mapping[int, Sequence[Scaled]], own: Mapping[int, OwnSum], beside: Jobs
     ) -> None:
         """Layers in `own` go there too. `beside` is other work on the bodies, to share the threads."""
         jobs = dict(beside)
         for layer, updates in arrived.items():
-            running = self._counting(layer, len(updates), sum(one.counted.weight for one in updates))
+            running = self._counting(
+                layer, self._scheme.phones_in(updates), sum(one.counted.weight for one in updates)
+            )
             add: Callable[..., None] = running.add
             if layer in own:
                 assert isinstance(running, RunningSum)

@@ -6,16 +6,19 @@ replays and peers need not know of cells.
 
 import os
 import threading
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import SumPart
 from layerfold.masks import arithmetic, plan
 from layerfold.masks.terms import Terms
 from layerfold.protocol.names import Bytes
-from layerfold.support.pages import recycled_zeros
+from layerfold.support import pages, spill
 
 _LABEL_BYTES = 64
 _GROWTH = 16
@@ -41,70 +44,130 @@ class Dealer:
         return cell
 
 
-class Cells:
-    """One layer's, as a `LayerSum` or a `LayerTotal` holds them."""
+def _label(record: memoryview) -> NDArray[np.uint64]:
+    return np.frombuffer(record, "<u8", 2)
+
+
+def merged(updates: Sequence[Scaled], bits: int) -> list[Scaled]:
+    """One for each cell. Its `peak` counts its phones."""
+    cells, found = defaultdict[int, list[Scaled]](list), []
+    for one in updates:
+        cells[one.counted.cell].append(one)
+    for own in cells.values():
+        codes = _sum([one.values[0][0] for one in own], bits)
+        counted = replace(own[0].counted, weight=sum(one.counted.weight for one in own))
+        found.append(Scaled(counted, [(codes, len(codes), 1.0)], sum(one.peak for one in own)))
+    return found
+
+
+def _sum(codes: Sequence[memoryview], bits: int, total: memoryview | None = None) -> memoryview:
+    if total is None:
+        if len(codes) == 1:
+            return codes[0]
+        total = pages.recycled_buffer(len(codes[0]))
+    np.copyto(np.asarray(total), np.asarray(codes[0]))  # It frees the GIL.
+    for other in codes[1:]:
+        arithmetic.fold(total, other, bits)
+    return total
+
+
+class _Records:
+    """A list that grows by whole parts."""
+
+    def __init__(self, record_bytes: int, allocate: Callable[[int], memoryview]) -> None:
+        self._record_bytes, self._allocate = record_bytes, allocate
+        self._parts: list[memoryview] = []
+        self._count = self._last_bytes = 0
+        self._changed: set[int] = set()
+        self.by_cell: dict[int, tuple[int, memoryview]] = {}
+        """Each with the number of its part."""
+
+    def append(self, cell: int) -> None:
+        if not self._parts or self._last_bytes == len(self._parts[-1]):
+            self._parts.append(self._allocate((1 + self._count // _GROWTH) * self._record_bytes))
+            self._last_bytes = 0
+        self.by_cell[cell] = len(self._parts) - 1, self._parts[-1][self._last_bytes :][: self._record_bytes]
+        self._count, self._last_bytes = self._count + 1, self._last_bytes + self._record_bytes
+
+    def to_change(self, cell: int) -> memoryview:
+        number, record = self.by_cell[cell]
+        self._changed.add(number)
+        return record
+
+    def whole(self) -> list[SumPart]:
+        used = self._parts[:-1] + [last[: self._last_bytes] for last in self._parts[-1:]]
+        return [SumPart(part, "cells", 0) for part in used]
+
+    def changed(self) -> dict[int, SumPart]:
+        changed, self._changed = self._changed, set()
+        return {number: part for number, part in enumerate(self.whole()) if number in changed}
+
+
+class CellSums:
+    """Each maker's newest cell is in the pool. The others seldom change, and grow with the round."""
+
+    def __init__(self, values: int, bits: int, makers: int) -> None:
+        self._bits, self._makers = bits, makers
+        record_bytes = _LABEL_BYTES + arithmetic.code_bytes(values, bits)
+        self._newest = _Records(record_bytes, pages.recycled_buffer)
+        self._older = _Records(record_bytes, spill.buffer)
+        self._newest_cells: dict[int, int] = {}
+
+    def add(self, *updates: Scaled) -> None:
+        for counted, values, phones in updates:
+            record = self._record(counted.cell)
+            _label(record)[:] = counted.cell, _label(record).item(1) + phones
+            arithmetic.fold(record[_LABEL_BYTES:], values[0][0], self._bits)
+
+    def _record(self, cell: int) -> memoryview:
+        if cell in self._older.by_cell:
+            return self._older.to_change(cell)
+        newest, last = self._newest, self._newest_cells.get(cell % self._makers)
+        if cell != last:
+            if last is None:
+                newest.append(cell)
+            else:
+                self._older.append(last)
+                np.copyto(np.asarray(self._older.to_change(last)), np.asarray(newest.to_change(last)))
+                spill.let_go(part.data for part in self._older.whole())
+                newest.by_cell[cell] = newest.by_cell.pop(last)
+            self._newest_cells[cell % self._makers] = cell
+            np.asarray(newest.to_change(cell)).fill(0)
+        return newest.to_change(cell)
+
+    def whole(self) -> list[SumPart]:
+        return self._newest.whole() + self._older.whole()
+
+    def parts(self) -> dict[int, SumPart]:
+        both = enumerate((self._newest, self._older))
+        return {2 * number + odd: part for odd, own in both for number, part in own.changed().items()}
+
+
+class CellTotals:
+    """It keeps the parts that it is given. Few cells come twice, so there is seldom anything to add."""
 
     def __init__(self, values: int, bits: int) -> None:
         self._bits, self._record_bytes = bits, _LABEL_BYTES + arithmetic.code_bytes(values, bits)
-        self._records: dict[int, tuple[int, memoryview]] = {}
-        """By cell, with the number of its part."""
-        self._parts: list[memoryview] = []
-        self._last_bytes = 0
-        """How much of the last part is in use."""
-        self._changed: set[int] = set()
+        self._codes, self._phones = defaultdict[int, list[memoryview]](list), Counter[int]()
 
-    def _fold(self, cell: int, phones: int, codes: Bytes) -> None:
-        if cell not in self._records:
-            if not self._parts or self._last_bytes == len(self._parts[-1]):
-                size_bytes = (1 + len(self._records) // _GROWTH) * self._record_bytes
-                self._parts.append(recycled_zeros(size_bytes, np.uint8).data)
-                self._last_bytes = 0
-            record = self._parts[-1][self._last_bytes :][: self._record_bytes]
-            self._records[cell] = len(self._parts) - 1, record
-            self._last_bytes += self._record_bytes
-        number, record = self._records[cell]
-        label = np.frombuffer(record, "<u8", 2)
-        label[:] = cell, label.item(1) + phones
-        arithmetic.fold(record[_LABEL_BYTES:], codes, self._bits)
-        self._changed.add(number)
-
-    def _part(self, number: int) -> SumPart:
-        is_last = number == len(self._parts) - 1
-        return SumPart(self._parts[number][: self._last_bytes if is_last else None], "cells", 0)
-
-    def phones(self, cells: Iterable[int]) -> int:
-        records = (self._records[cell][1] for cell in cells if cell in self._records)
-        return sum(np.frombuffer(record, "<u8", 2).item(1) for record in records)
-
-    def whole(self) -> list[SumPart]:
-        return list(map(self._part, range(len(self._parts))))
-
-
-class CellSums(Cells):
-    def add(self, *updates: Scaled) -> None:
-        for counted, values, *_ in updates:
-            self._fold(counted.cell, 1, values[0][0])
-
-    def parts(self) -> dict[int, SumPart]:
-        changed, self._changed = sorted(self._changed), set()
-        return {number: self._part(number) for number in changed}
-
-
-class CellTotals(Cells):
     def add(self, part: SumPart) -> None:
         for at in range(0, len(part.data), self._record_bytes):
-            record = part.data[at : at + self._record_bytes]
-            cell, phones = np.frombuffer(record, "<u8", 2).tolist()
-            self._fold(cell, phones, record[_LABEL_BYTES:])
+            cell, phones = _label(record := part.data[at : at + self._record_bytes]).tolist()
+            self._codes[cell].append(record[_LABEL_BYTES:])
+            self._phones[cell] += phones
+
+    def phones(self, cells: Iterable[int]) -> int:
+        return sum(self._phones[cell] for cell in cells)
 
     def parts(self, may_narrow: bool) -> list[SumPart]:
         """In one, since an answer to a peer has few frames."""
-        joined = b"".join(part.data for part in self.whole())
-        return [SumPart(memoryview(joined), "cells", 0)] if joined else []
+        joined = rest = spill.beyond_the_pool(len(self._codes) * self._record_bytes)
+        for cell, codes in self._codes.items():
+            record, rest = rest[: self._record_bytes], rest[self._record_bytes :]
+            record[:_LABEL_BYTES] = bytes(_LABEL_BYTES)
+            _label(record)[:] = cell, self._phones[cell]
+            _sum(codes, self._bits, record[_LABEL_BYTES:])
+        return [SumPart(joined, "cells", 0)] if joined else []
 
     def codes(self, cells: Iterable[int]) -> Bytes:
-        first, *others = (self._records[cell][1][_LABEL_BYTES:] for cell in cells)
-        total = bytearray(first) if others else first
-        for codes in others:
-            arithmetic.fold(total, codes, self._bits)
-        return total
+        return _sum([codes for cell in cells for codes in self._codes[cell]], self._bits)

@@ -11,6 +11,7 @@ from layerfold.protocol import names
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Count
 from layerfold.support.pages import recycled_buffer
+from layerfold.support.spill import beyond_the_pool
 from layerfold.trust.seal import Seal, SealKey, sealed_bytes
 
 
@@ -81,8 +82,13 @@ def seals_of_answer(request: Bytes, key: SealKey) -> Seals:
     return lambda frame: Seal(key.derive(f"answer {asked} {frame}"))
 
 
+def room_for(dtype: str) -> Callable[[int], memoryview]:
+    """Only masked sums may lie on a disk unsealed."""
+    return beyond_the_pool if dtype == "cells" else recycled_buffer
+
+
 def _closed(seal: Seal, plain: Bytes) -> memoryview:
-    sealed = recycled_buffer(sealed_bytes(len(plain)))
+    sealed = beyond_the_pool(sealed_bytes(len(plain)))
     seal.close(plain, sealed)
     return sealed
 
@@ -116,6 +122,6 @@ def decode_answer(frames: list[Bytes], seals: Seals) -> Tagged:
         raise Unavailable(head.refusal)
     parts: list[SumPart] = []
     for frame, (dtype, shift, plain_bytes) in zip(frames[1:], head.parts, strict=True):
-        data = seals(1 + len(parts)).open(frame)
+        data = seals(1 + len(parts)).open(frame, room_for(dtype))
         parts.append(SumPart(unsqueezed(data, plain_bytes) if plain_bytes else data, dtype, shift))
     return Tagged(head.count, parts)

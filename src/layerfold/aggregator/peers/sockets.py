@@ -20,8 +20,8 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Member
 from layerfold.storage import pacing
 from layerfold.support import logs
-from layerfold.support.pages import recycled_buffer
 from layerfold.support.sharing import spawn
+from layerfold.support.spill import beyond_the_pool
 from layerfold.support.threads import Pool
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -55,7 +55,7 @@ def _send_paced(stream: Stream, frames: list[Bytes]) -> None:
 
 def _receive(stream: Stream, is_answer: bool) -> list[Bytes]:
     def take(size_bytes: int) -> memoryview:
-        if data := recycled_buffer(size_bytes):
+        if data := beyond_the_pool(size_bytes):
             stream.fill(data)
         return data
 

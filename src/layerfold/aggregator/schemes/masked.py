@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
 from layerfold.aggregator.closing.failures import unless_passed
-from layerfold.aggregator.masking import drawing, lessons, roster, unmasking
+from layerfold.aggregator.masking import cells, drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.quorum import Quorums
@@ -163,7 +163,17 @@ class MaskedScheme(Scheme[CellTotals]):
         return replace(receipt, envelope=bytes(envelope), mark=roster.mark_of(head)), layers
 
     def new_sum(self, layer: int) -> CellSums:
-        return CellSums(self.base.layout.layers[layer].size, self._masks.bits)
+        makers = len(self._terms.round.terms.makers)
+        return CellSums(self.base.layout.layers[layer].size, self._masks.bits, makers)
+
+    def can_merge(self, updates: Sequence[Scaled]) -> bool:
+        return len({one.counted.cell for one in updates}) < len(updates)
+
+    def merge(self, updates: list[Scaled]) -> list[Scaled]:
+        return cells.merged(updates, self._masks.bits)
+
+    def phones_in(self, updates: Sequence[Scaled]) -> int:
+        return sum(one.peak for one in updates)
 
     def new_total(self, layer: int) -> CellTotals:
         return CellTotals(self.base.layout.layers[layer].size, self._masks.bits)

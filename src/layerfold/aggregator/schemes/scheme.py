@@ -215,6 +215,17 @@ class Scheme(ABC, Generic[TotalT]):
     @abstractmethod
     def new_total(self, layer: int) -> TotalT: ...
 
+    def can_merge(self, updates: Sequence[Scaled]) -> bool:
+        """Whether some of one layer's updates add up to one that is no larger, and so make a shorter log."""
+        return False
+
+    def merge(self, updates: list[Scaled]) -> list[Scaled]:
+        """On a thread."""
+        return updates
+
+    def phones_in(self, updates: Sequence[Scaled]) -> int:
+        return len(updates)
+
     @property
     def has_wide_sums(self) -> bool:
         """Whether a sum usually outgrows its 32 bits."""

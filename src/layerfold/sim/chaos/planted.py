@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+from collections import Counter
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
@@ -75,14 +76,15 @@ def _miscount_one_layer(once: Switch) -> None:
 
 
 def _miscount_one_cell(once: Switch) -> None:
-    real_add = CellSums.add
+    real_add, phones = CellSums.add, Counter[int]()
 
     def add(self: CellSums, *updates: Scaled) -> None:
         """Only in a cell that is large enough to be opened."""
         real_add(self, *updates)
         for one in updates:
-            if self.phones([one.counted.cell]) >= 6 and once("double_count"):
-                self._fold(one.counted.cell, 0, one.values[0][0])
+            phones[one.counted.cell] += one.peak
+            if phones[one.counted.cell] >= 6 and once("double_count"):
+                real_add(self, one._replace(peak=0))
 
     patch.object(CellSums, "add", add).start()
 

@@ -1,0 +1,68 @@
+"""Room for ciphertext that grows with a round's phones: spare memory while it lasts, and then files."""
+
+import logging
+import mmap
+import os
+import tempfile
+import threading
+import weakref
+from collections.abc import Iterable
+
+from layerfold.support import logs, pages
+
+logger = logging.getLogger(__name__)
+
+_LEAST_BYTES = 256 << 10
+"""Less is not worth a descriptor."""
+
+
+class _File(mmap.mmap):
+    pass
+
+
+class _Room:
+    def __init__(self) -> None:
+        self.spare_bytes, self.folder = float("inf"), ""
+        self.lock = threading.Lock()
+        self.lent: dict[int, int] = {}
+        """The size of each buffer in memory. One may go at any moment, also while the lock is held."""
+
+
+_room = _Room()
+
+
+def after(spare_bytes: float, folder: str | None) -> None:
+    _room.spare_bytes, _room.folder = spare_bytes, folder or ""
+
+
+def buffer(size_bytes: int) -> memoryview:
+    """A full disk costs memory, and no update."""
+    with _room.lock:
+        if size_bytes < _LEAST_BYTES or sum(_room.lent.copy().values()) + size_bytes <= _room.spare_bytes:
+            return _in_memory(size_bytes)
+    try:
+        with tempfile.TemporaryFile(dir=_room.folder or None) as file:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+            return memoryview(_File(file.fileno(), size_bytes))
+    except OSError as error:
+        logs.event(logger, "spill_failed", logging.WARNING, why=str(error))
+        return _in_memory(size_bytes)
+
+
+def _in_memory(size_bytes: int) -> memoryview:
+    memory = pages.huge_buffer(size_bytes)
+    _room.lent[id(memory.obj)] = memoryview(memory.obj).nbytes
+    weakref.finalize(memory.obj, _room.lent.pop, id(memory.obj))
+    return memory
+
+
+def beyond_the_pool(size_bytes: int) -> memoryview:
+    """For what is soon given back. The pool is tried first."""
+    return pages.recycled_buffer(size_bytes, otherwise=buffer)
+
+
+def let_go(views: Iterable[memoryview]) -> None:
+    """Those that are files leave the process's memory until they are next used."""
+    for view in views:
+        if isinstance(view.obj, _File):
+            view.obj.madvise(mmap.MADV_DONTNEED)
