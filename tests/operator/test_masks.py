@@ -126,3 +126,25 @@ async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, tiny_set
     await restored.ready()
     await cli.text("resume", "--without-privacy")
     await train(cluster, restored)
+
+
+@pytest.mark.parametrize("is_wanted", [True, False])
+async def test_a_restore_from_before_the_switch_to_masks_asks(cli, start_cluster, tiny_settings, is_wanted):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=100), holders=3))
+    await cli.text("backup", "safe")
+    assert "layerfold backup" in await cli.text("settings", "--set", "masks.bits=8") + await cli.text(
+        "status"
+    )
+    await cluster.aggregators[0].kill()
+    cli.use(restored := await start_cluster(checkpoint=None))
+    assert "masks off" in await cli.text("restore", "safe")
+    await restored.ready()
+    assert "--without-masks" in await cli.error("resume", "--without-privacy")
+    assert (await restored.status()).paused
+    if is_wanted:
+        await cli.text("settings", "--set", "masks.bits=8")
+    await cli.text("resume", "--without-privacy", *["--without-masks"] * (not is_wanted))
+    status = await restored.status()
+    assert (status.paused, bool(status.round.settings.masking)) == (False, is_wanted)
+    if is_wanted:
+        await train(cluster, restored)

@@ -99,7 +99,8 @@ def _came_back(index: "Index", settings: "RoundSettings") -> list[str]:
     lines = [
         *(f"Keys of {maker}: {', '.join(sorted(known))}" for maker, known in sorted(config.makers.items())),
         f"The ticket key, and the manifest key {tokens.public_hex(weights.signing_key(index.secrets))}",
-        f"Round settings, with goal {settings.goal:,} and quorum {settings.quorum:,}",
+        f"Round settings, with goal {settings.goal:,} and quorum {settings.quorum:,}, "
+        f"and masks {'on' if settings.masking else 'off'}",
         *shipping_report.retention_lines(config.retention),
     ]
     shipped = shipping_report.lines(index.release) if index.release else ["Nothing."]

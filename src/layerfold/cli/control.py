@@ -44,6 +44,9 @@ def resume(
         typer.Option(metavar="EPSILON", help="If the privacy settings had changed: the most spent."),
     ] = None,
     without_privacy: Annotated[bool, typer.Option("--without-privacy", help="Go on with no budget.")] = False,
+    without_masks: Annotated[
+        bool, typer.Option("--without-masks", help="Go on with no masks, though there are key holders.")
+    ] = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -58,7 +61,7 @@ def resume(
 
     if spent is not None and not 0 <= spent <= MAX_EPSILON:
         raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}")
-    word, paid = Word(last_version, spent, without_privacy), None
+    word, paid = Word(last_version, spent, without_privacy, without_masks), None
     if word != Word():
         # Only an aggregator knows whether real phones can reach the cluster, and it says so as it joins.
         with_aggregators(config, lambda client: client.status(history=0))

@@ -139,6 +139,8 @@ def _masks(status: Status) -> list[str]:
     lines = [f"Masks: {masks.bits} bits, in buckets of {masks.least_phones} phones or more."] if masks else []
     if bool(coming) != bool(masks):
         lines.append(f"From round {status.round.number + 1}, masks are {'on' if coming else 'off'}.")
+    if coming and not masks:
+        lines.append("Run `layerfold backup` now, since an older backup does not know of them.")
     return lines
 
 

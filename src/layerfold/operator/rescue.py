@@ -22,7 +22,7 @@ from layerfold.protocol import channels, names, numbering, receipt_table, record
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
-from layerfold.protocol.privacy import BudgetSettings, Loss, Settlement
+from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings, Loss, Settlement
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
@@ -253,7 +253,13 @@ async def settle(ledger: Ledger, blobs: Blobs, word: lost_rounds.Word) -> Settle
         if config.loss is None or config.loss.settlement:
             raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
         loss, latest, said = config.loss, opened.base.version, word.last_version or 0
-        if skips := loss.repeats_numbers or said > latest:
+        if config.holders and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
+            raise LayerfoldError(
+                "not resumed: key holders have seats, so masks may have been switched on since. Run "
+                "`layerfold settings --set masks.bits=8` first, or add --without-masks"
+            )
+        is_bare = bool(config.settings.masking and not opened.settings.masking)
+        if skips := loss.repeats_numbers or said > latest or is_bare:
             latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
         known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
         paid = lost_rounds.settle(

@@ -26,6 +26,7 @@ class Word(NamedTuple):
     epsilon: float | None = None
     """Or the most that the cluster had spent."""
     without_privacy: bool = False
+    without_masks: bool = False
 
 
 def _is_enough_to_count_rounds(loss: Loss, budget: Budget | None) -> bool:
@@ -59,7 +60,8 @@ def advice(loss: Loss, budget: Budget | None) -> str:
     return (
         f"{begun} If a budget was set after version {known}, set it again with `layerfold settings`, and run "
         f"`layerfold resume{last} --spent EPSILON`. "
-        f"If none was, run `layerfold resume{last} --without-privacy`."
+        f"If none was, run `layerfold resume{last} --without-privacy`. "
+        "If masks had been switched on, first see that `layerfold settings` has them."
     )
 
 
