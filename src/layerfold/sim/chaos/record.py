@@ -111,7 +111,8 @@ Event = Start | Update | Exchange | Revert | Ending | Note | End
 
 
 class Record:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, holders_notes: Path | None = None) -> None:
+        self._notes = holders_notes or directory
         self._events = directory / "record.jsonl"
         self._files = directory / "files"
 
@@ -126,7 +127,7 @@ class Record:
 
     def given(self) -> list[Given]:
         """A line that a kill cut short was never sent."""
-        lines = (line for path in self._events.parent.glob("*.given") for line in path.read_bytes().split())
+        lines = (line for path in self._notes.glob("*.given") for line in path.read_bytes().split())
         return [msgspec.json.decode(line, type=Given) for line in lines if line.endswith(b"}")]
 
     def read(self, name: str) -> bytes:

@@ -1,6 +1,7 @@
 """One run: load and faults, a last audit, and the checker's verdict."""
 
 import asyncio
+import dataclasses
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator, Sequence
@@ -13,10 +14,11 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
-from layerfold.sim.chaos import checker, model, planted
+from layerfold.sim.chaos import checker, model, planted, switches
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.faults import FAULTS
+from layerfold.sim.chaos.faults.disasters import DISASTERS
 from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.plan import Plan, Report
@@ -27,6 +29,7 @@ from layerfold.trust.keys import load_key
 
 _MAX_DETAILS = 20
 _MAX_ZOMBIES = 20
+_AFTER = "after-"
 
 
 def judge(directory: Path, report: Report) -> Report:
@@ -34,6 +37,10 @@ def judge(directory: Path, report: Report) -> Report:
     report.acknowledged, report.versions = verdict.acknowledged, verdict.versions
     report.layers_stepped, report.layers_carried_over = verdict.layers_stepped, verdict.layers_carried_over
     report.layers_not_recomputed, report.answers = verdict.layers_not_recomputed, verdict.answers
+    for later in sorted(directory.glob(f"{_AFTER}*")):
+        verdict.violations.extend((more := checker.check(Record(later, directory))).violations)
+        report.acknowledged += more.acknowledged
+        report.versions += more.versions
     report.violations = len(verdict.violations)
     report.promises_broken = sorted({violation.promise for violation in verdict.violations})
     report.details = [": ".join(violation) for violation in verdict.violations[:_MAX_DETAILS]]
@@ -42,9 +49,9 @@ def judge(directory: Path, report: Report) -> Report:
 
 def require_known_names(plan: Plan) -> None:
     for pattern in plan.faults:
-        if not any(fnmatch(fault.name, pattern) for fault in FAULTS):
-            known = ", ".join(fault.name for fault in FAULTS)
-            raise LayerfoldError(f"no fault is named {pattern}. There are: {known}")
+        known = [*(fault.name for fault in FAULTS), *DISASTERS]
+        if not any(fnmatch(name, pattern) for name in known):
+            raise LayerfoldError(f"no fault is named {pattern}. There are: {', '.join(known)}")
     if plan.plant not in (None, *(bugs := [*planted.BUGS, planted.PIECE_TOO_FEW, planted.SECOND_PLAN])):
         raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(bugs)}")
 
@@ -123,6 +130,28 @@ async def _make_zombies(stage: Stage) -> None:
     raise Stall("every close took the zombie's shares from storage")
 
 
+async def _go_through(disaster: str, stage: Stage, plan: Plan, directory: Path) -> None:
+    """It loses rounds, so only the record that begins after it is judged. The holders' notes span both."""
+    cluster, settings = stage.cluster, model.settings(plan.seed, masked=True)
+    urls = [node.url for node in stage.aggregators]
+    given = urls, cluster.maker_keys, settings, plan.seed, plan.stall_s, cluster.ssl_context
+    await stage.start([node for node in stage.storage if not node.running])
+    await stage.ready(stage.storage)
+    with stage.switches.on(switches.ASK_TWICE):
+        async with open_load(directory / disaster, *given) as load:
+            load.start(plan.check_ins_per_s)
+            await load.progress()
+            rng, folder = Random(f"{plan.seed}/{disaster}"), directory / "backup"
+            await DISASTERS[disaster](dataclasses.replace(stage, load=load), rng, folder)
+            await load.progress()
+        async with open_load(directory / f"{_AFTER}{disaster}", *given) as load:
+            load.start(plan.check_ins_per_s)
+            await load.progress()  # Its first round has the last record's phones too.
+            await load.progress()
+            await load.stop()
+            await load.audit()
+
+
 async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
     faults = [fault for fault in FAULTS if any(fnmatch(fault.name, pattern) for pattern in plan.faults)]
     if not plan.masked:
@@ -163,6 +192,10 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
         await stage.start(stage.aggregators)
         await stage.ready(stage.aggregators)
         await stage.load.audit()
+        for name in DISASTERS if plan.masked else ():
+            if any(fnmatch(name, pattern) for pattern in plan.faults):
+                await _go_through(name, stage, plan, directory)
+                report.faults[name], report.faults_fired = 1, report.faults_fired + 1
     return judge(directory, report)
 
 

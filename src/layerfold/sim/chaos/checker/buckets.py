@@ -48,15 +48,17 @@ class Buckets:
         return json.loads(self._history.record.read(digest))
 
     def leaks(self) -> Iterator[Violation]:
+        """Also in rounds that were never published, or that a ledger has forgotten."""
+        least, opened = self._history.start.settings["masks"]["least_phones"], set[tuple[int, bytes]]()
         for (digest, slot), buckets in self._given.items():
-            terms, rolls = self._terms(digest), [answers[0] for answers in buckets.values()]
+            name, rolls = f"slot {slot} under the terms {digest}", [each[0] for each in buckets.values()]
             phones = [(roll.maker, phone) for roll in rolls for phone in roll.phones]
-            if len(set(phones)) < len(phones):
-                yield Violation(
-                    "privacy", f"slot {slot} of round {terms['round']} has a phone in two opened buckets"
-                )
-            if any(len(roll.phones) < terms["least_phones"] for roll in rolls):
-                yield Violation("privacy", f"slot {slot} of round {terms['round']} opened too small a bucket")
+            marks = {(slot, mark) for roll in rolls for mark in _each(roll.marks)}
+            if len(set(phones)) < len(phones) or not opened.isdisjoint(marks):
+                yield Violation("privacy", f"{name} has a phone in two opened buckets")
+            if any(len(roll.phones) < least for roll in rolls):
+                yield Violation("privacy", f"{name} opened too small a bucket")
+            opened |= marks
 
     def with_keys(self, receipts: Sequence[Receipt], layer: int) -> int:
         """The phones of a round whose buckets holders opened. Only then can one turn out to be garbage."""
@@ -155,9 +157,12 @@ def _fates(outcome: LayerOutcome) -> dict[tuple[str, int], str]:
     return {(one.maker, cell): one.why for one in outcome.dropped or () for cell in one.cells}
 
 
+def _each(marks: bytes) -> list[bytes]:
+    return [marks[at : at + _MARK_BYTES] for at in range(0, len(marks), _MARK_BYTES)]
+
+
 def _members(marks: bytes, sent: Mapping[bytes, _Sent]) -> list[_Sent]:
-    each = (marks[at : at + _MARK_BYTES] for at in range(0, len(marks), _MARK_BYTES))
-    return [sent[mark] for mark in each if mark in sent]
+    return [sent[mark] for mark in _each(marks) if mark in sent]
 
 
 def _opened(bucket: Sequence[_Sent]) -> Doubles:

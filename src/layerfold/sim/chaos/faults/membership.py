@@ -41,7 +41,7 @@ async def _replace_aggregator(stage: Stage, rng: Random) -> bool:
 
 
 @asynccontextmanager
-async def _operating(stage: Stage) -> AsyncIterator[storage.Cluster]:
+async def operating(stage: Stage) -> AsyncIterator[storage.Cluster]:
     try:
         async with storage.connect([node.url for node in stage.storage], stage.cluster.identity) as cluster:
             yield cluster
@@ -68,7 +68,7 @@ async def _swap_storage(
     old = rng.choice(stage.storage)
     new = stage.add("storage" if old in stage.blob_nodes else "ledger")
     stage.note("swap", [old, new])
-    async with _operating(stage) as cluster:
+    async with operating(stage) as cluster:
         stage.storage.append(new)
         _update_settings(stage)
         await new.start()
