@@ -200,7 +200,7 @@ class Budget:
     def take(self, planned: Plan) -> None:
         self._taken[self] = planned
         pages.keep_at_most(sum(one.pool_bytes for one in self._taken.values()))
-        spill.after(planned.spare_bytes, self._settings.scratch_dir)
+        spill.after(sum(one.spare_bytes for one in self._taken.values()), self._settings.scratch_dir)
 
     def give_back(self) -> None:
         self._taken.pop(self, None)
