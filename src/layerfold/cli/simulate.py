@@ -16,6 +16,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Wire
 
 if TYPE_CHECKING:
+    from layerfold.operator.client import OperatorClient
     from layerfold.operator.settings import OperatorSettings
     from layerfold.sim.fleet import RoundReport
 
@@ -37,6 +38,8 @@ def _print(report: "RoundReport", as_json: bool) -> None:
         return
     counts = ", ".join(f"{count:,} {result}" for result, count in results.most_common())
     print(f"Version {report.manifest.version}: {counts}", f"Phones by layer: {by_layer}", sep="\n  ")
+    if record and by_layer != (opened := [layer.toward_quorum for layer in record.layers]):
+        print(f"  In opened buckets: {opened}")
     checked = (
         "counts. Totals with noise are not recomputed"
         if report.manifest.is_private
@@ -45,15 +48,18 @@ def _print(report: "RoundReport", as_json: bool) -> None:
     print("  " + "\n  ".join(report.problems or [f"Every receipt is in the {checked}."]), flush=True)
 
 
-async def _narrate(cluster: "OperatorSettings") -> None:
-    """Phones are not told why a round is slow, so ask as the operator."""
+def _operator(cluster: "OperatorSettings") -> "OperatorClient":
     from layerfold.operator.client import OperatorClient
 
+    return OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context())
+
+
+async def _narrate(cluster: "OperatorSettings") -> None:
+    """Phones are not told why a round is slow, so ask as the operator."""
     while True:
         await asyncio.sleep(_NARRATE_S)
         try:
-            operator = OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context())
-            status = await operator.status(history=1)
+            status = await _operator(cluster).status(history=1)
             print(f"Round {status.round.number}: {status.waiting_for}", file=sys.stderr, flush=True)
         except LayerfoldError as error:
             print(error, file=sys.stderr, flush=True)
@@ -90,7 +96,7 @@ def simulate(
     from layerfold.sim.bench.slices import current_layout
     from layerfold.sim.fleet import Churn, Fleet, FleetSettings, Source
     from layerfold.sim.phones.payloads import open_pool, write_pool
-    from layerfold.sim.phones.population import Population
+    from layerfold.sim.phones.population import MAKERS, Population, makers_for
     from layerfold.support import descriptors
 
     if train:
@@ -101,7 +107,10 @@ def simulate(
     async def play() -> bool:
         layout, verified = await current_layout(cluster), True
         blocks = sum(layer.kind == "block" for layer in layout.layers)
-        phones = Population(population, seed, blocks, shuffled)
+        makers = makers_for((await _operator(cluster).status(history=0)).next_settings)
+        if makers < len(MAKERS):
+            print(f"The phones have {makers} makers: more could not fill their buckets.", file=sys.stderr)
+        phones = Population(population, seed, blocks, shuffled, makers=makers)
         async with AsyncExitStack() as stack:
             source: Source
             if train:

@@ -24,7 +24,7 @@ from layerfold.sim.demo.story import Story, checks
 from layerfold.sim.demo.view import View
 from layerfold.sim.fleet import Fleet, FleetSettings, Outcome
 from layerfold.sim.phones.clients import masking
-from layerfold.sim.phones.population import Phone, Population
+from layerfold.sim.phones.population import Phone, Population, makers_for
 from layerfold.sim.standin import model as standin
 from layerfold.sim.standin.scores import StandInEvaluator
 from layerfold.sim.standin.trainers import open_source
@@ -86,7 +86,6 @@ async def run(directory: Path, script: Script) -> bool:
 class _Demo:
     def __init__(self, cluster: LocalCluster, script: Script, story: Story, view: View) -> None:
         self._cluster, self._script, self._story, self._view = cluster, script, story, view
-        self._population = Population(layers=script.shape.blocks)
         self._counted: dict[int, int] = {}
         self._started_in_round_2 = 0
         self._time_to_kill, self._killed = asyncio.Event(), asyncio.Event()
@@ -104,6 +103,7 @@ class _Demo:
             learning=learning,
             masks=MaskSettings() if script.holders else "off",
         )
+        self._population = Population(layers=script.shape.blocks, makers=makers_for(settings))
         await cluster.init(model, settings)
         view.started(cluster, model, settings)
         del model

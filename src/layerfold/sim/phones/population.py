@@ -7,6 +7,7 @@ from statistics import NormalDist
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.settings import RoundSettings
 
 MAKER_SHARES = (0.24, 0.19, 0.15, 0.12, 0.10, 0.08, 0.06, 0.04, 0.02)
 MAKER_TIERS = (-0.9, 0.2, 1.2, -0.4, 0.7, -1.3, 0.4, 1.5, -0.7)
@@ -17,6 +18,7 @@ _HARDWARE_NOISE = 0.6
 _HARDWARE = NormalDist(0.0, 1.02)
 _REACHABLE_SHARE = {2: 1 / 3, 3: 1 / 2, 4: 2 / 3, 5: 1.0, 6: 1.0}
 _BOTTOM_COST = 4.5
+_MASKED_PHONES = 110
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +53,8 @@ class Population:
     """The share of phones whose maker label is drawn afresh, and so says nothing about them."""
     recomputing: float = 0.0
     """The share of phones that recompute, and so reach every block."""
+    makers: int = len(MAKERS)
+    """With fewer, some labels stand for several makers' hardware and text."""
 
     def __post_init__(self) -> None:
         if self.size < 1 or self.layers < 1:
@@ -73,7 +77,7 @@ class Population:
             reach = 0
         return Phone(
             index=index,
-            maker=MAKERS[label],
+            maker=MAKERS[label % self.makers],
             true_maker=true_maker,
             hardware=hardware,
             profile=Profile(min(budget, self.layers - reach), reach, device_class),
@@ -87,6 +91,11 @@ class Population:
         """Distinct phones, drawn evenly and afresh for each round."""
         rng = random.Random(f"{self.seed}/round/{round_number}")
         return [self.phone(index) for index in rng.sample(range(self.size), count)]
+
+
+def makers_for(settings: RoundSettings) -> int:
+    """As many as can fill their own buckets, if rounds are masked. One alone would meet its cap."""
+    return min(len(MAKERS), max(2, settings.goal // _MASKED_PHONES)) if settings.masking else len(MAKERS)
 
 
 def battery_costs(layers: int) -> list[float]:
