@@ -3,6 +3,7 @@
 #include <jni.h>
 #include <layerfold/phone.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstdlib>
 #include <list>
@@ -48,13 +49,37 @@ class Copies {
         return copy.data();
     }
     /// Android allows few local references, so each is given back.
-    std::shared_ptr<_jobject> element(jobjectArray array, size_t index) {
-        return {env_->GetObjectArrayElement(array, index),
+    std::shared_ptr<_jobject> element(jobject array, size_t index) {
+        return {env_->GetObjectArrayElement(jobjectArray(array), index),
                 [this](jobject each) { env_->DeleteLocalRef(each); }};
+    }
+    /// From `Task.packed`.
+    lf_task task(jobject packed) {
+        enum { MODEL, PROFILE, AMOUNTS, KINDS, START, NAMES, TEXTS, WORD_LENGTHS, COUNT };
+        std::shared_ptr<_jobject> parts[COUNT];
+        for (size_t i = 0; i < COUNT; i++) parts[i] = element(packed, i);
+        auto part = [&](size_t index) { return parts[index].get(); };
+        std::vector<lf_text>& texts = lists_.emplace_back();
+        for (size_t i = 0; i < size(part(NAMES)); i++) {
+            auto ids = element(part(TEXTS), i);
+            texts.push_back({text(element(part(NAMES), i).get()), tokens(ids.get()), size(ids.get()),
+                             bytes(element(part(WORD_LENGTHS), i).get())});
+        }
+        jdouble amounts[2];
+        env_->GetDoubleArrayRegion(jdoubleArray(part(AMOUNTS)), 0, 2, amounts);
+        const int32_t* profile = tokens(part(PROFILE));
+        lf_task made{};
+        made.budget = profile[0], made.reach = profile[1], made.device_class = profile[2];
+        made.spare_memory_bytes = std::clamp<double>(amounts[0], 0, SIZE_MAX / 2 + 1);
+        made.vocabulary = {bytes(part(KINDS)), size(part(KINDS)), amounts[1], tokens(part(START)),
+                           size(part(START))};
+        made.texts = texts.data(), made.text_count = texts.size(), made.model = text(part(MODEL));
+        return made;
     }
 
   private:
     JNIEnv* env_;
+    std::list<std::vector<lf_text>> lists_;
     std::list<std::string> texts_;
     std::list<std::vector<int32_t>> tokens_;
 };
@@ -83,7 +108,7 @@ jobjectArray array_of(JNIEnv* env, const char* type, const std::vector<std::stri
 
 jobjectArray parts_of(JNIEnv* env, const lf_result* result) {
     std::vector<std::string> parts{lf_status_name(result->status), result->message, result->reason,
-                                   result->receipt};
+                                   result->receipt, result->model};
     for (int64_t number :
          {int64_t(std::ceil(1000 * result->next_turn_s)), int64_t(result->release), int64_t(result->version)})
         parts.push_back(std::to_string(number));
@@ -155,30 +180,21 @@ NATIVE(jlong, Phone_open)
 }
 
 NATIVE(jobjectArray, Phone_turn)
-(JNIEnv* env, jobject self, jlong handle, jobject token, jint budget, jint reach, jint device_class,
- jlong spare_bytes, jobject kinds, jobject start, jdouble dropped, jobjectArray names,
- jobjectArray given_texts, jobjectArray word_lengths) try {
+(JNIEnv* env, jobject self, jlong handle, jobject token, jobjectArray given) try {
     Copies copy(env);
-    std::vector<lf_text> texts;
-    for (size_t i = 0; i < copy.size(names); i++) {
-        auto tokens = copy.element(given_texts, i);
-        texts.push_back({copy.text(copy.element(names, i).get()), copy.tokens(tokens.get()),
-                         copy.size(tokens.get()), copy.bytes(copy.element(word_lengths, i).get())});
-    }
-    lf_task task{};
-    task.budget = budget, task.reach = reach, task.device_class = device_class;
-    task.vocabulary = {copy.bytes(kinds), copy.size(kinds), dropped, copy.tokens(start), copy.size(start)};
-    task.texts = texts.data(), task.text_count = texts.size(), task.spare_memory_bytes = spare_bytes;
-    return parts_of(env, lf_turn(phone_for(env, self, handle), copy.text(token), &task));
+    std::vector<lf_task> tasks;
+    for (size_t i = 0; i < copy.size(given); i++) tasks.push_back(copy.task(copy.element(given, i).get()));
+    return parts_of(
+        env, lf_turn_among(phone_for(env, self, handle), copy.text(token), tasks.data(), tasks.size()));
 } catch (const std::bad_alloc&) {
     return out_of_memory<jobjectArray>(env);
 }
 
 NATIVE(jobjectArray, Phone_release)
-(JNIEnv* env, jobject self, jlong handle, jobject token, jobject precision) try {
+(JNIEnv* env, jobject self, jlong handle, jobject token, jobject model, jobject precision) try {
     Copies copy(env);
-    return parts_of(env,
-                    lf_fetch_release(phone_for(env, self, handle), copy.text(token), copy.text(precision)));
+    return parts_of(env, lf_fetch_release_of(phone_for(env, self, handle), copy.text(token), copy.text(model),
+                                             copy.text(precision)));
 } catch (const std::bad_alloc&) {
     return out_of_memory<jobjectArray>(env);
 }

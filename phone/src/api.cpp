@@ -69,6 +69,29 @@ App app_of(const lf_config& config) {
     return app;
 }
 
+std::string model_in(const char* given) {
+    std::string name = trimmed(given);
+    require(name.empty() || is_model_name(name), LF_BAD_ARGUMENT,
+            "a model's name is up to 32 letters, digits, - and _, not " + name);
+    return name;
+}
+
+Visit::Tasks tasks_in(const lf_task* given, size_t count) {
+    Visit::Tasks tasks;
+    require(count >= 1 && count <= MOST_OFFERED, LF_BAD_ARGUMENT, "a turn takes 1 to 16 tasks");
+    for (size_t i = 0; i < count; i++, given++) {
+        check_task(given);
+        require(
+            given->budget >= 1 && std::max(given->budget, given->reach) <= 65'535 && given->device_class <= 7,
+            LF_BAD_ARGUMENT,
+            "the budget must be from 1 to 65535, the reach up to 65535, and the device class up to 7");
+        tasks[model_in(given->model)] = given;
+    }
+    require(count == 1 || tasks.size() - tasks.count("") == count, LF_BAD_ARGUMENT,
+            "each of several tasks must name a model of its own");
+    return tasks;
+}
+
 }  // namespace
 
 const char* lf_status_name(lf_status status) {
@@ -122,7 +145,7 @@ struct lf_phone {
     Cancellation cancellation;
 
     lf_result result;
-    Message message, reason;
+    Message message, reason, model;
     std::string receipt;
     Visit::Released released;
     std::vector<lf_file> files;
@@ -130,7 +153,7 @@ struct lf_phone {
     template <class Check, class Work>
     const lf_result* visit(const char* given_token, Check check, Work work) {
         constexpr double AFTER_NO_VISIT_S = 900;
-        result = {LF_OK, "", "", AFTER_NO_VISIT_S, "", 0, 0, nullptr, 0};
+        result = {LF_OK, "", "", AFTER_NO_VISIT_S, "", 0, 0, nullptr, 0, ""};
         try {
             if (mistake) std::rethrow_exception(mistake);
             std::string token = trimmed(given_token);
@@ -149,7 +172,7 @@ struct lf_phone {
     }
 };
 
-constexpr lf_result NO_PHONE{LF_BAD_ARGUMENT, "the phone is NULL", "", 0, "", 0, 0, nullptr, 0};
+constexpr lf_result NO_PHONE{LF_BAD_ARGUMENT, "the phone is NULL", "", 0, "", 0, 0, nullptr, 0, ""};
 
 lf_phone* lf_phone_new(const lf_config* config) {
     auto* phone = new (std::nothrow) lf_phone;
@@ -167,36 +190,49 @@ lf_phone* lf_phone_new(const lf_config* config) {
 void lf_phone_free(lf_phone* phone) { delete phone; }
 
 const lf_result* lf_turn(lf_phone* phone, const char* token, const lf_task* task) {
+    return lf_turn_among(phone, token, task, 1);
+}
+
+const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task* given, size_t count) {
+    Visit::Tasks tasks;
     auto check = [&] {
-        check_task(task);
-        require(task->budget >= 1 && std::max(task->budget, task->reach) <= 65'535 && task->device_class <= 7,
-                LF_BAD_ARGUMENT,
-                "the budget must be from 1 to 65535, the reach up to 65535, and the device class up to 7");
+        tasks = tasks_in(given, count);
         require(phone->config.runtime, LF_BAD_ARGUMENT, "the config has no runtime");
     };
     auto work = [&](Visit& visit) {
-        try {
-            phone->receipt = visit.turn(*task, phone->config.runtime).text;
-        } catch (...) {
+        auto tell = [&] {
             phone->result.next_turn_s = visit.next_turn_s();
+            phone->result.model = phone->model = visit.model().c_str();
+        };
+        try {
+            phone->receipt = visit.turn(tasks, phone->config.runtime).text;
+        } catch (...) {
+            tell();
             throw;
         }
-        phone->result.receipt = phone->receipt.c_str(), phone->result.next_turn_s = visit.next_turn_s();
+        phone->result.receipt = phone->receipt.c_str(), tell();
     };
     return phone ? phone->visit(token, check, work) : &NO_PHONE;
 }
 
 const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision) {
+    return lf_fetch_release_of(phone, token, nullptr, precision);
+}
+
+const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const char* model,
+                                     const char* precision) {
     precision = precision ? precision : "";
     auto check = [&] {
+        phone->model = model_in(model).c_str();
         require(!*precision || is_precision(precision), LF_BAD_ARGUMENT,
                 "the precision must be int8, average, float32, bfloat16 or int6");
     };
     auto work = [&](Visit& visit) {
-        const auto& [number, version, paths] = phone->released = visit.release(precision);
+        const auto& [number, version, paths] = phone->released = visit.release(phone->model.text, precision);
         phone->files.clear();
         for (const auto& [name, path] : paths) phone->files.push_back({name.c_str(), path.c_str()});
         phone->result = {LF_OK, "", "", 0, "", number, version, phone->files.data(), phone->files.size()};
+        phone->result.model = phone->model.text;
     };
     return phone ? phone->visit(token, check, work) : &NO_PHONE;
 }

@@ -98,7 +98,7 @@ int lf_exchange_write(lf_exchange* it, const void* from, size_t size_bytes) {
     return it->goes_on([&] {
         require(it->head.status, LF_BAD_ARGUMENT, "the app gave an answer's body before its status");
         bool wants_more = it->reader.on_chunk({static_cast<const char*>(from), size_bytes});
-        it->moved_s = it->host.now_s();
+        if (!it->request.sending) it->moved_s = it->host.now_s();  // A receipt may not trickle.
         it->host.check();
         return wants_more;
     });

@@ -52,7 +52,8 @@ bool is_precision(const std::string& name) {
 FileRef FileRef::of(const Json& json) { return {name_in(json.at("name")), serial(json.at("size_bytes"))}; }
 
 VersionRef VersionRef::of(const Json& json) {
-    return {serial(json.at("version")), name_in(json.at("manifest")), json.at("signature")};
+    return {serial(json.at("version")), name_in(json.at("manifest")), json.at("signature"),
+            optional_text(json, "model")};
 }
 
 Recipe Recipe::of(const Json& recipe) {
@@ -108,7 +109,7 @@ Manifest::Manifest(const std::string& text, const std::string& wanted)
             frozen = Part{FileRef::of(json.at("frozen")), specs_of(layout.at("frozen"))};
         for (const auto& [name, file] : optional(json, "assets").items())
             assets.emplace(name, FileRef::of(file));
-        version = serial(json.at("version"));
+        version = serial(json.at("version")), model = optional_text(json, "model");
     });
 }
 

@@ -22,7 +22,7 @@ struct FileRef {
 
 struct VersionRef {
     uint64_t version;
-    std::string manifest, signature;
+    std::string manifest, signature, model;
 
     static VersionRef of(const Json&);
 };
@@ -59,6 +59,7 @@ struct Manifest {
         std::optional<FileRef> scales{};  ///< For masked rounds.
     };
     uint64_t version;
+    std::string model;
     std::string precision;  ///< Of its bundle.
     std::map<std::string, FileRef> assets;
     std::vector<Part> layers;

@@ -6,13 +6,15 @@ namespace layerfold {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SignedKeyring, text, signature)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TurnReport, outcome, stage, app)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Kept, keyring, seen_version, seen_release, next_check_in_at,
-                                                last_turn)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Seen::Marks, version, release)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Seen, marks, ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Kept, keyring, seen, next_check_in_at, last_turn)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Profile, budget, reach, device_class)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Update, ticket, digest, sent_to)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Notes, cluster, kept, stage, app, invitation, profile,
-                                                deadline_at, update, training_files, release_files,
-                                                earlier_release_files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ModelNotes, invitation, profile, deadline_at, update,
+                                                gives_way, training_files, coming_release_files,
+                                                release_files, earlier_release_files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Notes, cluster, kept, stage, app, models)
 
 std::string Notes::encoded() const {
     std::string text = text_of(*this);

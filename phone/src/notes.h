@@ -4,16 +4,22 @@
 
 namespace layerfold {
 
+struct ModelNotes {
+    std::string invitation;  ///< Of a turn that is not over. Its signatures have been checked.
+    Profile profile{};
+    double deadline_at = 0;
+    /// It gets its digest once the body is on the disk. From then on nothing is trained again.
+    Update update;
+    /// Its last turn failed, so the other models go first.
+    bool gives_way = false;
+    Names training_files, coming_release_files, release_files, earlier_release_files;
+};
+
 struct Notes {
     std::string cluster;
     Kept kept;
     std::string stage, app;  ///< Of a running turn, so a later call that finds a stage knows of a kill.
-    std::string invitation;  ///< Of a turn that is not over. Its signatures have been checked.
-    Profile profile{};
-    double deadline_at = 0;
-    Update
-        update;  ///< It gets its digest once the body is on the disk. From then on nothing is trained again.
-    Names training_files, release_files, earlier_release_files;
+    std::map<std::string, ModelNotes> models;  ///< By the name that the app gave, which may be none.
 
     std::string encoded() const;
     /// Throws LF_DAMAGED.

@@ -1,7 +1,6 @@
 #include "visit.h"
 
 #include <cstdio>
-#include <filesystem>
 
 #include "masked_body.h"
 
@@ -17,9 +16,7 @@ constexpr double RESUME_S = 30, AFTER_FAILURE_S = 900;
 constexpr double OVERDUE_S = 10;
 
 std::shared_ptr<File> locked(const std::string& folder) {
-    std::error_code error;
-    std::filesystem::create_directories(folder + "/files", error);
-    require(!error, LF_DISK, "cannot create " + folder + "/files: " + error.message());
+    make_folder(folder);
     return File::locked(folder + "/lock");
 }
 
@@ -29,6 +26,8 @@ uint64_t masking_bytes(const Terms& terms) {
     for (const Terms::Layer& layer : terms.layers) most_values = std::max(most_values, layer.values);
     return sizeof(float) * most_values;
 }
+
+Profile profile_of(const lf_task* task) { return {task->budget, task->reach, task->device_class}; }
 
 bool may_pass(lf_status status) {
     return std::set{LF_CANCELLED, LF_UNAVAILABLE, LF_UNSOUND, LF_DAMAGED, LF_DISK, LF_NO_MEMORY}.count(
@@ -50,12 +49,13 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
       masking_(app.masking),
       account_{folder + "/turns", app.required},
       app_version_(std::move(app_version)),
+      folder_(folder),
       notes_path_(folder + "/notes"),
-      body_path_(folder + "/body"),
       lock_(locked(folder)),
-      folder_(folder + "/files", cancellation),
       notes_(loaded(app.cluster)),
-      phone_(app, token, world, folder_, notes_.kept) {}
+      phone_(
+          app, token, world, [this](const std::string& id) -> Folder& { return shelf_of(id).folder; },
+          notes_.kept) {}
 
 Notes Visit::loaded(const std::string& cluster) const {
     try {
@@ -80,26 +80,21 @@ void Visit::enter(const char* stage) {
     save();
 }
 
-Names Visit::kept_files() const {
-    Names names = notes_.training_files;
-    for (const Names& more : {notes_.release_files, notes_.earlier_release_files})
-        names.insert(more.begin(), more.end());
-    return names;
+Shelf& Visit::shelf(const std::string& name) {
+    return shelves_.try_emplace(name, folder_, name, notes_, cancellation_).first->second;
 }
 
-Receipt Visit::turn(const lf_task& task, const OrtApiBase* runtime) try {
+Shelf& Visit::shelf_of(const std::string& model_id) {
+    return shelves_.at(shelves_.count("") ? "" : name_of(model_id));
+}
+
+Receipt Visit::turn(const Tasks& tasks, const OrtApiBase* runtime) try {
     if (!notes_.stage.empty())
         notes_.kept.last_turn = {"killed", std::exchange(notes_.stage, ""), notes_.app};
     if (!app_version_) notes_.kept.last_turn = {};
-    if (notes_.invitation.empty()) {
-        check_in(task);
-    } else if (notes_.update.digest.empty()) {
-        enter("download");
-        phone_.receipt({notes_.update.ticket, std::string(32, '0'), ""});  // It throws if the round is over.
-    }
-    Invited invited(notes_.invitation);
-    phone_.require_privacy(invited), phone_.require_masks(invited);
-    if (notes_.update.digest.empty()) make_update(invited, task, runtime);
+    begin_or_resume(tasks);
+    Invited invited(chosen_->notes.invitation);
+    if (chosen_->notes.update.digest.empty()) make_update(invited, *tasks.at(chosen_->name), runtime);
     Receipt receipt = upload(invited);
     end(LF_OK, "");
     return receipt;
@@ -109,19 +104,56 @@ Receipt Visit::turn(const lf_task& task, const OrtApiBase* runtime) try {
     throw;
 }
 
-void Visit::check_in(const lf_task& task) {
-    if (notes_.kept.next_check_in_at > world_.unix_s())
-        throw Verdict(LF_NOT_NOW, "the next check-in is not due");
+/// A model that cannot be trained needs phones most, and would take every turn.
+Visit::Tasks Visit::next_in_line(const Tasks& tasks) {
+    Tasks first;
+    for (const auto& each : tasks)
+        if (!shelf(each.first).notes.gives_way) first.insert(each);
+    if (!first.empty()) return first;
+    for (auto& [name, each] : shelves_) each.notes.gives_way = false;
+    return tasks;
+}
+
+Shelf* Visit::unfinished(const Tasks& tasks) {
+    for (const auto& [name, task] : tasks)
+        if (shelf(name).has_turn()) return &shelf(name);
+    return nullptr;
+}
+
+void Visit::begin_or_resume(const Tasks& tasks) {
+    Tasks first = next_in_line(tasks);
+    if (!(chosen_ = unfinished(first))) {
+        if (notes_.kept.next_check_in_at <= world_.unix_s()) return check_in(first);
+        if (!(chosen_ = unfinished(tasks))) throw Verdict(LF_NOT_NOW, "the next check-in is not due");
+    }
+    ModelNotes& own = chosen_->notes;
+    if (!own.update.digest.empty()) return;
+    enter("download");
+    if (is_live(phone_.servers, phone_.anchor, own.update.ticket)) return;
+    own.invitation.clear();  // The revoked key may have signed its kit, too.
+    check_in({*tasks.find(chosen_->name)});
+}
+
+void Visit::check_in(const Tasks& tasks) {
     enter("check_in");
-    auto answer = phone_.check_in(notes_.profile = {task.budget, task.reach, task.device_class});
+    std::vector<Offer> offers;
+    for (const auto& [name, task] : tasks)
+        if (!name.empty()) offers.push_back({name, profile_of(task)});
+    auto answer = phone_.check_in(profile_of(tasks.begin()->second), offers);
     if (auto* told = std::get_if<ComeBack>(&answer))
         throw Verdict(LF_NOT_NOW, "the phone is to come back later", told->reason);
     const Invited& invited = std::get<Invited>(answer);
-    notes_.invitation = invited.text, notes_.deadline_at = world_.unix_s() + invited.deadline_s;
-    notes_.update = {invited.ticket, "", ""};
+    chosen_ = &shelf_of(invited.base.model);
+    ModelNotes& own = chosen_->notes;
+    own.invitation = invited.text, own.deadline_at = world_.unix_s() + invited.deadline_s;
+    own.profile = profile_of(tasks.at(chosen_->name)), own.update = {invited.ticket, "", ""};
 }
 
 void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtime) {
+    Folder& folder = chosen_->folder;
+    ModelNotes& own = chosen_->notes;
+    std::string body_path = chosen_->body_path();
+    phone_.require_privacy(invited), phone_.require_masks(invited);
     require(invited.kit.has_value(), LF_NO_KIT,
             "the cluster has no kit: its operator must run `layerfold kit`");
     std::optional<Terms> terms;
@@ -129,60 +161,69 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     if (terms) account_.require_a_turn(*terms, false);
     Manifest manifest = phone_.manifest(invited.base, invited.source, invited.precision);
     manifest.assets.clear();
-    notes_.training_files = files_of(invited.base, manifest);
-    notes_.training_files.insert(invited.kit->name);
+    own.training_files = files_of(invited.base, manifest);
+    own.training_files.insert(invited.kit->name);
     enter("download");
-    phone_.download(invited.base, manifest, invited.source, kept_files());
+    phone_.download(invited.base, manifest, invited.source, chosen_->kept_files());
     FileSource unsealed = invited.source.unsealed();
-    fetch(phone_.servers, folder_, unsealed, *invited.kit);
+    fetch(phone_.servers, folder, unsealed, *invited.kit);
 
     enter("training");
     auto scales_of = [&](size_t layer) {
         const auto& file = manifest.layers[layer].scales;
         cancellation_.check();
-        return file                        ? fetch(phone_.servers, folder_, invited.source, *file, true),
-               folder_.text_of(file->name) : "";
+        if (!file) return std::string();
+        fetch(phone_.servers, folder, invited.source, *file, true);
+        return folder.text_of(file->name);
     };
     TrainingHooks hooks{[&](const Scorer& score) { compare(invited, score); }, {}};
     if (terms)
         hooks.write = [&](auto&... trained) {
             account_.require_a_turn(*terms, true);
             write_masked_body(trained..., *terms,
-                              {*masking_, notes_.profile.device_class, invited.compared, scales_of});
+                              {*masking_, own.profile.device_class, invited.compared, scales_of});
         };
     if (terms) task.spare_memory_bytes -= std::min<uint64_t>(task.spare_memory_bytes, masking_bytes(*terms));
-    task.kit = invited.kit->name.c_str(), task.body_path = body_path_.c_str();
-    train(task, invited, folder_, runtime, cancellation_, hooks);
-    auto body = File::if_there(body_path_);
+    task.kit = invited.kit->name.c_str(), task.body_path = body_path.c_str();
+    train(task, invited, folder, runtime, cancellation_, hooks);
+    auto body = File::if_there(body_path);
     require(bool(body), LF_DAMAGED, "the update was deleted");
-    notes_.update.digest = digest_of(*body, cancellation_);
+    own.update.digest = digest_of(*body, cancellation_);
 }
 
 /// A comparison must not cost the phone its update, so it gets half of the time that the round has left.
 void Visit::compare(Invited& invited, const Scorer& score) {
     Cancellation in_time([&] { cancellation_.check(), world_.check_deadline(); });
+    double left_s = chosen_->notes.deadline_at - world_.unix_s();
     try {
-        world_.within(invited.deadline_s ? (notes_.deadline_at - world_.unix_s()) / 2 : OVERDUE_S, [&] {
+        world_.within(invited.deadline_s ? left_s / 2 : OVERDUE_S, [&] {
             for (const VersionRef& ref : invited.compared) {
                 Manifest manifest = phone_.manifest(ref, invited.source, invited.compared_precision);
                 manifest.assets.clear();
-                phone_.download(ref, manifest, invited.source, kept_files());
+                phone_.download(ref, manifest, invited.source, chosen_->kept_files());
                 score(manifest, in_time);
             }
         });
     } catch (const std::exception& cause) {
         if (status_of(cause) == LF_CANCELLED) throw;
     }
-    folder_.keep_only(kept_files());
+    chosen_->folder.keep_only(chosen_->kept_files());
 }
 
 Receipt Visit::upload(const Invited& invited) {
+    ModelNotes& own = chosen_->notes;
     enter("upload");
-    auto body = File::if_there(body_path_);
-    if (body && digest_of(*body, cancellation_) == notes_.update.digest)
-        return phone_.upload(invited, notes_.profile, notes_.update, *body, [&] { save(); });
-    if (auto receipt = phone_.receipt(notes_.update)) return *receipt;
-    notes_.invitation.clear();  // Other bytes could race with an earlier attempt.
+    try {
+        phone_.require_privacy(invited), phone_.require_masks(invited);
+    } catch (const Failure&) {  // The app has become stricter since it made the update.
+        if (auto receipt = phone_.receipt(own.update)) return *receipt;
+        throw;
+    }
+    auto body = File::if_there(chosen_->body_path());
+    if (body && digest_of(*body, cancellation_) == own.update.digest)
+        return phone_.upload(invited, own.profile, own.update, *body, [&] { save(); });
+    if (auto receipt = phone_.receipt(own.update)) return *receipt;
+    own.invitation.clear();  // Other bytes could race with an earlier attempt.
     throw Failure(LF_DAMAGED, "the saved update is damaged, so this round goes on without it");
 }
 
@@ -191,42 +232,44 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     has_failed_ = status != LF_OK && status != LF_NOT_NOW && reason != "stale";
     // A turn that was cut short is later found to be stale, and the first cause says more.
     bool is_news = status != LF_NOT_NOW && (reason != "stale" || kept.last_turn.outcome.empty());
-    if (std::string outcome = outcome_of(status, reason); is_news)
-        kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app};
+    std::string outcome = outcome_of(status, reason);
+    if (is_news) kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app};
     kept.next_check_in_at = std::min(kept.next_check_in_at, world_.unix_s() + LONGEST_WAIT_S);
-    notes_.stage.clear();
-    if (!may_pass(status)) notes_.invitation.clear();
-    if (notes_.invitation.empty()) notes_.update = {}, std::remove(body_path_.c_str());
-    std::remove((body_path_ + ".partial").c_str());
-    Names wanted = kept_files();
-    for (const std::string& name : folder_.names())
-        if ((name.find("-manifest.") != name.npos || name.find("-terms.") != name.npos) &&
-            !wanted.count(name))
-            folder_.remove(name);
+    bool has_tried = !std::exchange(notes_.stage, "").empty() && status != LF_CANCELLED;
+    if (has_tried && chosen_ && has_failed_ && outcome != "finished")
+        chosen_->notes.gives_way = true;
+    else if (has_tried)
+        for (auto& [name, each] : shelves_) each.notes.gives_way = false;
+    if (chosen_ && !may_pass(status)) chosen_->notes.invitation.clear();
+    for (auto& [name, each] : shelves_) each.tidy();
     save();
 } catch (const std::exception&) {  // The older notes are still true, and the next call asks the servers.
 }
 
 double Visit::next_turn_s() const {
-    if (!notes_.invitation.empty()) return RESUME_S * (1 + world_.draw());
+    for (const auto& [name, each] : shelves_)
+        if (each.has_turn()) return RESUME_S * (1 + world_.draw());
     double wait_s = notes_.kept.next_check_in_at - world_.unix_s();
     return std::max(wait_s, has_failed_ ? AFTER_FAILURE_S * (1 + world_.draw()) : 0);
 }
 
-Visit::Released Visit::release(const std::string& precision) {
-    Release release = phone_.release();
+Visit::Released Visit::release(const std::string& model, const std::string& precision) {
+    Shelf& place = shelf(model);
+    ModelNotes& own = place.notes;
+    Release release = phone_.release(model);
     save();
     Manifest manifest =
         phone_.manifest(release.target, release.source, precision.empty() ? release.precision() : precision);
-    phone_.download(release.target, manifest, release.source, kept_files());
-    if (Names names = files_of(release.target, manifest); names != notes_.release_files)
-        notes_.earlier_release_files = std::exchange(notes_.release_files, names);
+    Names names = files_of(release.target, manifest);
+    if (std::exchange(own.coming_release_files, names) != names) save();
+    phone_.download(release.target, manifest, release.source, place.kept_files());
+    if (names != own.release_files) own.earlier_release_files = std::exchange(own.release_files, names);
     save();
-    folder_.keep_only(kept_files());
-    Released released{
-        release.number, release.target.version, {{"manifest", folder_.path_of(release.target.manifest)}}};
+    place.folder.keep_only(place.kept_files());
+    Released released{release.number, release.target.version, {}};
+    released.paths.emplace_back("manifest", place.folder.path_of(release.target.manifest));
     for (const auto& [role, file] : manifest.files())
-        released.paths.emplace_back(role, folder_.path_of(file.name));
+        released.paths.emplace_back(role, place.folder.path_of(file.name));
     return released;
 }
 

@@ -1,7 +1,7 @@
 // One call of lf_turn or lf_fetch_release: the order of its work, and what is saved before each step.
 #pragma once
-#include "notes.h"
 #include "protocol/account.h"
+#include "shelf.h"
 #include "training.h"
 
 namespace layerfold {
@@ -17,31 +17,40 @@ class Visit {
     Visit(const App&, const std::string& folder, std::optional<std::string> app_version,
           const std::string& token, World&, const Cancellation&);
 
-    Receipt turn(const lf_task&, const OrtApiBase*);
-    /// For after `turn`, however it ended.
+    /// By their models' names.
+    using Tasks = std::map<std::string, const lf_task*>;
+
+    Receipt turn(const Tasks&, const OrtApiBase*);
+    /// These two are for after `turn`, however it ended.
     double next_turn_s() const;
-    Released release(const std::string& precision);
+    std::string model() const { return chosen_ ? chosen_->name : ""; }
+    Released release(const std::string& model, const std::string& precision);
 
   private:
     Notes loaded(const std::string& cluster) const;
     void save() const;
     void enter(const char* stage);
-    void check_in(const lf_task&);
+    Shelf& shelf(const std::string& name);
+    Shelf& shelf_of(const std::string& model_id);
+    Tasks next_in_line(const Tasks&);
+    Shelf* unfinished(const Tasks&);
+    void begin_or_resume(const Tasks&);
+    void check_in(const Tasks&);
     void make_update(Invited&, lf_task, const OrtApiBase*);
     void compare(Invited&, const Scorer&);
     Receipt upload(const Invited&);
     void end(lf_status, const std::string& reason) noexcept;
-    Names kept_files() const;
 
     World& world_;
     const Cancellation& cancellation_;
     const std::optional<Masking>& masking_;
     Account account_;
     std::optional<std::string> app_version_;
-    std::string notes_path_, body_path_;
+    std::string folder_, notes_path_;
     std::shared_ptr<File> lock_;
-    Folder folder_;
     Notes notes_;
+    std::map<std::string, Shelf> shelves_;  ///< Of the models that this call names.
+    Shelf* chosen_ = nullptr;
     Phone phone_;
     bool has_failed_ = false;
 };

@@ -2,6 +2,7 @@
 //
 // SETTINGS is a JSON file with a `token` and the fields of lf_config and lf_task, where `runtime` is the path
 // of libonnxruntime. It prints the result and what Linux counted. SIGTERM cancels it.
+// For several models, `models` lists each task's own fields.
 #include <layerfold/phone.h>
 
 #include <csignal>
@@ -43,17 +44,23 @@ int main(int count, char** arguments) try {
     if (call != "turn" && call != "release")
         throw std::runtime_error("usage: layerfold-phone turn|release SETTINGS");
     Json given = Json::parse(std::ifstream(arguments[2])), files = Json::object();
-    lf_task task = task_of(given);
+    std::vector<lf_task> tasks;
+    for (Json own : given.value("models", Json::array({Json::object()}))) {
+        own.insert(given.begin(), given.end());
+        tasks.push_back(task_of(std::move(own)));
+    }
     const char* token = string_of(given.at("token"));
     phone = phone_of(given);
     std::signal(SIGTERM, [](int) { lf_phone_cancel(phone); });
     std::signal(SIGXFSZ, SIG_IGN);
-    const lf_result& result =
-        *(call == "turn" ? lf_turn(phone, token, &task) : lf_fetch_release(phone, token, nullptr));
+    const char* model = string_of(given.value("model", ""));
+    const lf_result& result = *(call == "turn" ? lf_turn_among(phone, token, tasks.data(), tasks.size())
+                                               : lf_fetch_release_of(phone, token, model, nullptr));
     for (size_t i = 0; i < result.file_count; i++) files[result.files[i].name] = result.files[i].path;
     print_with_costs({{"status", lf_status_name(result.status)},
                       {"message", result.message},
                       {"reason", result.reason},
+                      {"model", result.model},
                       {"next_turn_s", result.next_turn_s},
                       {"receipt", *result.receipt ? Json::parse(result.receipt) : Json()},
                       {"release", result.release},

@@ -1,6 +1,7 @@
 // layerfold-replay FOLDER < TRANSCRIPT: makes a transcript's calls, gives the protocol its answers in turn,
 // and prints the transcript that comes of that. tests/transcripts/player.py is its twin, and has the format.
 #include <algorithm>
+#include <filesystem>
 #include <iostream>
 
 #include "crypto.h"
@@ -82,7 +83,7 @@ class PretendWorld : public World {
 
 class Player {
   public:
-    Player(const std::string& folder, World& world) : world_(world), folder_(folder, never_) {}
+    Player(const std::string& folder, World& world) : world_(world), path_(folder) {}
 
     void play(const Json& call) {
         Json result;
@@ -95,10 +96,12 @@ class Player {
             result = lf_status_name(failure.status);
         }
         uint64_t keyring = kept_.keyring.text.empty() ? 0 : Keyring(kept_.keyring.text).number;
-        Json kept = {{"seen_version", kept_.seen_version},
-                     {"seen_release", kept_.seen_release},
+        Json kept = {{"seen_version", kept_.seen.of("").version},
+                     {"seen_release", kept_.seen.of("").release},
                      {"next_check_in_at", kept_.next_check_in_at},
                      {"keyring", keyring}};
+        for (const auto& [scope, marks] : kept_.seen.marks)
+            if (!scope.empty()) kept[scope] = {{"version", marks.version}, {"release", marks.release}};
         print({{"result", result}, {"kept", kept}});
     }
 
@@ -107,11 +110,12 @@ class Player {
 
     Json result_of(const Json& call, const std::string& name) {
         if (name == "open") return open(call), nullptr;
-        if (name == "plant") return zeros(File::cut_to(folder_.path_of(call.at("name")), 0), call), nullptr;
+        if (name == "plant")
+            return zeros(File::cut_to(folder_of("").path_of(call.at("name")), 0), call), nullptr;
         if (name == "report")
             return kept_.last_turn = {call.at("outcome"), call.at("stage"), call.at("app")}, nullptr;
-        if (name == "check_in") return check_in();
-        if (name == "release") return release();
+        if (name == "check_in") return check_in(call.value("models", Urls()));
+        if (name == "release") return release(call.value("model", ""));
         return name == "download" ? download() : upload(call);
     }
 
@@ -128,20 +132,30 @@ class Player {
         timeouts.call_patience_s = call.at("timeouts").value("call_patience_s", timeouts.call_patience_s);
         timeouts.transfer_patience_s =
             call.at("timeouts").value("transfer_patience_s", timeouts.transfer_patience_s);
-        phones_folder_.emplace(folder_);
-        phone_.emplace(app, call.at("token"), world_, *phones_folder_, kept_);
+        folders_.clear();
+        auto of_model = [this](const std::string& id) -> Folder& { return folder_of(id); };
+        phone_.emplace(app, call.at("token"), world_, of_model, kept_);
     }
 
-    Json check_in() {
-        auto answer = phone_->check_in(PROFILE);
+    Folder& folder_of(const std::string& model_id) {
+        auto path = scope_of(model_id).empty() ? path_ / "first" : path_ / "models" / name_of(model_id);
+        std::filesystem::create_directories(path);
+        return folders_.try_emplace(path, path, never_).first->second;
+    }
+
+    Json check_in(const std::vector<std::string>& names) {
+        std::vector<Offer> offers;
+        for (const std::string& name : names) offers.push_back({name, {}});
+        auto answer = phone_->check_in(PROFILE, offers);
         if (auto* told = std::get_if<ComeBack>(&answer)) return told->reason;
+        phone_->require_privacy(std::get<Invited>(answer));
         invited_ = std::get<Invited>(answer);
         ref_ = invited_->base, source_ = invited_->source, precision_ = invited_->precision;
-        return "invited to " + std::to_string(invited_->round);
+        return "invited to " + std::to_string(invited_->round) + ending_for(ref_->model);
     }
 
-    Json release() {
-        Release release = phone_->release();
+    Json release(const std::string& name) {
+        Release release = phone_->release(name);
         ref_ = release.target, source_ = release.source, precision_ = release.precision();
         return "release " + std::to_string(release.number) + " is version " + std::to_string(ref_->version);
     }
@@ -150,13 +164,14 @@ class Player {
         require(ref_.has_value(), LF_BAD_ARGUMENT, "no version was named");
         phone_->download(*ref_, phone_->manifest(*ref_, source_, precision_), source_, {});
         Json sizes;
-        for (const std::string& name : folder_.names()) sizes[name] = folder_.held_bytes(name);
+        Folder& folder = folder_of(ref_->model);
+        for (const std::string& name : folder.names()) sizes[name] = folder.held_bytes(name);
         return sizes;
     }
 
     Json upload(const Json& call) {
         require(invited_.has_value(), LF_BAD_ARGUMENT, "the phone was not invited");
-        auto body = zeros(File::scratch(folder_.path_of("body")), call);
+        auto body = zeros(File::scratch(path_ / "body"), call);
         Update update{invited_->ticket, digest_of(*body, never_), ""};
         return "counted in " +
                std::to_string(phone_->upload(*invited_, PROFILE, update, *body, [] {}).seat.round);
@@ -164,8 +179,8 @@ class Player {
 
     World& world_;
     Cancellation never_;
-    Folder folder_;
-    std::optional<Folder> phones_folder_;
+    std::filesystem::path path_;
+    std::map<std::string, Folder> folders_;
     Kept kept_;
     std::optional<Phone> phone_;
     std::optional<Invited> invited_;

@@ -64,6 +64,7 @@ lf_task task_of(Json given) {
     task.held_out = batches_of(given["held_out"]), task.held_out_count = given["held_out"].size();
     task.spare_memory_bytes = given.value("spare_memory_bytes", size_t{56} << 20);
     task.luck = array_of<double>(given["luck"]), task.luck_count = given["luck"].size();
+    task.model = string_of(given.value("model", ""));
     return task;
 }
 

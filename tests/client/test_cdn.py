@@ -12,7 +12,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.client import Client, Timeouts
 from layerfold.client.machine import fetching
 from layerfold.client.servers import Servers, open_session
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.reasons import Reason
@@ -77,6 +77,31 @@ async def test_check_in_and_latest_answer_while_the_cdn_is_down(start_cluster, f
         async with phone, reader, asyncio.timeout(30):
             answer, latest = await asyncio.gather(phone.check_in(Profile(2)), reader.latest())
     assert answer.base == latest and phone.next_check_in_at
+
+
+TRICKLES = {
+    "head": (b"200 OK\r\nA: ", b"a"),
+    "file": (b"200 OK\r\n\r\n", b"a"),
+    "refusal": (b"503 Busy\r\n\r\n", b" "),
+    "empty blocks": (b"200 OK\r\nContent-Encoding: deflate\r\n\r\nx\x9c", b"\0\0\0\xff\xff"),
+}
+
+
+@pytest.mark.parametrize("what", TRICKLES)
+async def test_a_cdn_that_trickles_is_given_up(what):
+    async def edge(request):
+        request.transport.write(b"HTTP/1.1 " + TRICKLES[what][0])
+        while True:
+            request.transport.write(TRICKLES[what][1])
+            await asyncio.sleep(0.05)
+
+    app, name = web.Application(), names.version_file(0, "weights", b"{}").name
+    app.router.add_get("/{name}", edge)
+    async with Server(app) as cdn, open_session() as session, asyncio.timeout(30):
+        timeouts = Timeouts(first_s=0.3, idle_s=0.3, transfer_patience_s=0)
+        servers = Servers([str(cdn.make_url(""))], session, timeouts)
+        with pytest.raises(Unavailable, match="no answer in time"):
+            await fetching.fetch(servers, None, fetching.Source("/", ""), name, 100_000)
 
 
 async def test_a_manifest_waits_for_the_cdn_if_a_front_end_passes_no_files():

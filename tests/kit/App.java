@@ -31,16 +31,15 @@ public final class App {
             for (int i = 0; i < pins.length; i += 2) config.addHolder(pins[i], pins[i + 1]);
             if (!Phone.publicKeyOf(config.phoneKey).equals(given.getProperty("public_key"))) throw new AssertionError();
         }
-        Phone.Task task = new Phone.Task();
-        task.budget = Integer.parseInt(given.getProperty("budget"));
-        for (int i = 0; given.containsKey("text-" + i); i++) {
-            String[] tokens = given.getProperty("text-" + i).split(" ");
-            task.addText("text-" + i, Arrays.stream(tokens).mapToInt(Integer::parseInt).toArray(), null);
-        }
+        Phone.Task[] tasks = Arrays.stream(given.getProperty("models").split(" "))
+                .map(model -> task(given, model)).toArray(Phone.Task[]::new);
         try (Phone phone = new Phone(config, new OkHttp())) {
             sun.misc.Signal.handle(new sun.misc.Signal("TERM"), signal -> phone.cancel());
             String token = given.getProperty("token");
-            Phone.Result result = arguments[0].equals("turn") ? phone.turn(token, task) : phone.fetchRelease(token, null);
+            Phone.Result result = arguments[0].equals("turn") ? phone.turn(token, tasks)
+                    : given.containsKey("model") ? phone.fetchReleaseOf(token, given.getProperty("model"), null)
+                    : phone.fetchRelease(token, null);
+            print("model", result.model);
             print("status", result.status.name().toLowerCase());
             print("message", result.message);
             print("reason", result.reason);
@@ -50,6 +49,17 @@ public final class App {
             print("version", result.version);
             result.files.forEach(App::print);
         }
+    }
+
+    private static Phone.Task task(Properties given, String model) {
+        Phone.Task task = new Phone.Task();
+        task.model = model.isEmpty() ? null : model;
+        task.budget = Integer.parseInt(given.getProperty("budget-" + model, given.getProperty("budget")));
+        for (int i = 0; given.containsKey("text-" + i); i++) {
+            String[] tokens = given.getProperty("text-" + i).split(" ");
+            task.addText("text-" + i, Arrays.stream(tokens).mapToInt(Integer::parseInt).toArray(), null);
+        }
+        return task;
     }
 
     private static void print(String name, Object value) {

@@ -24,9 +24,10 @@ from layerfold.masks import vouchers
 from layerfold.operator import kits, rekey
 from layerfold.operator import settings as operator_settings
 from layerfold.protocol import tokens
+from layerfold.protocol.model_ids import scope_of
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.sim.standin import model as standin
-from layerfold.storage import connect
+from layerfold.storage import connect, scopes
 from tests.kit.native import BUILD
 from tests.trust.callers import model_of, until
 
@@ -90,9 +91,9 @@ async def endorse(cluster, new_keys=False):
         await rekey.endorse(nodes.ledger, ROOT, authorities, new_keys=new_keys)
 
 
-async def publish_kit(cluster, data):
+async def publish_kit(cluster, data, model_id=""):
     async with _storage(cluster) as nodes:
-        return await kits.publish(nodes.ledger, nodes.blobs, data, 128)
+        return await kits.publish(*scopes.of(nodes.ledger, nodes.blobs, scope_of(model_id)), data, 128)
 
 
 class App:
@@ -181,6 +182,8 @@ class App:
 
 def _properties(settings):
     flat = settings | {text["name"]: text["tokens"] for text in settings["texts"]} | {"texts": ""}
+    flat["models"] = [each["model"] for each in settings.get("models", ())]
+    flat |= {f"budget-{each['model']}": each["budget"] for each in settings.get("models", ())}
     flat["holders"] = [word for pair in settings.get("holders", ()) for word in pair]
     return "".join(f"{k}={' '.join(map(str, v)) if isinstance(v, list) else v}\n" for k, v in flat.items())
 
@@ -188,6 +191,6 @@ def _properties(settings):
 def _printed_by_java(out):
     pairs = (line.split(" ") for line in out.decode().splitlines())
     found = {name: base64.b64decode(value).decode() for name, value in pairs}
-    result = {name: found.pop(name) for name in ("status", "message", "reason")}
+    result = {name: found.pop(name) for name in ("status", "message", "reason", "model")}
     result |= {name: json.loads(found.pop(name)) for name in ("receipt", "next_turn_s", "release", "version")}
     return result | {"files": found}

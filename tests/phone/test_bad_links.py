@@ -140,10 +140,7 @@ async def test_it_takes_no_false_answer_for_its_update(phone_in):
     await phone.check_round(done)
 
 
-@pytest.mark.parametrize(
-    "failed_look_ups",
-    [0, 1, pytest.param(2, marks=pytest.mark.xfail(reason="Java starts again", strict=False))],
-)
+@pytest.mark.parametrize("failed_look_ups", [0, 1, 2])
 async def test_it_resumes_at_its_server_after_a_moment_offline(phone_in, failed_look_ups):
     (cluster, phone), sent_bytes, cuts, elsewhere = await phone_in(aggregators=2), 0, 0, []
 

@@ -5,11 +5,13 @@ import itertools
 import json
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
+from layerfold.protocol.recipe import RecipeSettings
 from tests.client.front_end import front_end
-from tests.kit.apps import App, by_both_hosts
+from tests.kit.apps import App, by_both_hosts, endorse
 from tests.kit.links import counted, request_in, watched_link
 from tests.kit.native import needs_library
 
@@ -171,3 +173,45 @@ async def test_a_second_call_on_one_folder_is_refused(phone_in):
         assert (await phone.release()).status == "busy"
         may_go.set()
         await phone.check_round(await first)
+
+
+def killing_it_at(phone, word):
+    """Once the server has answered."""
+
+    async def hook(request, forward):
+        answer = await forward()
+        if word in request.path and answer.status == 200:
+            phone.process.kill()
+            await phone.process.wait()
+        return answer
+
+    return hook
+
+
+async def test_a_killed_turn_is_invited_again_if_its_ticket_was_revoked(phone_in):
+    cluster, phone = await phone_in()
+    async with front_end(cluster.urls[0], killing_it_at(phone, "-kit")) as url:
+        assert (await phone.turn(urls=[url])).status == "killed"
+    await endorse(cluster, new_keys=True)
+    await cluster.status()  # The server has now seen them.
+    await phone.check_round(await phone.turn())
+
+
+async def test_an_app_that_became_stricter_still_hears_that_it_was_counted(phone_in):
+    cluster, phone = await phone_in()
+    async with front_end(cluster.urls[0], killing_it_at(phone, "updates")) as url:
+        assert (await phone.turn(urls=[url])).status == "killed"
+    await phone.check_round(await phone.turn(max_epsilon=8))
+
+
+async def test_a_turn_spares_a_cut_release_and_one_whose_notes_were_damaged(phone_in):
+    cluster, phone = await phone_in({"recipe": RecipeSettings()})
+    await cluster.operator.release(0)
+    async with front_end(cluster.urls[0], killing_it_at(phone, "-asset")) as url:
+        assert (await phone.release(urls=[url])).status == "killed"
+    begun = [*phone.folder.glob("files/*")]
+    assert (await phone.turn()).status == "ok" and len(begun) > 4 and all(map(Path.exists, begun))
+    in_use = [*map(Path, (await phone.release()).files.values())]
+    (phone.folder / "notes").write_bytes(b"")
+    assert [(await phone.turn()).status for _ in range(2)] == ["damaged", "ok"]
+    assert len(in_use) > 4 and all(map(Path.exists, in_use))

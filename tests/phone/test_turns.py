@@ -160,3 +160,22 @@ async def test_an_apps_mistake_is_named(phone_in):
     for name, value in mistakes.items():
         done = await phone.turn(**{name: value})
         assert done.status == "bad_argument" and {"urls": "address"}.get(name, name) in done.message
+
+
+@pytest.mark.parametrize("word", ["-kit", "updates"])
+async def test_it_leaves_an_answer_that_trickles(phone_in, word):
+    (cluster, phone), trickled = await phone_in(), []
+
+    async def trickle_once(request, forward):
+        answer = await forward()
+        if word not in request.path or trickled:
+            return answer
+        trickled.append(page := web.StreamResponse())
+        await page.prepare(request)
+        while True:
+            await page.write(b" ")
+            await asyncio.sleep(0.2)
+
+    async with front_end(cluster.urls[0], trickle_once) as url:
+        await phone.check_round(await phone.turn(urls=[url]))
+    assert trickled

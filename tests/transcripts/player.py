@@ -17,9 +17,11 @@ from layerfold.client import NotPrivate, Timeouts
 from layerfold.client.cache import Cache
 from layerfold.client.machine.asking import Aggregators, silence
 from layerfold.client.machine.phone import Phone
+from layerfold.client.machine.seen import Seen
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Answer, Broken, Sending, UnknownCertificate
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Invitation, Profile, TurnReport
 from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Refusal
@@ -154,6 +156,7 @@ class Player:
         phone = self._phone
         kept = {name: getattr(phone, name) for name in ("seen_version", "seen_release", "next_check_in_at")}
         kept["keyring"] = json.loads(json.loads(phone.keyring)["text"])["number"] if phone.keyring else 0
+        kept |= {scope: own for scope, own in json.loads(phone.seen_models)["marks"].items() if scope}
         self.lines.append({"result": result, "kept": kept})
         return result
 
@@ -162,25 +165,27 @@ class Player:
         old, servers = self._phone, Aggregators(urls, self._world, Timeouts(**timeouts))
         anchor = Anchor(servers, root_key, None, old and old.keyring, cluster, True)
         self._phone = Phone(servers, anchor, Cache(self._folder), token, required and Bound(**required), True)
-        for name in ("seen_version", "seen_release", "next_check_in_at") if old else ():
-            setattr(self._phone, name, getattr(old, name))
+        if old:
+            self._phone._seen = Seen.of_text(old.seen_models)
+            self._phone.next_check_in_at = old.next_check_in_at
 
-    async def _check_in(self):
-        answer = await self._phone.check_in(Profile(2))
+    async def _check_in(self, models=()):
+        answer = await self._phone.check_in(Profile(2), models)
         if not isinstance(answer, Invitation):
             return answer.reason
         self._given = answer
-        return f"invited to {answer.round}"
+        return f"invited to {answer.round} {model_ids.in_receipts(answer.base.model)}".strip()
 
-    async def _release(self):
-        release = await self._phone.release()
+    async def _release(self, model=""):
+        release = await self._phone.release(model)
         self._given = release.target
         return f"release {release.number} is version {release.target.version}"
 
     async def _download(self):
         """What the last invitation or release named."""
-        await self._phone.download(self._given)
-        return {path.name: path.stat().st_size for path in sorted(self._folder.iterdir())}
+        name, _, scope = ((await self._phone.download(self._given)).manifest.model or "").partition(".")
+        folder = self._folder / "models" / name if scope else self._folder
+        return {path.name: path.stat().st_size for path in sorted(folder.glob("v*"))}
 
     async def _report(self, **fields):
         self._phone.last_turn = TurnReport(**fields)

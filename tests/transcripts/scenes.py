@@ -33,6 +33,7 @@ APP = {
 }
 UPDATE = {"zeros": 200_000}
 DIGEST = xxh3_128(bytes(UPDATE["zeros"])).hexdigest()
+DE, NEW_DE, FR = "de." + "1" * 16, "de." + "2" * 16, "fr." + "3" * 16
 SCENES = {}
 
 
@@ -349,3 +350,62 @@ def a_revoked_ticket(stage, phone):
     stage.cue("PUT", refused("key_revoked"))
     assert phone("upload", **UPDATE) == "counted in 2"
     assert stage.count("check-in") == 2
+
+
+@scene
+def bytes_that_failed_their_hash_are_not_resumed_from(stage, phone):
+    phone("check_in")
+    phone("plant", name=stage.asset.name, zeros=30_000)
+    stage.cue("-asset", sent(b"?", 206, {"Content-Range": "bytes 30000-30000/30001"}), refused("not_found"))
+    assert phone("download") == "refused: not_found"
+    assert len(phone("download")) == 4 and not phone.lines[-2]["request"]["headers"]
+
+
+@scene
+def each_model_has_its_own_marks_and_files(stage, phone):
+    for model, version in (DE, 5), (FR, 1), ("en", 3), (DE, 6), (NEW_DE, 0):
+        stage.publish(version, model)
+        stage.release_number = version + 1
+        assert phone("check_in", models=["de", "en", "fr"]).startswith(f"invited to {version + 1}")
+        assert len(phone("download")) == 4
+        assert phone("upload", **UPDATE) == f"counted in {version + 1}"
+        assert phone("release", model=model[:2]) == f"release {version + 1} is version {version}"
+        phone("open", **APP | {"timeouts": {"call_patience_s": 0}})
+    assert stage.count("-asset") == 3 and stage.count("files/3{16}/") == 3
+    stage.publish(5, DE)
+    assert phone("check_in", models=["de"]) == phone("release", model="de") == "unavailable"
+
+
+@scene
+def what_names_another_model_is_refused(stage, phone):
+    stage.publish(9, FR)
+    assert {phone("check_in"), phone("check_in", models=["de"])} == {"unsound"}
+    assert {phone("release"), phone("release", model="de")} == {"unsound"}
+    stage.cue("release", *[lambda usual: usual | {"text": usual["text"].replace(FR, DE)}] * 3)
+    assert phone("release", model="de") == "unsound"
+    ticket, stage.model = stage._invitation().ticket, DE
+    assert phone("check_in", models=["de", "fr"]) == "unsound"
+    stage.publish(9, DE)
+    stage.invited_with = {"ticket": ticket}
+    assert phone("check_in", models=["de", "fr"]) == "unsound"
+    stage.publish(1, DE)
+    stage.invited_with = {}
+    assert phone("check_in", models=["de", "fr"]) == f"invited to 2 {DE}"
+    stage.cue("updates", *(stage.receipt(DIGEST, model=model) for model in (FR, "", NEW_DE)))
+    assert phone("upload", **UPDATE) == "unavailable"
+    of_fr = stage.receipt(DIGEST, model=FR)
+    stage.cue("updates", *[of_fr | {"text": of_fr["text"].replace(FR, DE)}] * 3)
+    assert phone("upload", **UPDATE) == "unsound"
+
+
+@scene
+def an_earlier_key_signs_each_models_own_rounds(stage, phone):
+    stage.replace_key()
+    earlier = replace(stage.ring.earlier_keys[0], last_round=9, last_rounds={DE[3:]: 2})
+    stage.ring = replace(stage.ring, earlier_keys=(earlier,))
+    for model, version, result in (DE, 1, "counted in 2"), (DE, 2, "unsound"), (FR, 1, "unsound"):
+        stage.publish(version, model)
+        stage.key = SECOND_KEY
+        phone("check_in", models=["de", "fr"])
+        stage.key = FIRST_KEY
+        assert phone("upload", **UPDATE) == result

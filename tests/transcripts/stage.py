@@ -11,7 +11,7 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from layerfold.protocol import codes, keyring, names, receipts, sealed_files, tickets, weights
+from layerfold.protocol import codes, keyring, model_ids, names, receipts, sealed_files, tickets, weights
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.messages import (
     CountedLayer,
@@ -60,7 +60,7 @@ class Stage:
         self.ring = keyring.Keyring(number=1, manifest_key=public_hex(FIRST_KEY), cluster=CLUSTER)
         self.invited_with, self.release_number, self.cues, self.asked = {}, 1, [], []
         self.asset = self._stored(0, "asset", asset)
-        self.ships_8_bits = False
+        self.ships_8_bits, self.model = False, ""
         self.publish(1)
 
     def cue(self, pattern, *answers):
@@ -83,8 +83,9 @@ class Stage:
         self.files[file.name] = {file.name: bytes(data)}
         return file
 
-    def publish(self, version):
-        """Only layer 0 changes."""
+    def publish(self, version, model=""):
+        """Only layer 0 changes. Every answer is then of this model."""
+        self.model = model
         layout = Layout(tuple(Layer(name, (TensorSpec(name, (2,)),)) for name in "xy"))
         layers = [
             self._stored(since, "weights", weights.encode_file({name: np.float32([since, 1])}))
@@ -103,6 +104,7 @@ class Stage:
             assets={"vocabulary": self.asset},
             learning=FileRef("", 0),
             round=None,
+            model=model or msgspec.UNSET,
         )
         name = self._stored(version, "manifest", msgspec.json.encode(manifest)).name
         self.version, self.manifests[version] = version, name
@@ -119,24 +121,28 @@ class Stage:
 
     def ref(self, version):
         name = self.manifests[version]
-        return VersionRef(version, name, self.key.sign(self.files[name][name]).hex())
+        return VersionRef(version, name, self.key.sign(self.files[name][name]).hex(), self.model)
 
     def receipt(self, digest, **changes):
         layers = tuple(CountedLayer(layer, 1.0, 1, 1.0, 0) for layer in (1, 0))
         receipt = Receipt(self.version + 1, "acme", "p", digest, 1, Profile(2), layers)
+        changes.setdefault("model", model_ids.in_receipts(self.model))
         return said(receipts.sign(replace(receipt, **changes), self.key))
 
     def _invitation(self):
         number, layers = self.version + 1, self.invited_with.get("private_layers", ())
-        ticket = tickets.Ticket(number, "acme", "p", "", Profile(2), layers)
+        ticket = tickets.Ticket(
+            number, "acme", "p", "", Profile(2), layers, scope=model_ids.scope_of(self.model)
+        )
         ticket = tickets.issue(ticket, self.key.private_bytes_raw())
+        files_url = "/v1/files/" + model_ids.folder_of(self.model)
         usual = Invitation(
-            ticket, number, self.ref(self.version), 60, [0, 0], 2, "/v1/files/", next_check_in_s=900
+            ticket, number, self.ref(self.version), 60, [0, 0], 2, files_url, next_check_in_s=900
         )
         return replace(usual, **self.invited_with)
 
     def _usual(self, request):
-        match request["url"].split("/")[3:]:
+        match request["url"].partition("?")[0].split("/")[3:]:
             case ["v1", "info"]:
                 return said(ServerInfo(1, public_hex(self.key), keyring.sign(self.ring, self.root)))
             case ["v1", "check-in"]:

@@ -61,6 +61,7 @@ typedef struct {
     uint64_t release, version; /* After lf_fetch_release with LF_OK, as are the files. */
     const lf_file* files;
     size_t file_count;
+    const char* model; /* Of the task that had the turn, or of the release. It may be empty. */
 } lf_result;
 
 /* NULL if there is no memory. A mistake in the config is the result of every call. */
@@ -71,11 +72,15 @@ void lf_phone_free(lf_phone* phone);
  * even by a kill, goes on first. The task's folder, kit, invitation and body_path are not read. This and the
  * next call block. One at a time may use a folder, and another gets LF_BUSY. */
 const lf_result* lf_turn(lf_phone* phone, const char* token, const lf_task* task);
+/* The same, with one check-in for up to 16 tasks of different models. One of them gets the turn. */
+const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task* tasks, size_t count);
 
 /* The version that the operator wants this phone to use. `precision` is NULL for the operator's choice of
  * "int8" or "average", or else one of those, "float32", "bfloat16" or "int6". The files stay until two other
  * releases have been fetched. */
 const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision);
+const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const char* model,
+                                     const char* precision);
 
 /* From any thread, or a signal handler. The running call, and every later one, ends with LF_CANCELLED. */
 void lf_phone_cancel(lf_phone* phone);

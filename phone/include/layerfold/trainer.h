@@ -96,6 +96,7 @@ typedef struct {
     /* NULL, except to repeat a draw: a standard Gumbel number for each layer from `reach` up. */
     const double* luck;
     size_t luck_count;
+    const char* model; /* For a turn: its name, or NULL for the cluster's first. */
 } lf_task;
 
 /* `runtime` is what OrtGetApiBase() gives, of release 1.20 or later. The library links no runtime, so an app

@@ -41,6 +41,7 @@ public final class Phone implements Closeable {
     }
 
     public static final class Task {
+        public String model;
         public int budget = 4, reach, deviceClass;
         public long spareMemoryBytes = 56 << 20;
         public byte[] tokenKinds;
@@ -58,11 +59,18 @@ public final class Phone implements Closeable {
             texts.add(tokens);
             this.wordLengths.add(wordLengths);
         }
+
+        private Object[] packed() {
+            return new Object[] {
+                bytes(model), new int[] {budget, reach, deviceClass}, new double[] {spareMemoryBytes, droppedPerToken},
+                tokenKinds, startTokens, names.toArray(), texts.toArray(), wordLengths.toArray()
+            };
+        }
     }
 
     public static final class Result {
         public final Status status;
-        public final String message, reason, receipt;
+        public final String message, reason, receipt, model;
         public final long nextTurnMillis, release, version;
         public final Map<String, File> files = new LinkedHashMap<>();
 
@@ -71,10 +79,11 @@ public final class Phone implements Closeable {
             message = text(parts[1]);
             reason = text(parts[2]);
             receipt = text(parts[3]);
-            nextTurnMillis = Long.parseLong(text(parts[4]));
-            release = Long.parseLong(text(parts[5]));
-            version = Long.parseLong(text(parts[6]));
-            for (int i = 7; i < parts.length; i += 2) files.put(text(parts[i]), new File(text(parts[i + 1])));
+            model = text(parts[4]);
+            nextTurnMillis = Long.parseLong(text(parts[5]));
+            release = Long.parseLong(text(parts[6]));
+            version = Long.parseLong(text(parts[7]));
+            for (int i = 8; i < parts.length; i += 2) files.put(text(parts[i]), new File(text(parts[i + 1])));
         }
     }
 
@@ -97,15 +106,20 @@ public final class Phone implements Closeable {
         return publicKey(bytes(phoneKey));
     }
 
-    public synchronized Result turn(String token, Task task) {
-        return new Result(turn(handle, bytes(token), task.budget, task.reach, task.deviceClass,
-                Math.max(0, task.spareMemoryBytes), task.tokenKinds, task.startTokens, task.droppedPerToken,
-                task.names.toArray(), task.texts.toArray(), task.wordLengths.toArray()));
+    /** Of several tasks, each names its model, and one gets the turn. */
+    public synchronized Result turn(String token, Task... tasks) {
+        Object[] packed = new Object[tasks.length];
+        for (int i = 0; i < packed.length; i++) packed[i] = tasks[i].packed();
+        return new Result(turn(handle, bytes(token), packed));
     }
 
     /** {@code precision} may be null. */
-    public synchronized Result fetchRelease(String token, String precision) {
-        return new Result(release(handle, bytes(token), bytes(precision)));
+    public Result fetchRelease(String token, String precision) {
+        return fetchReleaseOf(token, null, precision);
+    }
+
+    public synchronized Result fetchReleaseOf(String token, String model, String precision) {
+        return new Result(release(handle, bytes(token), bytes(model), bytes(precision)));
     }
 
     /** From any thread. The running call, and every later one, ends as CANCELLED. */
@@ -146,10 +160,9 @@ public final class Phone implements Closeable {
 
     private static native String publicKey(byte[] phoneKey);
 
-    private native byte[][] turn(long handle, byte[] token, int budget, int reach, int deviceClass, long spareBytes,
-            byte[] kinds, int[] start, double dropped, Object[] names, Object[] texts, Object[] wordLengths);
+    private native byte[][] turn(long handle, byte[] token, Object[] tasks);
 
-    private native byte[][] release(long handle, byte[] token, byte[] precision);
+    private native byte[][] release(long handle, byte[] token, byte[] model, byte[] precision);
 
     private static native void stop(long handle);
 

@@ -9,6 +9,8 @@
 namespace layerfold {
 namespace {
 
+constexpr size_t SCOPE_IN_TICKET = 8;
+
 template <class Read>
 auto answer_in(const std::string& text, Read read) {
     std::optional<decltype(read(Json()))> result;
@@ -31,8 +33,8 @@ auto if_valid(const std::string& text, Read read) -> std::optional<decltype(read
 
 double seconds(const Json& value) { return std::max(0.0, real(value, -DBL_MAX, DBL_MAX)); }
 
-FileSource source_in(const Json& json) {
-    FileSource source;
+FileSource source_in(const Json& json, const std::string& model) {
+    FileSource source = FileSource{model}.own();
     std::string url = optional_text(json, "files_url");
     url = url.empty() ? source.url : url.substr(0, url.find_last_not_of('/') + 1) + "/";
     // A server does not know the path under which a front end shows it.
@@ -45,13 +47,18 @@ FileSource source_in(const Json& json) {
 
 }  // namespace
 
+FileSource FileSource::own() const {
+    std::string scope = scope_of(model);
+    return {model, "v1/files/" + scope + (scope.empty() ? "" : "/")};
+}
+
 Invited::Invited(const std::string& given) : Invitation(given), text(given) {
     read_json(text, "the invitation", LF_UNUSABLE, [&](const Json& json) {
         ticket = json.at("ticket"), round = serial(json.at("round")), base = VersionRef::of(json.at("base"));
         expect(is_word(ticket), "its ticket is not plain text");
         terms = optional_text(json, "terms");
         expect(terms.empty() || is_hashed_name(terms), "the name of its terms is not plain");
-        deadline_s = seconds(json.at("deadline_s")), source = source_in(json);
+        deadline_s = seconds(json.at("deadline_s")), source = source_in(json, base.model);
         if (json.contains("next_check_in_s")) next_check_in_s = seconds(json.at("next_check_in_s"));
         if (const Json& told = optional(json, "budget"); !told.is_null())
             budget = {real(told.at("epsilon"), 0, DBL_MAX), real(told.at("delta"), 0, 1)};
@@ -71,15 +78,16 @@ VersionRef version_in(const std::string& text) { return answer_in(text, VersionR
 
 Release release_in(const std::string& text) {
     return answer_in(text, [](const Json& json) {
-        return Release{serial(json.at("number")), VersionRef::of(json.at("target")),
-                       optional_text(json, "signature"), optional_text(json, "int8_signature"),
-                       source_in(json)};
+        VersionRef target = VersionRef::of(json.at("target"));
+        return Release{serial(json.at("number")), target, optional_text(json, "signature"),
+                       optional_text(json, "int8_signature"), source_in(json, target.model)};
     });
 }
 
 Receipt receipt_in(const std::string& text) {
     return answer_in(text, [&](const Json& json) {
-        Seat seat{serial(json.at("round")), json.at("maker"), json.at("phone")};
+        std::string model = optional_text(json, "model");
+        Seat seat{serial(json.at("round")), json.at("maker"), json.at("phone"), scope_of(model)};
         std::string digest = json.at("digest"), blinded = optional_text(json, "blinded"), listed;
         std::vector<uint64_t> layers;
         for (const Json& each : list(json.at("layers"), MOST_LAYERS))
@@ -91,6 +99,7 @@ Receipt receipt_in(const std::string& text) {
              {std::to_string(seat.round), seat.maker, seat.phone, blinded.empty() ? digest : blinded,
               std::to_string(serial(json.at("examples"))), listed})
             statement += " " + word;
+        if (!model.empty()) statement += " " + model;
         return Receipt{seat, text, digest, statement, optional_text(json, "signature")};
     });
 }
@@ -99,8 +108,7 @@ Info info_in(const std::string& text) {
     return answer_in(text, [](const Json& json) {
         const Json& ring = optional(json, "keyring");
         return Info{serial(json.at("protocol")),
-                    {optional_text(ring, "text"), optional_text(ring, "signature")},
-                    source_in(json)};
+                    {optional_text(ring, "text"), optional_text(ring, "signature")}};
     });
 }
 
@@ -115,7 +123,8 @@ std::optional<Problem> problem_in(const std::string& text) {
 
 std::optional<Seat> seat_of(const std::string& ticket) {
     return if_valid(from_base64(ticket.substr(0, ticket.find('.'))), [](const Json& json) {
-        return Seat{serial(json.at(0)), json.at(1), json.at(2)};
+        return Seat{serial(json.at(0)), json.at(1), json.at(2),
+                    json.size() > SCOPE_IN_TICKET ? json.at(SCOPE_IN_TICKET) : Json("")};
     });
 }
 

@@ -4,16 +4,20 @@
 
 #include "messages.h"
 #include "retry.h"
+#include "seen.h"
 
 namespace layerfold {
 
 /// Where files come from: a CDN, or a path on whichever server answers.
 struct FileSource {
-    std::string url = "v1/files/", suffix;
+    std::string model;  ///< The id of the one that serves them.
+    std::string url, suffix;
     std::string sealed_url;  ///< Tried first, and forgotten after one failure.
     uint64_t part_bytes = 0;
 
-    FileSource unsealed() const { return {url, suffix, "", part_bytes}; }
+    /// The servers themselves.
+    FileSource own() const;
+    FileSource unsealed() const { return {model, url, suffix, "", part_bytes}; }
     bool splits(uint64_t size_bytes) const { return 1024 <= part_bytes && part_bytes < size_bytes; }
 };
 
@@ -50,7 +54,7 @@ struct Release {
 /// Whose update it is.
 struct Seat {
     uint64_t round;
-    std::string maker, phone;
+    std::string maker, phone, scope;
 };
 
 struct Receipt {
@@ -65,7 +69,6 @@ struct SignedKeyring {
 struct Info {
     uint64_t protocol;
     SignedKeyring keyring;
-    FileSource source;
 };
 
 std::variant<ComeBack, Invited> check_in_answer(const std::string& text);

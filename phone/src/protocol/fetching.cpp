@@ -40,12 +40,13 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
     if (from) request.headers["Range"] = "bytes=" + std::to_string(from) + "-";
     limits.connect_s = servers.limit_s(servers.timeouts.answer_s),
     limits.idle_s = servers.limit_s(servers.timeouts.idle_s);
-    if (is_sealed) limits.head_s = limits.connect_s + limits.idle_s;
+    limits.head_s = limits.connect_s + limits.idle_s;
     request.follows_redirects = !is_sealed;
 
     std::optional<Answer> refusal;
-    double since_s = 0;
+    double since_s = 0, step_s = is_sealed ? limits.idle_s : servers.timeouts.idle_s;
     uint64_t count = 0;
+    bool is_late = false;
     auto on_head = [&](const AnswerHead& head) {
         since_s = servers.world.now_s();
         if (head.status == 200 || head.status == 206) return reader.on_head(head);
@@ -53,9 +54,10 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
         return refusal = Answer{head, ""}, true;
     };
     auto on_chunk = [&](std::string_view chunk) {
-        if (refusal) return (refusal->body += chunk).size() < LONGEST_PROBLEM_BYTES;
         if ((count += chunk.size()) >= PROGRESS_BYTES) since_s = servers.world.now_s(), count = 0;
-        if (is_sealed && servers.world.now_s() > since_s + limits.idle_s) throw silence();  // It trickles.
+        bool was_late = std::exchange(is_late, servers.world.now_s() > since_s + step_s);
+        if (was_late && is_late) throw silence();  // It trickles.
+        if (refusal) return (refusal->body += chunk).size() < LONGEST_PROBLEM_BYTES;
         return reader.on_chunk(chunk);
     };
     servers.exchange(request, {on_head, on_chunk});
@@ -111,7 +113,7 @@ class Download {
 
     /// What a cut attempt brought is kept. If it was forged, `attempt` sees that and starts afresh.
     void attempt_sealed(const Place& place, double patience_s) {
-        if (held_bytes_ == file_.size_bytes) held_bytes_ = 0;
+        if (held_bytes_ == file_.size_bytes) forget();
         if (!servers_.world.within(patience_s, [&] { get_the_rest(place, true); })) throw silence();
         if (!folder_.is_whole(file_.name)) start_afresh("does not match its hash");
     }
@@ -137,7 +139,7 @@ class Download {
     }
 
     void attempt(const Place& place) {
-        if (held_bytes_ == file_.size_bytes) held_bytes_ = 0;
+        if (held_bytes_ == file_.size_bytes) forget();
         if (held_bytes_ < furthest_bytes_ && fresh_starts_ < FRESH_STARTS)
             furthest_bytes_ = 0, fresh_starts_++;
         furthest_bytes_ = std::max(furthest_bytes_, held_bytes_);
@@ -156,8 +158,10 @@ class Download {
     }
 
   private:
+    void forget() { held_bytes_ = 0, folder_.remove(file_.name); }
+
     [[noreturn]] void start_afresh(const char* why, unsigned marks = 0) {
-        held_bytes_ = 0, folder_.remove(file_.name);
+        forget();
         throw Setback(file_.name + " " + why, marks);
     }
 
@@ -244,8 +248,8 @@ void fetch(Aggregators& servers, Folder& folder, FileSource& source, const FileR
         return;
     auto attempt = [&](const std::string& server) {
         Place place = place_at(source, server, file.name);
-        if (may_fall_back && source.url != FileSource().url)
-            return download.attempt_either(place, place_at({}, server, file.name));
+        if (may_fall_back && source.url != source.own().url)
+            return download.attempt_either(place, place_at(source.own(), server, file.name));
         download.attempt(place);
     };
     servers.persist(attempt, servers.timeouts.transfer_patience_s);

@@ -18,6 +18,12 @@ struct Profile {
     uint32_t budget, reach, device_class;
 };
 
+/// A model that the phone has text for.
+struct Offer {
+    std::string name;
+    std::optional<Profile> profile;
+};
+
 struct TurnReport {
     std::string outcome, stage, app;  ///< With no outcome, there is none.
 };
@@ -25,22 +31,25 @@ struct TurnReport {
 /// What must not go backward when the app starts again.
 struct Kept {
     SignedKeyring keyring;
-    uint64_t seen_version = 0, seen_release = 0;
+    Seen seen;
     double next_check_in_at = 0;
     TurnReport last_turn;
 };
 
 class Phone {
   public:
-    Phone(const App&, std::string token, World&, Folder&, Kept&);
+    using FolderOf = std::function<Folder&(const std::string& model_id)>;
 
-    std::variant<ComeBack, Invited> check_in(const Profile&);
+    Phone(const App&, std::string token, World&, FolderOf, Kept&);
+
+    /// With no offer, for the first model. The caller must `require_privacy`.
+    std::variant<ComeBack, Invited> check_in(const Profile&, const std::vector<Offer>&);
     void require_privacy(const Invited&) const;
     /// Throws unless the app takes this kind of round, with masks or without.
     void require_masks(const Invited&) const;
     /// A masked round's, fetched and found safe.
     Terms terms(Invited&);
-    Release release();
+    Release release(const std::string& name);
     /// Fetches it, and checks its signature.
     Manifest manifest(const VersionRef&, FileSource&, const std::string& precision);
     /// Fetches all that the manifest lists, having deleted every other file but the `spared`.
@@ -53,15 +62,16 @@ class Phone {
     Anchor anchor;
 
   private:
-    void check(Invited&);
+    Json message_for(const Profile&, const std::vector<Offer>&) const;
+    void check(Invited&, const std::vector<Offer>&);
     void verify(const VersionRef&, FileSource&);
     std::optional<std::string> new_ticket(const Invited&, const Profile&);
 
     std::string token_;
     App app_;
-    Folder& folder_;
+    FolderOf folder_of_;
     Kept& kept_;
-    std::set<std::tuple<uint64_t, std::string, std::string>> verified_;
+    std::set<std::tuple<uint64_t, std::string, std::string, std::string>> verified_;
 };
 
 /// The manifest, and what it lists.

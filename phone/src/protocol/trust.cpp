@@ -16,16 +16,20 @@ Keyring::Keyring(const std::string& text) {
         expect(json.at("format") == 1, "its format is not 1, so the app may need an update");
         number = serial(json.at("number")), manifest_key = json.at("manifest_key");
         authorities = optional_text(json, "authorities"), cluster = optional_text(json, "cluster");
-        for (const Json& each : optional(json, "earlier_keys"))
-            earlier_keys.emplace_back(each.at("key"), serial(each.at("last_round")));
+        for (const Json& each : optional(json, "earlier_keys")) {
+            auto& [key, last_rounds] = earlier_keys.emplace_back();
+            for (const auto& [scope, round] : optional(each, "last_rounds").items())
+                last_rounds[scope] = serial(round);
+            key = each.at("key"), last_rounds[""] = serial(each.at("last_round"));
+        }
         if (cluster.empty())
             cluster = (earlier_keys.empty() ? manifest_key : earlier_keys[0].first).substr(0, 16);
     });
 }
 
-const std::string& Keyring::key_of(std::optional<uint64_t> round) const {
-    for (const auto& [key, last_round] : earlier_keys)
-        if (round && *round <= last_round) return key;
+const std::string& Keyring::key_of(const Seat* seat) const {
+    for (const auto& [key, last_rounds] : earlier_keys)
+        if (seat && last_rounds.count(seat->scope) && seat->round <= last_rounds.at(seat->scope)) return key;
     return manifest_key;
 }
 
@@ -38,10 +42,10 @@ Anchor::Anchor(Aggregators& servers, std::string root_key, std::string cluster, 
     }
 }
 
-bool Anchor::believes(const std::string& signature, std::string_view data, std::optional<uint64_t> of_round) {
-    if (is_signed(ring_.key_of(of_round), signature, data)) return true;
+bool Anchor::believes(const std::string& signature, std::string_view data, const Seat* of) {
+    if (is_signed(ring_.key_of(of), signature, data)) return true;
     refresh(servers_);
-    return is_signed(ring_.key_of(of_round), signature, data);
+    return is_signed(ring_.key_of(of), signature, data);
 }
 
 void Anchor::check_server(const std::string& url) { take(servers_.ask(url + "/v1/info").accepted()); }

@@ -7,11 +7,12 @@ namespace layerfold {
 struct Keyring {
     uint64_t number = 0;
     std::string manifest_key, authorities, cluster;
-    std::vector<std::pair<std::string, uint64_t>> earlier_keys;  ///< Each with its last round.
+    /// Each with its last round, by scope.
+    std::vector<std::pair<std::string, std::map<std::string, uint64_t>>> earlier_keys;
 
     Keyring() = default;
     explicit Keyring(const std::string& text);
-    const std::string& key_of(std::optional<uint64_t> round) const;
+    const std::string& key_of(const Seat*) const;
 };
 
 /// Follows the keyring that the root signs, and fetches it again whenever what it has stops working.
@@ -21,8 +22,8 @@ class Anchor {
     Anchor(Aggregators&, std::string root_key, std::string cluster, SignedKeyring& saved);
     Anchor(const Anchor&) = delete;
 
-    /// By today's key, or by the one that signs the receipts `of_round`.
-    bool believes(const std::string& signature, std::string_view data, std::optional<uint64_t> of_round = {});
+    /// By today's key, or by the one that signs the receipts of that round and model.
+    bool believes(const std::string& signature, std::string_view data, const Seat* of = nullptr);
     /// Throws if the address has passed to another cluster.
     void check_server(const std::string& url);
 

@@ -23,6 +23,13 @@ Known look_up(Aggregators& servers, const std::string& url, const Update& update
     return receipt_in(answer.accepted());
 }
 
+Known look_up_twice(Aggregators& servers, const std::string& url, const Update& update) try {
+    return look_up(servers, url, update);
+} catch (const Setback& setback) {
+    if (!setback.is(Setback::broken) || setback.is(Setback::silent)) throw;
+    return look_up(servers, url, update);
+}
+
 /// A counted update gets these too, if its request was spoiled on the way or reached another cluster.
 bool is_about_the_request(const std::string& reason) {
     return reason == "bad_ticket" || reason == "bad_request" || reason == "not_found" || reason == "conflict";
@@ -43,10 +50,10 @@ Known checked(Aggregators& servers, Anchor& anchor, const std::string& url, cons
     if (const Receipt* receipt = std::get_if<Receipt>(&known)) {
         const Seat &theirs = receipt->seat, ours = seat_of(update.ticket).value_or(theirs);
         if (receipt->digest != update.digest || ours.round != theirs.round || ours.maker != theirs.maker ||
-            ours.phone != theirs.phone)
+            ours.phone != theirs.phone || ours.scope != theirs.scope)
             throw Setback("a receipt for another update", Setback::hopeless);
         doubting([&] {
-            if (!anchor.believes(receipt->signature, receipt->statement, theirs.round))
+            if (!anchor.believes(receipt->signature, receipt->statement, &theirs))
                 throw Verdict(LF_UNSOUND, "the receipt is not signed by manifest_key");
         });
     }
@@ -113,7 +120,7 @@ class Upload {
             (fell_silent_ && here->is_a_server_lost))
             return known;
         try {
-            Known other = look_up(servers_, cut_at_, update_);
+            Known other = look_up_twice(servers_, cut_at_, update_);
             auto* there = std::get_if<NotReceived>(&other);
             if (!there || gains_.is_further(cut_at_, there->held_bytes))
                 return servers_.go_back_to(url = cut_at_), other;
@@ -202,6 +209,20 @@ Receipt upload(Aggregators& servers, Anchor& anchor, Update& update, const File&
     servers.persist([&](const std::string& url) { receipt = upload.attempt(url); },
                     servers.timeouts.transfer_patience_s);
     return receipt;
+}
+
+bool is_live(Aggregators& servers, Anchor& anchor, const std::string& ticket) {
+    Update none{ticket, std::string(32, '0'), ""};
+    bool is_revoked = false;
+    auto attempt = [&](const std::string& url) {
+        try {
+            checked(servers, anchor, url, none, [&] { return look_up(servers, url, none); });
+        } catch (const Setback& setback) {
+            if (!(is_revoked = setback.reason == "key_revoked")) throw;
+        }
+    };
+    servers.persist(attempt, servers.timeouts.call_patience_s);
+    return !is_revoked;
 }
 
 std::optional<Receipt> find(Aggregators& servers, Anchor& anchor, const Update& update) {

@@ -19,6 +19,8 @@ struct UploadHooks {
 
 std::string digest_of(const File& body, const Cancellation&);
 Receipt upload(Aggregators&, Anchor&, Update&, const File& body, const UploadHooks&);
+/// False if its key was revoked. It throws if the round is over.
+bool is_live(Aggregators&, Anchor&, const std::string& ticket);
 /// None means that the round is open and does not have it.
 std::optional<Receipt> find(Aggregators&, Anchor&, const Update&);
 

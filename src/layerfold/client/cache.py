@@ -48,7 +48,9 @@ class Cache:
             except OSError:
                 path.unlink(missing_ok=True)
                 raise
-            if not kept_bytes:
+            if not data:
+                path.unlink(missing_ok=True)
+            elif not kept_bytes:
                 for _, old in sorted(self._files("v*-manifest.*"))[:-_MANIFESTS_KEPT]:
                     old.unlink(missing_ok=True)
             return True

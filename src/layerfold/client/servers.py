@@ -27,6 +27,8 @@ Ts = TypeVarTuple("Ts")
 Trust = ssl.SSLContext | Path | str | None
 """A TLS context, the path of a CA certificate, or None for the system's own trust."""
 
+_FRAMING_IDLES = 4
+"""Bytes that decode to nothing are no silence to aiohttp, so they have this many times its limit."""
 _CONTINUE_S = 2.0
 """Some proxies drop "100 Continue". After this long the body goes without it."""
 
@@ -102,15 +104,16 @@ def guarded(attempt: Callable[[str], Awaitable[T]]) -> Callable[[str], Awaitable
 
 
 class _Chunks:
-    def __init__(self, response: aiohttp.ClientResponse) -> None:
-        self._chunks = response.content.iter_any()
+    def __init__(self, response: aiohttp.ClientResponse, idle_s: float | None) -> None:
+        self._chunks, self._framing_s = response.content.iter_any(), idle_s and _FRAMING_IDLES * idle_s
 
     def __aiter__(self) -> "_Chunks":
         return self
 
     async def __anext__(self) -> bytes:
         with network_setbacks():
-            return await anext(self._chunks)
+            async with asyncio.timeout(self._framing_s):
+                return await anext(self._chunks)
 
 
 @contextmanager
@@ -188,7 +191,7 @@ class RealWorld(RealClock):
                     async with send(allow_redirects=request.follows_redirects, **options) as response:
                         if limits.head_s:
                             deadline.reschedule(None)
-                        yield Answer(response.status, response.headers, _Chunks(response))
+                        yield Answer(response.status, response.headers, _Chunks(response, limits.idle_s))
 
     async def aside(self, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
         return await asyncio.to_thread(lambda: work(*arguments))

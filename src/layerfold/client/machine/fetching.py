@@ -97,19 +97,22 @@ class _Saver:
     def __init__(self, world: World, cache: Store | None, name: str, saved_bytes: int = 0) -> None:
         self._cache = cache if isinstance(names.parse(name), names.VersionFileName) else None
         self._world, self._name, self._saved_bytes = world, name, saved_bytes
+        self._has_a_false_end = False
 
     def rewind(self, to_bytes: int) -> None:
-        self._saved_bytes = min(self._saved_bytes, to_bytes)
+        if to_bytes < self._saved_bytes:
+            self._saved_bytes, self._has_a_false_end = to_bytes, True
 
     async def keep_up(self, held: memoryview) -> None:
         if len(held) >= self._saved_bytes + _STEP_BYTES:
             await self.save(held)
 
     async def save(self, held: memoryview) -> None:
-        if not self._cache or len(held) <= self._saved_bytes:
+        self.rewind(len(held))
+        if not self._cache or (len(held) == self._saved_bytes and not self._has_a_false_end):
             return
         if await self._world.aside(self._cache.write, self._name, held, self._saved_bytes):
-            self._saved_bytes = len(held)
+            self._saved_bytes, self._has_a_false_end = len(held), False
         else:
             self._cache = None
 
@@ -120,22 +123,25 @@ async def _ask(
 ) -> AsyncIterator[Answer]:
     """A sealed place must answer promptly and with the file. Nothing else that it says is read."""
     answer_s, idle_s = servers.limit_s(servers.timeouts.answer_s), servers.limit_s(servers.timeouts.idle_s)
-    limits = Limits(head_s=answer_s + idle_s if is_sealed else None, connect_s=answer_s, idle_s=idle_s)
+    limits = Limits(head_s=answer_s + idle_s, connect_s=answer_s, idle_s=idle_s)
     request = Request("GET", address, headers, limits, follows_redirects=not is_sealed)
     async with servers.exchange(request) as answer:
         if is_sealed and answer.status not in (200, 206):
             raise Setback(f"HTTP status {answer.status}")
-        yield answer._replace(chunks=_brisk(servers.world, answer.chunks, idle_s)) if is_sealed else answer
+        step_s = idle_s if is_sealed else servers.timeouts.idle_s
+        yield answer._replace(chunks=_brisk(servers.world, answer.chunks, step_s))
 
 
-async def _brisk(world: World, chunks: AsyncIterator[bytes], idle_s: float) -> AsyncIterator[bytes]:
-    """A sealed place may not trickle either, since there is somewhere better to go."""
-    since_s, count = world.now_s(), 0
+async def _brisk(world: World, chunks: AsyncIterator[bytes], step_s: float) -> AsyncIterator[bytes]:
+    """A trickle counts as silence, or it would hold the phone for good. One late chunk may be the last."""
+    since_s, count, is_late = world.now_s(), 0, False
     async for chunk in chunks:
         if (count := count + len(chunk)) >= PROGRESS_BYTES:
-            since_s, count = world.now_s(), 0
-        elif world.now_s() > since_s + idle_s:
+            since_s, count, is_late = world.now_s(), 0, False
+        elif is_late:
             raise silence()
+        else:
+            is_late = world.now_s() > since_s + step_s
         yield chunk
 
 

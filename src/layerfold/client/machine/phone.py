@@ -161,7 +161,7 @@ class Phone:
                     raise LayerfoldError("the invitation's ticket is for another model")
                 arrived_at = self._world.unix_s()
                 await self._check_newest(got)
-                self._note_deadline(got, arrived_at)
+                self._note_invitation(got, arrived_at)
 
         self._anchor.require_key()
         offers = self._offers(models)
@@ -173,9 +173,6 @@ class Phone:
         if isinstance(answer, Invitation):
             own = (offer.profile for offer in offers if model_ids.name_of(offer.model) == answer.model)
             self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
-            self._compared = dict.fromkeys(
-                answer.compare.versions if answer.compare else (), answer.base.model
-            )
         self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
         self._require_privacy(answer)
         if isinstance(answer, ComeBack) or not self._needs_masks(answer):
@@ -220,12 +217,14 @@ class Phone:
 
     def seconds_left(self, invitation: Invitation) -> float:
         """Until the round's deadline, reckoned from when this client first saw the invitation."""
-        self._note_deadline(invitation, self._world.unix_s())
+        self._note_invitation(invitation, self._world.unix_s())
         return self._deadlines[invitation.base.model][1] - self._world.unix_s()
 
-    def _note_deadline(self, invitation: Invitation, seen_at: float) -> None:
+    def _note_invitation(self, invitation: Invitation, seen_at: float) -> None:
         if self._deadlines.get(model := invitation.base.model, ("",))[0] != invitation.ticket:
             self._deadlines[model] = invitation.ticket, seen_at + invitation.deadline_s
+        if invitation.compare:
+            self._compared = dict.fromkeys(invitation.compare.versions, model)
 
     def _require_privacy(self, given: Invitation | ComeBack | str) -> None:
         if self._required and isinstance(given, str) and not _is_private(given):
@@ -301,7 +300,7 @@ class Phone:
         release: Release = await self._servers.call(
             f"/v1/release{_query(model)}", Release, token, check=check
         )
-        self._compared.pop(target := release.target, None)
+        target = release.target
         self._files_sources[target.model] = fetching.Source.of(release, target.model)
         self._released[target.model] = {target: "int8" if release.int8_signature else "average"}
         self._seen.note(target.model, target.version, release.number)
@@ -364,7 +363,7 @@ class Phone:
         if (cache := self._cache_of(source)) and not keep:
             cache = cache.read_only()
         if isinstance(source, Invitation):
-            self._note_deadline(source, self._world.unix_s())
+            self._note_invitation(source, self._world.unix_s())
         if precision is None and isinstance(source, Invitation):
             precision = source.recipe.known_precision
         precision = precision or self._released.get(_ref(source).model, {}).get(_ref(source), "float32")

@@ -42,6 +42,16 @@ async def _look_up(servers: Aggregators, url: str, ticket: str, digest: str) -> 
         return _NotReceived(held_bytes, "Layerfold-Server-Lost" in answer.headers)
 
 
+async def _look_up_twice(servers: Aggregators, url: str, ticket: str, digest: str) -> Receipt | _NotReceived:
+    """A pooled connection may have died while the phone was offline. A dead server costs little more."""
+    try:
+        return await _look_up(servers, url, ticket, digest)
+    except Broken as broken:
+        if broken.silent:
+            raise
+    return await _look_up(servers, url, ticket, digest)
+
+
 async def _send(
     servers: Aggregators, url: str, ticket: str, body: Body, offset: int | None, on_begun: Callable[[], None]
 ) -> Receipt:
@@ -162,7 +172,7 @@ async def upload(
         if known.held_bytes or cut_at in ("", url) or (fell_silent and known.is_a_server_lost):
             return url, known.held_bytes
         try:
-            if isinstance(there := await _look_up(servers, cut_at, ticket, body.digest), Receipt):
+            if isinstance(there := await _look_up_twice(servers, cut_at, ticket, body.digest), Receipt):
                 return cut_at, there
             if gains.is_further(cut_at, there.held_bytes):
                 return cut_at, there.held_bytes

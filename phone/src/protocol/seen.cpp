@@ -1,0 +1,46 @@
+#include "seen.h"
+
+#include <algorithm>
+
+#include "retry.h"
+
+namespace layerfold {
+
+bool is_model_name(const std::string& name) {
+    const char* allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_";
+    return name.find_first_not_of("-_") == 0 && name.size() <= 32 &&
+           name.find_first_not_of(allowed) == name.npos;
+}
+
+std::string name_of(const std::string& name_or_id) {
+    std::string name = name_or_id.substr(0, name_or_id.find('.'));
+    return name.empty() ? "default" : name;
+}
+
+std::string scope_of(const std::string& model_id) {
+    size_t dot = model_id.find('.');
+    return dot == model_id.npos ? "" : model_id.substr(dot + 1);
+}
+
+std::string ending_for(const std::string& model_id) {
+    return scope_of(model_id).empty() ? "" : " " + model_id;
+}
+
+void require_among(const std::string& model_id, const std::vector<std::string>& names) {
+    if (names.empty() ? !scope_of(model_id).empty()
+                      : !std::count(names.begin(), names.end(), name_of(model_id)))
+        throw Verdict(LF_UNSOUND, "the answer is of the model " + model_id + ", which was not asked for");
+}
+
+Seen::Marks Seen::of(const std::string& model_id) const {
+    auto found = marks.find(scope_of(model_id));
+    return found == marks.end() ? Marks() : found->second;
+}
+
+void Seen::note(const std::string& model_id, uint64_t version, uint64_t release) {
+    Marks& own = marks[scope_of(model_id)];
+    own = {std::max(own.version, version), std::max(own.release, release)};
+    ids[name_of(model_id)] = model_id;
+}
+
+}  // namespace layerfold

@@ -1,0 +1,24 @@
+// One model's part of the library's folder.
+#pragma once
+#include "notes.h"
+
+namespace layerfold {
+
+void make_folder(const std::string& path);
+
+struct Shelf {
+    /// `name` is empty if the app names no model.
+    Shelf(const std::string& library_folder, const std::string& name, Notes&, const Cancellation&);
+
+    bool has_turn() const { return !notes.invitation.empty(); }
+    std::string body_path() const { return path + "/body"; }
+    Names kept_files() const;
+    /// Deletes what a call has left that no later one needs.
+    void tidy();
+
+    const std::string name, path;
+    Folder folder;
+    ModelNotes& notes;
+};
+
+}  // namespace layerfold

@@ -1,0 +1,46 @@
+"""The Python client, and several models on a real cluster. tests/transcripts/ has the false answers."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from layerfold.client import Client
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import tokens
+from layerfold.protocol.messages import Profile
+from tests.trust.callers import published
+
+
+@pytest.mark.parametrize(("sealed", "use_cdn"), [(False, True), (True, True), (True, False)])
+async def test_a_phone_keeps_models_apart_and_follows_a_name_to_a_new_model(
+    start_cluster, tiny_checkpoint, tiny_settings, tmp_path, sealed, use_cdn
+):
+    cluster = await start_cluster(settings := replace(tiny_settings, goal=1, quorum=1), sealed_files=sealed)
+    token, seen = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p"), None
+    for _ in range(2):
+        model_id = (await cluster.add_model("de", tiny_checkpoint, settings)).model
+        await (operator := cluster.operator_of("de")).status()
+        options = {"cache_dir": tmp_path / "cache", "seen_models": seen, "use_cdn": use_cdn}
+        async with Client(cluster.urls, token, **options) as phone:
+            await phone.download(first := await phone.latest())
+            invitation = await phone.invitation(Profile(2), {"unknown": Profile(1), "de": Profile(3)})
+            assert (invitation.model, invitation.round) == ("de", 1)
+            receipt = await phone.submit(invitation, {0: np.ones(72, np.float32)}, 1)
+            assert (receipt.model, receipt.profile) == (model_id, Profile(3))
+            await published(operator, 1)
+            await operator.release(1)
+            target = (await phone.release("de")).target
+            assert target == await phone.latest("de") == await phone.version(1, "de")
+            assert (await phone.download(target)).manifest.model == model_id
+            assert await phone.latest() == first and phone.seen_version == phone.seen_release == 0
+            seen = phone.seen_models
+        assert (tmp_path / "cache" / first.manifest).exists()
+        assert [path.name for path in tmp_path.glob("cache/models/de/*manifest*")] == [target.manifest]
+        await cluster.delete_model(model_id)
+
+
+@pytest.mark.parametrize("models", [["de fr"], ["a&b=c"], [*"abcdefghijklmnopq"]])
+async def test_a_mistake_in_the_models_is_named_before_any_request(models):
+    async with Client("http://127.0.0.1:1", "token") as phone:
+        with pytest.raises(LayerfoldError, match="up to"):
+            await phone.check_in(Profile(2), models)

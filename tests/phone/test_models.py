@@ -1,0 +1,95 @@
+"""One phone, and several models on a real cluster."""
+
+import asyncio
+import json
+from pathlib import Path
+
+from aiohttp import web
+
+from layerfold.protocol import model_ids, tickets
+from tests.client.front_end import front_end
+from tests.kit.apps import by_both_hosts, endorse, model, publish_kit
+from tests.kit.native import needs_library
+from tests.trust.callers import published
+
+pytestmark = needs_library
+DE, FR = {"model": "de", "budget": 1}, {"model": "fr", "budget": 3}
+
+
+async def added(cluster, name, has_kit=True):
+    settings = (await cluster.status()).next_settings
+    model_id = (await cluster.add_model(name, model().checkpoint, settings)).model
+    if has_kit:
+        await publish_kit(cluster, model().kit, model_id)
+    await cluster.operator_of(name).status()
+    return model_id
+
+
+@by_both_hosts
+async def test_it_trains_the_model_that_invites_it_and_follows_a_name_to_a_new_model(phone_in):
+    cluster, phone = await phone_in()
+    ids, releases = {name: await added(cluster, name) for name in ("de", "fr")}, {}
+    for task, name, other in (DE, "de", "fr"), (FR, "fr", "de"):
+        await cluster.operator_of(other).pause()
+        done = await phone.turn(models=[DE, FR])
+        await cluster.operator_of(other).resume()
+        assert (done.status, done.model) == ("ok", name), done
+        assert (done.receipt["model"], len(done.receipt["layers"])) == (ids[name], task["budget"])
+        await published(operator := cluster.operator_of(name), 1)
+        await operator.release(0)
+        await operator.release(1)
+        releases[name] = await phone.release(model=name)
+        await endorse(cluster, new_keys=True)
+    assert [(each.release, each.version) for each in releases.values()] == [(2, 1)] * 2
+    await cluster.delete_model(ids["de"])
+    anew = await added(cluster, "de")
+    await cluster.operator_of("de").release(0)
+    release, done = await phone.release(model="de"), await phone.turn(models=[DE])
+    assert json.loads(Path(release.files["manifest"]).read_text())["model"] == anew
+    assert (release.release, done.receipt["round"], done.receipt["model"]) == (1, 1, anew)
+    await phone.check_round(await phone.turn())
+    assert all(Path(path).exists() for path in releases["fr"].files.values())
+
+
+async def test_an_upload_that_is_stuck_waits_while_another_model_has_a_turn(phone_in):
+    cluster, phone = await phone_in()
+    stuck, _ = await added(cluster, "de"), await added(cluster, "fr")
+
+    async def hold_up(request, forward):
+        ticket = tickets.peek(request.headers.get("Authorization", "").removeprefix("Bearer "))
+        if ticket and ticket.scope == model_ids.scope_of(stuck):
+            return web.Response(status=403)
+        return await forward()
+
+    async with front_end(cluster.urls[0], hold_up) as url, asyncio.timeout(120):
+        assert (await phone.turn(urls=[url], models=[DE])).status == "unavailable"
+        while (done := await phone.call("turn", urls=[url], models=[DE, FR])).status != "ok":
+            assert done.status in ("unavailable", "not_now"), done
+    assert done.model == "fr"
+    assert (await phone.turn(models=[DE, FR], texts=[])).receipt["model"] == stuck
+
+
+async def test_a_model_that_cannot_be_trained_is_left_out_of_the_next_check_in(phone_in):
+    (cluster, phone), offered = await phone_in(), []
+    await added(cluster, "de", has_kit=False)
+    await added(cluster, "fr")
+
+    async def note(request, forward):
+        answer = await forward()
+        if request.method == "POST":
+            offered.append([each["model"] for each in (await request.json())["models"]])
+            answer.body = json.dumps(json.loads(answer.body) | {"next_check_in_s": 0}).encode()
+        return answer
+
+    async with front_end(cluster.urls[0], note) as url:
+        assert ((done := await phone.turn(urls=[url], models=[DE])).status, done.model) == ("no_kit", "de")
+        await phone.call("turn", urls=[url], models=[DE, FR])
+    assert offered[-1] == ["fr"]
+
+
+async def test_a_mistake_in_the_models_is_named(phone_in):
+    _, phone = await phone_in()
+    for names in ["../de"], ["de", "de"], ["de", ""], [], [*"abcdefghijklmnopq"]:
+        assert (await phone.turn(models=[{"model": name} for name in names])).status == "bad_argument"
+    assert (await phone.release(model="../de")).status == "bad_argument"
+    assert {(await phone.release(model="de")).reason, (await phone.turn(models=[DE])).reason} == {"not_found"}
