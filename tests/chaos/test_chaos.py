@@ -6,13 +6,17 @@ import subprocess
 import sys
 from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from layerfold.sim.chaos import network
 from layerfold.sim.chaos.launch import launch
 from layerfold.sim.chaos.node import LATE_LIVE_SUMS
-from layerfold.sim.chaos.plan import Plan
+from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.planted import BUGS
+from layerfold.sim.chaos.record import OF_DELETED, Deletion, Exchange, Swept
+from layerfold.sim.chaos.run import judge
 
 PATIENT = ("--stall-seconds", "120")
 
@@ -35,6 +39,27 @@ def test_a_seed_keeps_every_promise(seed):
     assert report["faults_fired"] >= 2
     assert report["acknowledged"] > 0 and report["layers_stepped"] > 0
     assert bool(report["faults_left_out"]) == bool(network.why_unavailable())
+
+
+def test_models_stay_apart_and_the_checker_would_see_it_if_not(tmp_path):
+    options = "--models", 2, "--seconds", 5, "--storage-nodes", 3, "--keep", tmp_path
+    status, report = chaos(*options, "--fault", "*_model", "--fault", "crash_after_commit", *PATIENT)
+    assert (status, report["violations"], report["stall"]) == (0, 0, None), report
+    kept, (trial, *_) = Path(report["kept"]), tmp_path.glob("*/models/trial.*/record.jsonl")
+    trespass = Exchange(ask="trespass", server="", subject="ticket", began_s=0, status=200)
+    of_another = json.dumps({"version": 0, "manifest": "absent", "signature": "", "model": "other"})
+    for path, forged in (
+        (kept / "forged.swept", Swept("node", "1" * 16, "", 1)),
+        (kept / "forged.swept", Swept("node", OF_DELETED, "", 1)),
+        (trial, trespass),
+        (trial, replace(trespass, ask="version", answer=of_another)),
+        (trial, Deletion(0, is_done=True)),
+    ):
+        true = path.read_bytes() if path == trial else b""
+        path.write_bytes(true + msgspec.json.encode(forged))
+        verdict = judge(kept, Report())
+        assert "models_apart" in verdict.promises_broken, forged
+        path.write_bytes(true)
 
 
 @pytest.mark.parametrize("bug", BUGS)

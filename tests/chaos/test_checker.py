@@ -180,6 +180,6 @@ def test_it_imports_none_of_the_servers_logic():
     }
     shapes = {
         f"layerfold.protocol{name}"
-        for name in ("", ".layout", ".messages", ".reasons", ".recipe", ".privacy", ".masking")
+        for name in ("", ".layout", ".messages", ".reasons", ".recipe", ".privacy", ".masking", ".model_ids")
     }
     assert shared == {"layerfold.errors", *shapes}

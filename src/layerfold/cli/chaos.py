@@ -37,6 +37,9 @@ def chaos(
     masked: Annotated[
         bool, typer.Option("--masked", help="Run masked rounds, and make their nine key holders fail too.")
     ] = False,
+    models: Annotated[
+        int, typer.Option(min=1, max=15, help="With several, one more is added and deleted under load.")
+    ] = 1,
     plant: Annotated[
         str | None, typer.Option(help="Put this bug in the aggregators, to see it caught.")
     ] = None,
@@ -65,9 +68,10 @@ def chaos(
 
     from layerfold.sim.chaos import launch, network, plan, run
 
-    if cluster and (seeds > 1 or fault or plant or private or masked or storage_nodes):
+    if cluster and (seeds > 1 or fault or plant or private or masked or storage_nodes or models > 1):
         raise LayerfoldError(
-            "--cluster goes with none of --seeds, --fault, --plant, --private, --masked, --storage-nodes"
+            "--cluster goes with none of --seeds, --fault, --plant, --private, --masked, --storage-nodes, "
+            "--models"
         )
     if masked and private:
         raise LayerfoldError("--masked does not go with --private")
@@ -87,6 +91,7 @@ def chaos(
                 stall_s=stall_seconds,
                 private=private,
                 masked=masked,
+                models=models,
                 plant=plant,
             )
             for number in range(seed, seed + seeds)

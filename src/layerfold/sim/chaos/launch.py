@@ -81,6 +81,7 @@ def summary(reports: Sequence[Report]) -> dict[str, object]:
         "violations",
         "layers_stepped",
         "layers_carried_over",
+        "files_swept",
     )
     return {
         "seeds": len(reports),

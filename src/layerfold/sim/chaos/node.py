@@ -8,11 +8,14 @@ import errno
 import math
 import os
 import random
+import re
 import signal
 import threading
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -24,7 +27,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import switches
-from layerfold.sim.chaos.record import Given
+from layerfold.sim.chaos.record import OF_DELETED, Given, Swept
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
@@ -92,6 +95,7 @@ class Wrapper:
         from layerfold.storage.node.disk import Disk
 
         real_write = Disk.write
+        self._note_sweeps()
 
         def write(*arguments: Any, **named: Any) -> None:
             if self.read(f"full_disk-{self.name}"):
@@ -118,6 +122,42 @@ class Wrapper:
             real_fadvise = os.posix_fadvise
             patch.object(os, "posix_fadvise", posix_fadvise).start()
 
+    def _note(self, suffix: str, what: msgspec.Struct) -> None:
+        with (self._switches.parent / f"{self.name}.{suffix}").open("ab") as file:
+            file.write(b"\n" + msgspec.json.encode(what))
+
+    def _note_sweeps(self) -> None:
+        """Other nodes would soon put back what a wrong sweep took, and no phone would see it."""
+        from layerfold.storage.node.disk import Disk
+        from layerfold.storage.node.keeper import Keeper
+        from layerfold.storage.node.shelf import Shelf
+
+        sweep = ContextVar[str | None]("sweep", default=None)
+        real_turn, real_sweep, real_delete = Shelf.turn, Keeper._sweep_deleted, Disk.delete_files
+
+        async def turn(shelf: Shelf, *arguments: Any) -> bool:
+            earlier = sweep.set(shelf._scope)
+            try:
+                return await real_turn(shelf, *arguments)
+            finally:
+                sweep.reset(earlier)
+
+        def sweep_deleted(*arguments: Any) -> None:
+            sweep.set(OF_DELETED)  # In a thread, with a context of its own.
+            real_sweep(*arguments)
+
+        def delete_files(disk: Disk, stored: Iterable[str]) -> None:
+            stored, by = list(stored), sweep.get()
+            scopes = Counter("".join(re.findall(r"_([0-9a-f]{16})\.", name)) for name in stored)
+            for scope, count in scopes.items():
+                if by is not None:
+                    self._note("swept", Swept(self.name, by, scope, count))
+            real_delete(disk, stored)
+
+        patch.object(Shelf, "turn", turn).start()
+        patch.object(Keeper, "_sweep_deleted", sweep_deleted).start()
+        patch.object(Disk, "delete_files", delete_files).start()
+
     def wrap_holder(self) -> None:
         from layerfold.holder.core import Holder
         from layerfold.sim.chaos.planted import vote_for_anything
@@ -136,12 +176,10 @@ class Wrapper:
         async def release(holder: Holder, request: Any) -> Any:
             await wait("release")
             answer, asked = await real_release(holder, request), (request.terms_digest.hex(), request.slot)
-            with (self._switches.parent / f"{self.name}.given").open("ab") as file:
-                for at, share in zip(request.wanted, answer.shares, strict=False):
-                    if share:
-                        roll, name = request.rolls[at], holder.trust.settings.name
-                        given = Given(name, *asked, roll.maker, roll.phones, roll.marks, share)
-                        file.write(b"\n" + msgspec.json.encode(given))
+            for at, share in zip(request.wanted, answer.shares, strict=False):
+                if share:
+                    roll, name = request.rolls[at], holder.trust.settings.name
+                    self._note("given", Given(name, *asked, roll.maker, roll.phones, roll.marks, share))
             return answer
 
         patch.multiple(Holder, vote=vote, release=release).start()

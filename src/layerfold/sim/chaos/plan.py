@@ -17,6 +17,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     stall_s: float = STALL_S
     private: bool = False
     masked: bool = False
+    models: int = 1
+    """That last the whole run. With several, one more comes and goes."""
     plant: str | None = None
     """A bug to put in the aggregators, which the checker must then find."""
 
@@ -53,6 +55,8 @@ class Report(Struct, kw_only=True):
     layers_stepped: int = 0
     layers_carried_over: int = 0
     layers_not_recomputed: int = 0
+    files_swept: int = 0
+    """Each was checked to be of the model that was being swept."""
     faults: dict[str, int] = {}
     faults_unconfirmed: list[str] = []
     """Injected, and not seen to fire. They are not counted."""

@@ -2,7 +2,7 @@
 
 import time
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -11,9 +11,13 @@ from msgspec import Struct
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Profile
 
+T = TypeVar("T")
 RECORD_FORMAT = 1
 
-Ask = Literal["info", "check_in", "latest", "version", "file", "upload", "lookup", "receipts"]
+Ask = Literal["info", "check_in", "latest", "version", "file", "upload", "lookup", "receipts", "trespass"]
+OF_DELETED = "deleted models"
+MODELS = "models"
+"""The folder of the records of the models beside the first."""
 
 
 class Start(Struct, tag=True, kw_only=True):
@@ -27,6 +31,8 @@ class Start(Struct, tag=True, kw_only=True):
     first_version: int
     seal_key: str = ""
     """The test cluster's, in hex, if its rounds are private."""
+    model: str = ""
+    """Its id. Each model has a record of its own."""
 
 
 class Update(Struct, tag=True, frozen=True, kw_only=True):
@@ -63,6 +69,16 @@ class Given(Struct, frozen=True):
     share: bytes
 
 
+class Swept(Struct, frozen=True):
+    """Each storage node notes these in a file of its own, before it deletes."""
+
+    node: str
+    sweep: str
+    """The scope that it was sweeping, or `OF_DELETED`."""
+    scope: str
+    files: int
+
+
 class Exchange(Struct, tag=True, kw_only=True, omit_defaults=True):
     ask: Ask
     server: str
@@ -93,6 +109,13 @@ class Ending(Struct, tag=True):
     round: int
 
 
+class Deletion(Struct, tag=True):
+    """An operator asks for the model to be deleted. Recorded again once it is done."""
+
+    at_s: float
+    is_done: bool = False
+
+
 class Note(Struct, tag=True):
     """What the faults did. For people: the checker ignores it."""
 
@@ -107,7 +130,7 @@ class End(Struct, tag=True):
     audit_began_s: float
 
 
-Event = Start | Update | Exchange | Revert | Ending | Note | End
+Event = Start | Update | Exchange | Revert | Ending | Deletion | Note | End
 
 
 class Record:
@@ -115,6 +138,9 @@ class Record:
         self._notes = holders_notes or directory
         self._events = directory / "record.jsonl"
         self._files = directory / "files"
+
+    def has_begun(self) -> bool:
+        return b'{"type":"Start"' in self._events.read_bytes()
 
     def events(self) -> list[Event]:
         try:
@@ -126,9 +152,15 @@ class Record:
         return list(events)
 
     def given(self) -> list[Given]:
-        """A line that a kill cut short was never sent."""
-        lines = (line for path in self._notes.glob("*.given") for line in path.read_bytes().split())
-        return [msgspec.json.decode(line, type=Given) for line in lines if line.endswith(b"}")]
+        return self._noted("*.given", Given)
+
+    def swept(self) -> list[Swept]:
+        return self._noted("*.swept", Swept)
+
+    def _noted(self, pattern: str, kind: type[T]) -> list[T]:
+        """A line that a kill cut short was never acted on."""
+        lines = (line for path in self._notes.glob(pattern) for line in path.read_bytes().splitlines())
+        return [msgspec.json.decode(line, type=kind) for line in lines if line.endswith(b"}")]
 
     def read(self, name: str) -> bytes:
         """Raises FileNotFoundError if no answer had the hash that `name` ends in."""
@@ -142,10 +174,10 @@ class Recorder(Record):
         super().__init__(directory)
         self._files.mkdir(parents=True)
         self._output = self._events.open("wb")
-        self._origin = time.monotonic()
+        self.origin_s = time.monotonic()
 
     def now_s(self) -> float:
-        return time.monotonic() - self._origin
+        return time.monotonic() - self.origin_s
 
     def add(self, event: Event) -> None:
         self._output.write(msgspec.json.encode(event) + b"\n")
@@ -158,6 +190,10 @@ class Recorder(Record):
         digest = blake3(data).hexdigest()
         (self._files / digest).write_bytes(data)
         return digest
+
+    @property
+    def is_closed(self) -> bool:
+        return self._output.closed
 
     def close(self) -> None:
         self._output.close()

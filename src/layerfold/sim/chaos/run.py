@@ -22,7 +22,7 @@ from layerfold.sim.chaos.faults.disasters import DISASTERS
 from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.plan import Plan, Report
-from layerfold.sim.chaos.record import Record
+from layerfold.sim.chaos.record import MODELS, Record
 from layerfold.sim.chaos.stage import Fault, Stage, open_stage
 from layerfold.storage import connect
 from layerfold.trust.keys import load_key
@@ -37,10 +37,20 @@ def judge(directory: Path, report: Report) -> Report:
     report.acknowledged, report.versions = verdict.acknowledged, verdict.versions
     report.layers_stepped, report.layers_carried_over = verdict.layers_stepped, verdict.layers_carried_over
     report.layers_not_recomputed, report.answers = verdict.layers_not_recomputed, verdict.answers
-    for later in sorted(directory.glob(f"{_AFTER}*")):
-        verdict.violations.extend((more := checker.check(Record(later, directory))).violations)
+    deleted, sweeps = [], Record(directory).swept()
+    for other in sorted([*directory.glob(f"{_AFTER}*"), *directory.glob(f"{MODELS}/*")]):
+        if report.stall and not Record(other).has_begun():
+            continue
+        more = checker.check(Record(other, directory))
+        verdict.violations.extend(
+            one._replace(detail=f"{other.name}: {one.detail}") for one in more.violations
+        )
+        deleted += [other.name] * more.is_deleted
+        report.answers = dict(Counter(report.answers) + Counter(more.answers))
         report.acknowledged += more.acknowledged
         report.versions += more.versions
+    verdict.violations.extend(checker.models.of_sweeps(sweeps, deleted))
+    report.files_swept = sum(one.files for one in sweeps)
     report.violations = len(verdict.violations)
     report.promises_broken = sorted({violation.promise for violation in verdict.violations})
     report.details = [": ".join(violation) for violation in verdict.violations[:_MAX_DETAILS]]
@@ -97,7 +107,7 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
 
     try:
         async with asyncio.TaskGroup() as group:
-            for role in ("aggregator", "storage", "holder"):
+            for role in ("aggregator", "storage", "holder", "models"):
                 group.create_task(series(role))
             await asyncio.sleep(plan.seconds)
     except* Stall as stalls:

@@ -4,18 +4,20 @@ import asyncio
 import random
 import shutil
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster, Node, Placement
+from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.chaos import model, network, switches
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.network import Network
 from layerfold.sim.chaos.plan import Plan
+from layerfold.sim.chaos.record import MODELS
 from layerfold.sim.chaos.switches import Switches
 from layerfold.sim.phones.population import MAKERS
 from layerfold.storage import roles
@@ -58,6 +60,7 @@ class Stage:
     aggregators: list[Node]
     storage: list[Node]
     """The storage nodes and ledger nodes that have not been retired."""
+    plan: Plan
     backups: dict[str, Path] = field(default_factory=dict)
 
     @property
@@ -68,6 +71,16 @@ class Stage:
     @property
     def switches(self) -> Switches:
         return self.hosts.switches
+
+    @asynccontextmanager
+    async def open_load(self, model_id: str, settings: RoundSettings, seed: int) -> AsyncIterator[Load]:
+        """For a model beside the first."""
+        cluster, urls, folder = self.cluster, self.load.wire.urls, self.hosts.directory.parent / MODELS
+        given = settings, seed, self.plan.stall_s, cluster.ssl_context, _seal_key(cluster, settings)
+        async with open_load(folder / model_id, urls, cluster.maker_keys, *given, model_id) as load:
+            load.wire.urls = urls
+            load.join(self.load)
+            yield load
 
     def note(self, text: str, nodes: Iterable[Node] = ()) -> None:
         self.load.wire.recorder.note(" ".join([text, *(node.name for node in nodes)]))
@@ -139,12 +152,30 @@ class Stage:
 @dataclass(frozen=True)
 class Fault:
     name: str
-    role: Role | Literal["all", "holder"]
+    role: Role | Literal["all", "holder", "models"]
     inject: Callable[[Stage, random.Random], Awaitable[bool]]
     """Injects and heals it, and says whether it was seen to fire."""
     needs_namespaces: bool = False
     weight: int = 1
     """How many times it is in the deck."""
+
+
+def _seal_key(cluster: LocalCluster, settings: RoundSettings) -> str:
+    path = cluster.directory / "keys" / seal.FILE_NAME
+    return "" if settings.privacy == "off" else path.read_text().strip()
+
+
+@asynccontextmanager
+async def _with_lasting_models(stage: Stage) -> AsyncIterator[Stage]:
+    plan = stage.plan
+    async with AsyncExitStack() as stack:
+        for index in range(1, plan.models):
+            settings = model.settings(seed := plan.seed + index, plan.private)
+            ref = await stage.cluster.add_model(f"model-{index}", model.checkpoint(plan.seed), settings)
+            stage.load.lasting.append(
+                await stack.enter_async_context(stage.open_load(ref.model, settings, seed))
+            )
+        yield stage
 
 
 @asynccontextmanager
@@ -186,10 +217,10 @@ async def open_stage(directory: Path, plan: Plan, isolated: bool) -> AsyncIterat
                 plan.seed,
                 plan.stall_s,
                 cluster.ssl_context,
-                (cluster.directory / "keys" / seal.FILE_NAME).read_text().strip() if plan.private else "",
+                _seal_key(cluster, settings),
             ) as load:
-                yield Stage(
-                    cluster, load, hosts, list(cluster.aggregators), cluster.storage + cluster.ledger_nodes
-                )
+                nodes = list(cluster.aggregators), cluster.storage + cluster.ledger_nodes
+                async with _with_lasting_models(Stage(cluster, load, hosts, *nodes, plan)) as stage:
+                    yield stage
         finally:
             await asyncio.gather(*(node.kill() for node in cluster.nodes))

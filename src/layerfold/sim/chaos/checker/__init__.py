@@ -1,8 +1,9 @@
 """Judges a record against the promises. It imports the message shapes, and none of the servers' logic."""
 
+import math
 from typing import NamedTuple
 
-from layerfold.sim.chaos.checker import answers, rounds, versions
+from layerfold.sim.chaos.checker import answers, models, rounds, versions
 from layerfold.sim.chaos.checker.history import History, Violation
 from layerfold.sim.chaos.record import Record
 
@@ -17,6 +18,7 @@ class Verdict(NamedTuple):
     """Their optimiser's state dates from before the record, or follows from a masked round's credits."""
     answers: dict[str, int]
     violations: list[Violation]
+    is_deleted: bool
 
 
 def check(record: Record) -> Verdict:
@@ -28,6 +30,7 @@ def check(record: Record) -> Verdict:
         *versions.violations(history, manifests),
         *answers.violations(history),
         *audit.violations(),
+        *models.violations(history, manifests),
     ]
     return Verdict(
         acknowledged=sum(history.updates[digest].round in audit.recomputed for digest in history.receipts),
@@ -37,4 +40,5 @@ def check(record: Record) -> Verdict:
         layers_not_recomputed=audit.tally["not_recomputed"],
         answers=dict(sorted(history.outcomes.items())),
         violations=list(dict.fromkeys(violations)),
+        is_deleted=history.doomed_s < math.inf,
     )

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 from typing import Generic, Literal, NamedTuple, TypeVar
 
@@ -10,12 +11,19 @@ import msgspec
 from layerfold.protocol.messages import ComeBack, Invitation, Receipt, VersionRef
 from layerfold.protocol.reasons import Problem, Reason
 from layerfold.sim.chaos.checker.privacy import Privacy
-from layerfold.sim.chaos.record import End, Ending, Exchange, Record, Revert, Start, Update
+from layerfold.sim.chaos.record import Deletion, End, Ending, Exchange, Record, Revert, Start, Update
 
 T = TypeVar("T")
 
 Promise = Literal[
-    "counted_once", "versions_only_rise", "quorum", "stale_refused", "durable", "clear_answers", "privacy"
+    "counted_once",
+    "versions_only_rise",
+    "quorum",
+    "stale_refused",
+    "durable",
+    "clear_answers",
+    "privacy",
+    "models_apart",
 ]
 
 
@@ -50,6 +58,8 @@ class History:
         self.exchanges = [event for event in events if isinstance(event, Exchange)]
         self.reverts = [event for event in events if isinstance(event, Revert)]
         self.endings = {event.round for event in events if isinstance(event, Ending)}
+        deletion = {event.is_done: event.at_s for event in events if isinstance(event, Deletion)}
+        self.doomed_s, self.deleted_s = deletion.get(False, math.inf), deletion.get(True, math.inf)
         self.first_sent_s: dict[str, float] = {}
         self.receipts: dict[str, list[Answer[Receipt]]] = defaultdict(list)
         self.refusals: list[Answer[str]] = []
@@ -100,7 +110,9 @@ class History:
                 raise ValueError("the status or the final flag does not go with the reason")
             if problem.retry_after_s is None and not reason.final and reason is not Reason.NO_LONGER_KNOWN:
                 raise ValueError('"try again" came without a time')
-            self.refusals.append(Answer(exchange, problem.reason))
+            is_gone = problem.reason in ("not_found", "no_longer_known") and exchange.ended_s > self.doomed_s
+            if exchange.ask != "trespass" and not is_gone:
+                self.refusals.append(Answer(exchange, problem.reason))
             return problem.reason
         match exchange.ask:
             case "upload" | "lookup":

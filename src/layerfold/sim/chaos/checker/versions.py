@@ -1,5 +1,6 @@
 """Versions are numbered, signed, immutable and never seen to go backward, and they stay readable."""
 
+import math
 from collections.abc import Iterator, Mapping
 
 import msgspec
@@ -109,4 +110,6 @@ def _unread(
         elif number > history.start.first_version and history.listed(number) is None:
             yield f"the receipts of round {number} could not be read in the end"
     for digest in history.receipts.keys() - subjects:
-        yield f"the receipt of {describe(history.updates[digest])} was not given in the end"
+        # A model that is to be deleted has its audit under load.
+        if history.doomed_s == math.inf or history.updates[digest].round <= end.last_version:
+            yield f"the receipt of {describe(history.updates[digest])} was not given in the end"

@@ -9,6 +9,7 @@ from layerfold.sim.chaos.faults import (
     holders,
     ledger,
     membership,
+    models,
     operators,
     partitions,
     pieces,
@@ -28,4 +29,5 @@ FAULTS = (
     *strangers.FAULTS,
     *operators.FAULTS,
     *holders.FAULTS,
+    *models.FAULTS,
 )

@@ -6,7 +6,9 @@ from functools import partial
 from random import Random
 
 from layerfold.errors import Unavailable
+from layerfold.operator.client import OperatorClient
 from layerfold.sim.chaos.bare_http import Stall
+from layerfold.sim.chaos.crowd import Load
 from layerfold.sim.chaos.record import Ending, Revert
 from layerfold.sim.chaos.stage import Fault, Stage
 from layerfold.storage import connect
@@ -21,19 +23,25 @@ _POINTS = (
 )
 
 
+def _any_model(stage: Stage, rng: Random) -> tuple[Load, OperatorClient]:
+    load = rng.choice([stage.load, *stage.load.lasting]) if stage.load.lasting else stage.load
+    return load, stage.cluster.operator_of(load.wire.model.partition(".")[0] or None)
+
+
 async def _revert(stage: Stage, rng: Random) -> None:
-    load = stage.load
+    load, operator = _any_model(stage, rng)
     version = rng.randint(load.reader.first_version, load.reader.seen_version)
     stage.note(f"revert to {version}")
     load.wire.recorder.add(Revert(version))
-    load.wire.recorder.add(Revert(version, await stage.cluster.operator.revert(version)))
+    load.wire.recorder.add(Revert(version, await operator.revert(version)))
 
 
-async def _end_round(stage: Stage, _: Random) -> None:
-    number = (await stage.cluster.operator.version()).version + 1
+async def _end_round(stage: Stage, rng: Random) -> None:
+    load, operator = _any_model(stage, rng)
+    number = (await operator.version()).version + 1
     stage.note(f"end round {number}")
-    stage.load.wire.recorder.add(Ending(number))
-    await stage.cluster.operator.end_round(number)
+    load.wire.recorder.add(Ending(number))
+    await operator.end_round(number)
 
 
 async def _with_a_crash(act: Callable[[Stage, Random], Awaitable[None]], stage: Stage, rng: Random) -> bool:
