@@ -11,16 +11,16 @@ groups:
         annotations:
           summary: No aggregator can read a round from the ledger, so rounds have stopped. `layerfold status` says what helps. If it only waits for silent nodes, `layerfold nodes declare-lost NAME...` goes on without them.
       - alert: LayerfoldRoundStalled
-        expr: min(layerfold_cluster_stalled) == 1
+        expr: min by (model) (layerfold_cluster_stalled) == 1
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The round needs an operator. `layerfold status` says what helps.
+          summary: The round{{ with $labels.model }} of {{ . }}{{ end }} needs an operator. `layerfold status` says what helps.
       - alert: LayerfoldRoundLate
-        expr: max(layerfold_cluster_round_late_seconds) > 600 unless max(layerfold_cluster_paused) == 1
+        expr: max by (model) (layerfold_cluster_round_late_seconds) > 600 unless max by (model) (layerfold_cluster_paused) == 1
         labels: {severity: page}
         annotations:
-          summary: The round is {{ $value | humanizeDuration }} late. `layerfold status` says why.
+          summary: The round{{ with $labels.model }} of {{ . }}{{ end }} is {{ $value | humanizeDuration }} late. `layerfold status` says why.
       - alert: LayerfoldOverloaded
         expr: sum(rate(layerfold_refusals_total{reason="overloaded"}[10m])) > 1
         for: 10m
@@ -28,36 +28,36 @@ groups:
         annotations:
           summary: Phones are being turned away. `layerfold status` names the slowest stage.
       - alert: LayerfoldWarnings
-        expr: max(layerfold_cluster_warnings) > 0
+        expr: max by (model) (layerfold_cluster_warnings) > 0
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "`layerfold status` has had warnings for an hour."
+          summary: "`layerfold status{{ with $labels.model }} --name {{ . }}{{ end }}` has had warnings for an hour."
 
   - name: layerfold-learning
     rules:
       - alert: LayerfoldLossRising
-        expr: max by (maker) (layerfold_cluster_loss_rise) > 0
+        expr: max by (maker, model) (layerfold_cluster_loss_rise) > 0
         labels: {severity: page}
         annotations:
-          summary: The loss on the phones of {{ $labels.maker }} has stayed {{ $value | printf "%.3f" }} above its best.
+          summary: The loss{{ with $labels.model }} of {{ . }}{{ end }} on the phones of {{ $labels.maker }} has stayed {{ $value | printf "%.3f" }} above its best.
       - alert: LayerfoldEvaluatedLossRising
-        expr: max by (maker) (layerfold_cluster_evaluated_loss_rise) > 0
+        expr: max by (maker, model) (layerfold_cluster_evaluated_loss_rise) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: The held-out loss of {{ $labels.maker }} has stayed {{ $value | printf "%.3f" }} above its best.
+          summary: The held-out loss of {{ $labels.maker }}{{ with $labels.model }} in {{ . }}{{ end }} has stayed {{ $value | printf "%.3f" }} above its best.
       - alert: LayerfoldMakerSilent
-        expr: max by (maker) (layerfold_cluster_maker_phones) == 0 unless on () max(layerfold_cluster_paused) == 1
+        expr: max by (maker) (layerfold_cluster_maker_phones) == 0 unless on () min(max by (model) (layerfold_cluster_paused)) == 1
         for: 30m
         labels: {severity: ticket}
         annotations:
           summary: No phone of {{ $labels.maker }} has been counted for half an hour.
       - alert: LayerfoldPrivacyBudgetLow
-        expr: max(layerfold_cluster_epsilon_spent / layerfold_cluster_epsilon_budget) > 0.95
+        expr: max by (model) (layerfold_cluster_epsilon_spent / layerfold_cluster_epsilon_budget) > 0.95
         labels: {severity: ticket}
         annotations:
-          summary: The privacy budget is nearly spent. Rounds stop when it is.
+          summary: The privacy budget{{ with $labels.model }} of {{ . }}{{ end }} is nearly spent. Rounds stop when it is.
 
   - name: layerfold-servers
     rules:

@@ -26,6 +26,18 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h}
 
+  - name: one model that is sound or paused does not hide another
+    interval: 1m
+    input_series:
+      - {series: 'up{job="layerfold"}', values: 1x60}
+      - {series: 'layerfold_cluster_paused{model="de"}', values: 1x60}
+      - {series: 'layerfold_cluster_stalled{model="de"}', values: 0x60}
+      - {series: 'layerfold_cluster_paused{model="fr"}', values: 0x60}
+      - {series: 'layerfold_cluster_stalled{model="fr"}', values: 1x60}
+      - {series: 'layerfold_cluster_round_late_seconds{model="fr"}', values: 0+60x60}
+    promql_expr_test:
+      - {expr: 'count by (model) (ALERTS)', eval_time: 1h, exp_samples: [{labels: '{model="fr"}', value: 2}]}
+
   - name: a loss that a revert or other text has raised is no alarm
     interval: 1m
     input_series:

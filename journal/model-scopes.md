@@ -54,7 +54,3 @@ A backup of another model is a whole backup in a folder of its own, which the fi
 
 `tests/storage/test_scopes.py` runs two real aggregators on two scopes of three real nodes, with the same round numbers and phones in both. It empties every disk in turn under open rounds,
 deletes a model beside an unknown scope, retires the node with a last sound copy, restores, and rescues.
-
-## Not built yet
-
-No command adds a model, and an aggregator serves one scope. Tickets, receipts and manifests do not name their model. `keys`, `makers` and `resume` act on the first model alone.

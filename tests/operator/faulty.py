@@ -4,12 +4,14 @@ Each acts while a file of its name lies beside FILE.
 """
 
 import asyncio
+import os
 import sys
 from pathlib import Path
 
 from layerfold.cli import main
 from layerfold.errors import Unavailable
 from layerfold.learning import optimiser
+from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.node import disk, keeper, refill
 
@@ -60,6 +62,20 @@ async def firewall(sound, own, url, *arguments, **named):
     if url.startswith(closed):
         raise Unavailable("no answer")
     return await sound(own, url, *arguments, **named)
+
+
+@around(LedgerClient, "write")
+async def death_in_a_command(sound, own, transaction):
+    """The file says whether that is just "before" or just "after" the command lands."""
+    if (
+        transaction.label in ("operate", "revert", "forget")
+        and (path := FOLDER / "death in a command").exists()
+    ):
+        if path.read_text() == "after":
+            await sound(own, transaction)
+        path.unlink()
+        os._exit(1)
+    return await sound(own, transaction)
 
 
 if __name__ == "__main__":

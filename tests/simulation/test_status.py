@@ -30,7 +30,9 @@ from tests.simulation.world import KEY, counted, simulated
 
 
 def request_to(server, headers, **more):
-    request = make_mocked_request("GET", "/", headers, app={HOST: SimpleNamespace(first=server.core)}, **more)
+    request = make_mocked_request(
+        "GET", "/", headers, app={HOST: SimpleNamespace(first=server.core, blobs=server.link)}, **more
+    )
     request[AGGREGATOR] = server.core
     return request
 

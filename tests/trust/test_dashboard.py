@@ -14,6 +14,7 @@ from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.operator import Evaluation, Score
 from layerfold.protocol.scores import BASE
+from tests.kit import several
 from tests.trust.callers import call, phone_of, published
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
@@ -358,3 +359,23 @@ async def test_a_page_that_was_opened_before_init_counts_no_refusals(
     await expect(page.get_by_role("alert")).to_contain_text("layerfold init")
     await cluster.init(tiny_checkpoint, tiny_settings)
     await expect(page.locator("#refusals")).to_have_text("None")
+
+
+async def test_the_page_offers_the_models_that_the_token_allows(
+    start_cluster, page, tiny_checkpoint, tiny_settings
+):
+    cluster = await start_cluster()
+    added = {name: await cluster.add_model(name, tiny_checkpoint, tiny_settings) for name in ("de", "fr")}
+    await several.play(cluster, "de")
+    await page.goto(f"{cluster.urls[0]}/#token={tokens.sign(cluster.operator_key, 'viewer')}")
+    await expect(page.locator("#models b")).to_have_text(["default", "de", "fr"])
+    await page.get_by_label("Model", exact=True).select_option("de")
+    await expect(page.locator("#round-number")).to_have_text("Round 2")
+    await cluster.delete_model(added["de"].model)
+    await expect(page.locator("#round-number")).to_have_text("Round 1")
+
+    await cluster.operator_of("fr").release(0)
+    token = tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0", models=["fr"])
+    await page.goto(f"{cluster.urls[0]}/#token={token}")
+    await expect(page.locator("#own-shipped")).to_contain_text("Phones use version 0.")
+    await expect(page.locator("#models b")).to_have_text(["fr"])

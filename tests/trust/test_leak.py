@@ -7,6 +7,7 @@ import shutil
 import sys
 from unittest.mock import Mock, patch
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -17,7 +18,9 @@ from layerfold.local.ports import Ports
 from layerfold.operator import deployment, leak, settings
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
+from layerfold.operator.new_model import add_model
 from layerfold.protocol import records, tokens
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.trust import keys, seal
@@ -64,6 +67,9 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         await initialise(nodes.ledger, nodes.blobs, tiny_checkpoint, config, patience_s=60)
         phones = [Phone(ours.aggregators, maker, "acme", name, ours.ssl_context()) for name in "ab"]
         receipts = [await phone.take_part() for phone in phones]
+        await add_model(nodes.ledger, nodes.blobs, "de", tiny_checkpoint, config, patience_s=60)
+        async with Client(ours.aggregators, phones[0].token, ca=ours.ssl_context()) as app:
+            await app.submit(await app.invitation(Profile(1), ["de"]), {0: np.ones(72, np.float32)}, 1)
         leaked = (await nodes.ledger.read(records.SECRETS)).decoded(records.SECRETS, records.Secrets)
 
         async def waits_for_the_copy():
@@ -86,6 +92,10 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         assert seen.decoded(records.SEAL, str) == seal.load(host / "seal.key").fingerprint
 
         operator = OperatorClient(ours.aggregators, ours.operator_token(), ours.ssl_context(), patience_s=60)
+        other = OperatorClient(
+            ours.aggregators, ours.operator_token(), ours.ssl_context(), patience_s=60, model="de"
+        )
+        assert (await other.status()).paused and (await other.manifest(1)).round.phones == 1
         await operator.resume()
         with pytest.raises(Refusal, match="bad_token"):
             await OperatorClient(ours.aggregators, thiefs.operator_token(), ours.ssl_context()).pause()

@@ -46,6 +46,8 @@ def _refusing_urls(command: Callable[..., Any]) -> Callable[..., Any]:
 
 def _guard_paths(app: typer.Typer) -> None:
     """Here and not in each command, so that no new one can forget it."""
+    if (own := app.registered_callback) and own.callback:
+        own.callback = _refusing_urls(own.callback)
     for command in app.registered_commands:
         command.callback = command.callback and _refusing_urls(command.callback)
     for group in app.registered_groups:

@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.settings import OperatorSettings
     from layerfold.protocol.learning_settings import LearningSettings
+    from layerfold.storage import Cluster
     from layerfold.storage.interfaces import Blobs, Ledger
 
 T = TypeVar("T")
@@ -48,24 +49,65 @@ def key_in_settings(config: Path | None, maker: str | None) -> Path:
     return Path(settings.maker_keys, f"{maker}.pem")
 
 
-def with_aggregators(path: Path | None, work: Callable[["OperatorClient"], Awaitable[T]]) -> T:
+def with_aggregators(
+    path: Path | None, work: Callable[["OperatorClient"], Awaitable[T]], name: str | None = None
+) -> T:
     from layerfold.operator.client import OperatorClient
 
     async def run() -> T:
-        return await work(OperatorClient(found.aggregators, found.operator_token(), found.ssl_context()))
+        return await work(
+            OperatorClient(found.aggregators, found.operator_token(), found.ssl_context(), model=name)
+        )
 
     found = load(path)
     return asyncio.run(run())
 
 
-def with_storage(settings: "OperatorSettings", work: Callable[["Ledger", "Blobs"], Awaitable[T]]) -> T:
-    from layerfold.storage import connect
+async def require_one_model(client: "OperatorClient", hint: str = "") -> None:
+    """A change that was meant for an experiment must not reach production because --name was forgotten."""
+    if len(names := await client.model_names()) > 1:
+        raise LayerfoldError(f"nothing was changed. Pass --name with one of: {', '.join(names)}{hint}")
+
+
+class OneModel:
+    """The model that a command is about."""
+
+    def __init__(self, path: Path | None, name: str | None, *, is_changed: bool) -> None:
+        self._path, self._name = path, name
+        if is_changed and name is None:
+            self.ask(require_one_model)
+
+    def ask(self, work: Callable[["OperatorClient"], Awaitable[T]]) -> T:
+        return with_aggregators(self._path, work, self._name)
+
+
+def with_storage(
+    settings: "OperatorSettings", work: Callable[["Ledger", "Blobs"], Awaitable[T]], name: str | None = None
+) -> T:
+    """Without a `name`, `work` sees the first model and the whole cluster."""
+    from layerfold.operator import models
+    from layerfold.storage import connect, scopes
 
     async def run() -> T:
         async with connect(settings.storage, settings.cluster_tls) as cluster:
-            return await work(cluster.ledger, cluster.blobs)
+            scope = await models.find(cluster.ledger, name)
+            return await work(*scopes.of(cluster.ledger, cluster.blobs, scope))
 
     return asyncio.run(run())
+
+
+def with_cluster(
+    path: Path | None, work: Callable[["Cluster", "OperatorClient"], Awaitable[T]], name: str | None = None
+) -> T:
+    """For work that needs the storage nodes and the aggregators."""
+    from layerfold.storage import connect
+
+    async def run(client: "OperatorClient") -> T:
+        async with connect(found.storage, found.cluster_tls) as cluster:
+            return await work(cluster, client)
+
+    found = load(path)
+    return with_aggregators(path, run, name)
 
 
 async def published(client: "OperatorClient", number: int) -> None:

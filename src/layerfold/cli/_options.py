@@ -16,3 +16,6 @@ ConfigOption = Annotated[
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Go ahead without asking, as a script must.")]
+NameOption = Annotated[
+    str | None, typer.Option("--name", metavar="MODEL", help="Which model, if the cluster has several.")
+]

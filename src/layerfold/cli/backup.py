@@ -79,11 +79,13 @@ def restore(
         "settings": restored_settings(found),
         "retention": index.config.retention,
         "release_then": index.release,
+        "other_models": list(index.models),
     }
     show(
         as_json,
         {"version": ref.version, "restored_from": old, "paused": True, **came_back},
         f"Restored the weights of version {old} as version {ref.version}.",
+        *([f"Restored too: {', '.join(index.models)}."] if index.models else []),
         *_came_back(index, restored_settings(found)),
         "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
         "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
@@ -122,4 +124,4 @@ def _describe(summary: "Summary") -> str:
     return (
         f"version {summary.version} and {summary.versions_with_weights - 1:,} older ones, "
         f"{summary.files:,} files, {decimal(summary.size_bytes)}"
-    )
+    ) + f", with the models {', '.join(summary.other_models)}" * bool(summary.other_models)

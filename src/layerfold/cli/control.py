@@ -1,27 +1,32 @@
 """The commands that steer a running cluster."""
 
+import functools
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from layerfold.cli._operator import (
+    OneModel,
     SetOption,
     SettingsOption,
+    confirm,
     load,
     published,
     question_rate,
+    require_one_model,
     round_settings,
     show,
     with_aggregators,
     with_storage,
     without_saved_off,
 )
-from layerfold.cli._options import ConfigOption, JsonOption, YesOption
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
 from layerfold.errors import LayerfoldError, Unavailable
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.protocol.operator import Status
+    from layerfold.protocol.privacy import Settlement
 
 
 def register(app: typer.Typer) -> None:
@@ -29,10 +34,20 @@ def register(app: typer.Typer) -> None:
         app.command()(command)
 
 
-def pause(config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Stop inviting phones and closing rounds. Phones that hold a ticket can still upload."""
-    with_aggregators(config, lambda client: client.pause())
-    show(as_json, {"paused": True}, "Paused. `layerfold resume` carries on.")
+def pause(name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False) -> None:
+    """Stop inviting phones and closing rounds. Phones that hold a ticket can still upload.
+
+    Without --name it pauses every model.
+    """
+
+    async def work(client: "OperatorClient") -> str:
+        if name is None and len(await client.model_names()) > 1:
+            await client.pause_all()
+            return "Paused every model. `layerfold resume --all` carries on."
+        await client.pause()
+        return f"Paused. `layerfold resume{f' --name {name}' if name else ''}` carries on."
+
+    show(as_json, {"paused": True}, with_aggregators(config, work, name))
 
 
 def resume(
@@ -47,47 +62,80 @@ def resume(
     without_masks: Annotated[
         bool, typer.Option("--without-masks", help="Go on with no masks, though there are key holders.")
     ] = False,
+    every: Annotated[bool, typer.Option("--all", help="Every model.")] = False,
+    yes: YesOption = False,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Invite phones and close rounds again.
 
     After `restore` or `nodes declare-lost` it needs your word on the rounds that were lost, to pay for them.
+    Without --name, that word is for every model that waits for one.
     """
-    from layerfold.operator.rescue import settle
+    from layerfold.operator import resuming
     from layerfold.privacy.accounting import epsilon_of
     from layerfold.privacy.lost_rounds import Word
     from layerfold.protocol.privacy import MAX_EPSILON, shown
 
     if spent is not None and not 0 <= spent <= MAX_EPSILON:
         raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}")
-    word, paid = Word(last_version, spent, without_privacy, without_masks), None
+    if every and name is not None:
+        raise LayerfoldError("give either --all or --name")
+
+    def costs(paid: resuming.Paid) -> list[str]:
+        return [
+            f"With the lost rounds{f' of {its}' * (len(paid) > 1)}, "
+            f"epsilon {shown(epsilon_of(one.rho, one.delta))} is spent."
+            for its, one in paid.items()
+            if one
+        ]
+
+    def approve(paid: resuming.Paid) -> None:
+        if len(paid) > 1 and costs(paid):
+            confirm(" ".join([*costs(paid), "A word for each model, with --name, may cost less."]), yes)
+
+    word, paid = Word(last_version, spent, without_privacy, without_masks), resuming.Paid()
     if word != Word():
         # Only an aggregator knows whether real phones can reach the cluster, and it says so as it joins.
-        with_aggregators(config, lambda client: client.status(history=0))
-        paid = with_storage(load(config), lambda ledger, blobs: settle(ledger, blobs, word))
-
-    async def work(client: "OperatorClient") -> None:
-        if paid:
-            await published(client, paid.round)
+        with_aggregators(config, lambda client: client.status(history=0), name)
+        paid = with_storage(
+            load(config), lambda ledger, blobs: resuming.settle(ledger, blobs, word, name, approve)
+        )
+    elif name is None and not every:
+        with_aggregators(config, lambda client: require_one_model(client, ", or --all"))
+    names = with_aggregators(config, lambda client: client.model_names()) if every else list(paid)
+    failures = []
+    for one in names or (name,):
         try:
-            await client.resume()
-        except Unavailable:  # A round that opened under other terms must close first, which can take longer.
-            if (ending := (await client.status(history=0)).round).phase != "open":
-                await published(client, ending.number)
-            await client.resume()
+            with_aggregators(config, functools.partial(_resume, paid.get(one or "")), one)
+        except LayerfoldError as error:
+            if len(names) < 2:
+                raise
+            failures.append(f"{one} stays paused: {error}")
+    if failures:
+        raise LayerfoldError(
+            "\n".join([f"{len(names) - len(failures)} of {len(names)} models run.", *failures])
+        )
+    show(as_json, {"paused": False}, *costs(paid), f"Resumed{f' {len(names)} models' * (len(names) > 1)}.")
 
-    with_aggregators(config, work)
-    cost = (
-        [f"With the lost rounds, epsilon {shown(epsilon_of(paid.rho, paid.delta))} is spent."] if paid else []
-    )
-    show(as_json, {"paused": False}, *cost, "Resumed.")
+
+async def _resume(paid: "Settlement | None", client: "OperatorClient") -> None:
+    if paid:
+        await published(client, paid.round)
+    try:
+        await client.resume()
+    except Unavailable:  # A round that opened under other terms must close first, which can take longer.
+        if (ending := (await client.status(history=0)).round).phase != "open":
+            await published(client, ending.number)
+        await client.resume()
 
 
 def settings(
     settings_file: SettingsOption = None,
     pairs: SetOption = None,
     yes: YesOption = False,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -99,8 +147,9 @@ def settings(
 
     given = round_settings(settings_file, pairs)
     changes = without_saved_off(given, pairs)
+    model = OneModel(config, name, is_changed=bool(given))
     if "learning" in changes:
-        old = with_aggregators(config, lambda client: client.status(history=0)).next_settings.learning
+        old = model.ask(lambda client: client.status(history=0)).next_settings.learning
         new = convert(merged(msgspec.to_builtins(old), changes["learning"]), type(old), "learning")
         if (new.rate, new.optimiser) != (old.rate, old.optimiser):
             question_rate(new, yes)
@@ -121,7 +170,7 @@ def settings(
             await client.change_settings(changes)
         return await client.status(history=0)
 
-    status = with_aggregators(config, work)
+    status = model.ask(work)
     first = status.round.number + (status.next_settings != status.round.settings)
     text = tomli_w.dumps(msgspec.to_builtins(status.next_settings))
     note = f"# In force from round {first}."

@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
-from layerfold.cli._operator import show
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import OneModel, show
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.cli._torch import require_torch
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.operator import Evaluation
@@ -37,6 +37,7 @@ def _table(evaluation: Evaluation) -> list[str]:
 
 
 def evaluate(
+    name: NameOption = None,
     config: ConfigOption = None,
     text: Annotated[
         Path | None,
@@ -67,9 +68,10 @@ def evaluate(
 
         kind = StandInEvaluator
 
+    OneModel(config, name, is_changed=True)
     # The token must last as long as the process, and never leaves it except to the aggregators.
     token, trust = cluster.operator_token(valid_s=365 * 86_400), cluster.ssl_context()
-    operator = OperatorClient(cluster.aggregators, token, trust)
+    operator = OperatorClient(cluster.aggregators, token, trust, model=name)
 
     async def score(pins: Pins) -> None:
         # The cluster's authority, which is all that it trusts, does not vouch for a CDN.

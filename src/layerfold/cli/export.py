@@ -1,6 +1,7 @@
 """`layerfold export`."""
 
 import asyncio
+import functools
 import sys
 from pathlib import Path
 from typing import Annotated, Literal
@@ -8,7 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from layerfold.cli._operator import load, show
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.errors import LayerfoldError, Unavailable
 
 
@@ -37,6 +38,7 @@ def export(
         list[Path] | None,
         typer.Option("--disk", help="Read a storage node's data_dir. Repeat it for a majority."),
     ] = None,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -44,13 +46,14 @@ def export(
     from msgspec.structs import replace
 
     from layerfold import storage
+    from layerfold.operator import models
     from layerfold.operator.catalogue import find_version, shipping
     from layerfold.operator.export import Exported, Fetch
     from layerfold.operator.export import export as write
     from layerfold.protocol import records
     from layerfold.protocol.messages import VersionRef
     from layerfold.protocol.weights import decode_manifest
-    from layerfold.storage import salvage
+    from layerfold.storage import salvage, scopes
 
     if release and (version is not None or without_ledger or disks):
         raise LayerfoldError("--release goes with none of --version, --without-ledger and --disk")
@@ -67,20 +70,23 @@ def export(
 
     async def work() -> Exported:
         if disks:
-            return await save_from(salvage.Directories(disks))
+            return await save_from(await salvage.named(functools.partial(salvage.Directories, disks), name))
         settings = load(config)
         async with storage.connect(settings.storage, settings.cluster_tls) as cluster:
             if without_ledger:
-                return await save_from(salvage.Servers(cluster))
+                return await save_from(await salvage.named(functools.partial(salvage.Servers, cluster), name))
             try:
-                ref = await find_version(cluster.ledger, version, release)
-                shipped = (now := shipping(await cluster.ledger.read(records.RELEASE))).target
+                ledger, blobs = scopes.of(
+                    cluster.ledger, cluster.blobs, await models.find(cluster.ledger, name)
+                )
+                ref = await find_version(ledger, version, release)
+                shipped = (now := shipping(await ledger.read(records.RELEASE))).target
             except Unavailable as error:
                 raise Unavailable(f"{error}. --without-ledger or --disk reads what survives") from None
             if shipped and shipped.version != ref.version and may_ask:
                 both = f"The release is version {shipped.version}, and the latest is {ref.version}."
                 ref = shipped if typer.confirm(f"{both} Write the release?", default=True) else ref
-            exported = await save(ref, cluster.blobs.get)
+            exported = await save(ref, blobs.get)
             if not shipped:
                 return exported
             return replace(

@@ -1,7 +1,7 @@
 """`layerfold init`."""
 
 import re
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -14,6 +14,7 @@ from layerfold.cli._operator import (
     say,
     show,
     with_aggregators,
+    with_cluster,
     with_storage,
     without_saved_off,
 )
@@ -23,8 +24,7 @@ from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.models import Checkpoint
-    from layerfold.protocol.messages import VersionRef
-    from layerfold.storage.interfaces import Blobs, Ledger
+    from layerfold.operator.copies import Source
 
 _BUILT_IN = ("standin", "tallow")
 
@@ -35,11 +35,20 @@ def register(app: typer.Typer) -> None:
 
 def init(
     model: Annotated[
-        str,
+        str | None,
         typer.Argument(
             help="A safetensors file, a Hugging Face or PEFT folder, a hub name, `standin` or `tallow`."
         ),
-    ],
+    ] = None,
+    name: Annotated[
+        str | None, typer.Option(metavar="MODEL", help="Its name, which a second model needs.")
+    ] = None,
+    parent: Annotated[
+        str | None,
+        typer.Option(
+            "--from", metavar="NAME:VERSION", help="Begin with that version, and its model's settings."
+        ),
+    ] = None,
     layers: Annotated[
         list[str] | None,
         typer.Option(metavar="PATTERN", help="Such as 'transformer.h.{n}'. Repeat it from input to output."),
@@ -68,87 +77,123 @@ def init(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Load a model as version 0, and open the first round."""
+    """Load a model as version 0, and open its first round. With --name, add it to a running cluster."""
     from msgspec.structs import replace
 
     from layerfold.holder.link import require_safe
+    from layerfold.models.checkpoint import check_update_limits
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
-    from layerfold.operator import fragility, loadable, report
-    from layerfold.operator.initialise import first_config, first_spending, initialise
-    from layerfold.privacy import choice, lost_rounds, worth
-    from layerfold.protocol import records, tokens
+    from layerfold.operator import copies, fragility, loadable, new_model, report
+    from layerfold.operator.initialise import first_config, first_spending
+    from layerfold.privacy import lost_rounds, worth
+    from layerfold.protocol import model_ids, tokens
     from layerfold.protocol.privacy import UNCHOSEN, shown
-    from layerfold.protocol.settings import RoundSettings, check_reachable, check_seated
-    from layerfold.support.config import convert
+    from layerfold.protocol.settings import RoundSettings, check_reachable
+    from layerfold.support.config import convert, merged
     from layerfold.trust import keys
 
+    if (model is None) == (parent is None):
+        raise LayerfoldError("give either a model to load, or --from NAME:VERSION")
+    if parent is not None and (name is None or layers or head or freeze or tie or file):
+        raise LayerfoldError("--from needs --name, and takes the layers and files as they are")
+    if name is not None:
+        model_ids.checked_name(name)
     given = without_saved_off(round_settings(settings_file, pairs), pairs)
+    source: Checkpoint | copies.Source
+    if parent is not None:
+        source = with_cluster(config, lambda cluster, _: copies.find(cluster, parent))
+        if source.config and source.config.settings.masking and "masks" not in round_settings(None, pairs):
+            given = {key: value for key, value in given.items() if (key, value) != ("masks", "off")}
+        given = merged(_settings_of(source), given)
     settings = worth.with_delta(convert(given, RoundSettings, "the round settings"), given)
     check_reachable(settings)
     question_rate(settings.learning, yes or dry_run)
     named = (_pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())
-    public_keys = [(name, keys.load_public_key(key)) for name, key in named]
+    public_keys = [(maker, keys.load_public_key(key)) for maker, key in named]
     operator = None if dry_run else load(config)
     if operator:
-        check_seated(settings, len(operator.holders))
-        for name, seat in operator.holders.items():
-            require_safe(keys.check_name("a holder", name), seat.url, operator.cluster_tls)
+        for holder, seat in operator.holders.items():
+            require_safe(keys.check_name("a holder", holder), seat.url, operator.cluster_tls)
     is_public = operator is not None and (
         not operator.is_on_loopback or with_aggregators(config, lambda client: client.is_public())
     )
-    if model not in _BUILT_IN:
-        patterns = Patterns(layers or (), head or (), freeze or ())
-        checkpoint = open_checkpoint(model, patterns, _ties(tie or []), file or ())
-        checkpoint, told = loadable.checked(checkpoint, may_freeze=not (layers or head))
-    elif layers or head or freeze or tie or file:
+    told, left_behind = list[str](), tuple[str, ...]()
+    if model in _BUILT_IN and (layers or head or freeze or tie or file):
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
+    if model in _BUILT_IN:
+        source = _built_in(model)
+    elif model is not None:
+        patterns = Patterns(layers or (), head or (), freeze or ())
+        source = open_checkpoint(model, patterns, _ties(tie or []), file or ())
+        source, told = loadable.checked(source, may_freeze=not (layers or head))
+    if isinstance(source, copies.Source):
+        spent, layout, assets = source.spent, source.manifest.layout, list(source.manifest.assets)
     else:
-        checkpoint, told = _built_in(model), []
-    if (spent := first_spending(checkpoint)) and not as_json:
+        spent, layout, assets = first_spending(source), source.layout, list(source.assets)
+    if spent and not as_json:
         say([f"This model had spent epsilon {shown(spent.epsilon)}, which counts against any budget."])
-    if (is_public or dry_run) and (why := worth.refusal(settings, spent, checkpoint.layout)):
+    if (is_public or dry_run) and (why := worth.refusal(settings, spent, layout)):
         raise LayerfoldError(why + " A trial can pass with --set simulated_phones=true." * dry_run)
-    checkpoint, fragile = fragility.marked(checkpoint)
-    told += _unused(checkpoint) + fragile
+    if isinstance(source, copies.Source):
+        check_update_limits(layout, settings.max_layers)
+    else:
+        source, fragile = fragility.marked(source)
+        told, layout, left_behind = told + _unused(source) + fragile, source.layout, tuple(source.left_behind)
     if not as_json:
-        if why := worth.objection(settings, spent, checkpoint.layout):
+        if why := worth.objection(settings, spent, layout):
             say([f"Warning: {why}"])
-        say(report.layout_lines(checkpoint.layout, checkpoint.assets))
+        say(report.layout_lines(layout, assets))
         say(told)
-        if checkpoint.left_behind:
-            say([f"Left behind, unless --file names them: {', '.join(checkpoint.left_behind)}"])
-    result = {"layout": checkpoint.layout, "assets": list(checkpoint.assets), "settings": settings}
-    result |= {"left_behind": checkpoint.left_behind, "notes": told}
+        if left_behind:
+            say([f"Left behind, unless --file names them: {', '.join(left_behind)}"])
+    result = {"layout": layout, "assets": assets, "settings": settings, "left_behind": left_behind}
     if operator is None:
-        checkpoint.check(settings.max_layers)
-        show(as_json, result, "The model passes the checks. This was a dry run, so nothing was loaded.")
+        if not isinstance(source, copies.Source):
+            source.check(settings.max_layers)
+        show(
+            as_json,
+            result | {"notes": told},
+            "The model passes the checks. This was a dry run, so nothing was loaded.",
+        )
         return
-    public_keys += [(name, tokens.public_hex(key)) for name, key in operator.load_maker_keys().items()]
-    first = first_config(settings, keys.load_key(operator.key_path), {}, public_keys)
-    first = replace(first, holders=operator.holders)
+    in_folder = [(maker, tokens.public_hex(key)) for maker, key in operator.load_maker_keys().items()]
+    wanted = first_config(settings, keys.load_key(operator.key_path), {}, public_keys + in_folder)
+    wanted = replace(wanted, holders=operator.holders, is_public=is_public)
+    wanted = replace(wanted, privacy_choice="unjudged" if "privacy" in given else "none")
+    ref, stored, notes = with_storage(
+        operator, lambda ledger, blobs: new_model.load(ledger, blobs, name, source, wanted, public_keys)
+    )
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
-    first = replace(first, privacy_choice="unjudged" if "privacy" in given else "none", is_public=is_public)
-    if is_public and "privacy" not in given:
-        first, opened = choice.waiting(first), lost_rounds.advice(UNCHOSEN, None)
-
-    async def work(ledger: "Ledger", blobs: "Blobs") -> tuple["VersionRef", list[str]]:
-        ref = await initialise(ledger, blobs, checkpoint, first)
-        return ref, list((await ledger.read(records.CONFIG)).required(records.CONFIG, records.Config).makers)
-
-    ref, admitted = with_storage(operator, work)
     show(
         as_json,
         {
             "version": ref.version,
             "manifest": ref.manifest,
-            "makers": admitted,
-            "paused": first.paused,
+            "model": ref.model,
+            "makers": list(stored.makers),
+            "paused": stored.paused,
+            "notes": told + notes,
             **result,
         },
-        f"Published version 0. {opened}",
-        f"Makers: {', '.join(admitted) or 'none yet. Add them with `layerfold makers add`.'}",
+        f"Published version 0{f' of {name}' * bool(name)}. "
+        + (lost_rounds.advice(UNCHOSEN, None) if stored.paused else opened),
+        f"Makers: {', '.join(stored.makers) or 'none yet. Add them with `layerfold makers add`.'}",
+        *notes,
     )
+
+
+def _settings_of(source: "Source") -> dict[str, Any]:
+    """Its "off" is a choice only if an operator made it."""
+    import msgspec
+
+    from layerfold.privacy import choice
+
+    if (config := source.config) is None:
+        return {}
+    values: dict[str, Any] = msgspec.to_builtins(config.settings)
+    is_unchosen = config.privacy_choice == "none" or choice.is_awaited(config)
+    return without_saved_off(values, None) if is_unchosen else values
 
 
 def _unused(checkpoint: "Checkpoint") -> list[str]:

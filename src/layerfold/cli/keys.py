@@ -188,6 +188,10 @@ def token(
     role: Literal["phone", "maker", "shipper", "operator", "viewer", "scorer"],
     maker: Annotated[str | None, typer.Option(help="For a phone's or a maker's token.")] = None,
     phone: Annotated[str | None, typer.Option(help="The phone's name within its maker.")] = None,
+    models: Annotated[
+        list[str] | None,
+        typer.Option("--name", metavar="MODEL", help="Good for this model only. May be repeated."),
+    ] = None,
     key: KeyOption = None,
     hours: Hours = 24,
     cluster: Cluster = None,
@@ -195,7 +199,7 @@ def token(
     as_json: JsonOption = False,
 ) -> None:
     """Sign a token and print it. A viewer may read the status, and a scorer may also record scores."""
-    from layerfold.protocol import tokens
+    from layerfold.protocol import model_ids, tokens
     from layerfold.trust import keys
 
     for option, value, needed in (
@@ -207,10 +211,20 @@ def token(
                 f"a token for the role {role} {'needs' if needed else 'takes no'} --{option}"
             )
     _check_claims(maker, phone, hours)
+    if len(models or ()) > model_ids.MOST_OFFERED:
+        raise LayerfoldError(
+            f"a token names at most {model_ids.MOST_OFFERED} models. With none, it is for all"
+        )
     private = keys.load_key(key or key_in_settings(config, maker))
     named = _cluster_for(role in tokens.MAKERS_ROLES, cluster, config)
     text = tokens.sign(
-        private, role, maker=maker or "", subject=phone or "", valid_s=hours * 3600, cluster=named
+        private,
+        role,
+        maker=maker or "",
+        subject=phone or "",
+        valid_s=hours * 3600,
+        cluster=named,
+        models=models or (),
     )
     show(as_json, {"token": text}, text)
 

@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import load, show, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import OneModel, load, show, with_storage
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -29,23 +29,25 @@ def kit(
         Path | None,
         typer.Option(dir_okay=False, help="Write it to this file, and leave the cluster as it is."),
     ] = None,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Export the kit from which the phone library trains the model, check it, and give it to phones."""
-    for name in ("torch", "onnxscript", "onnxruntime"):
-        if importlib.util.find_spec(name) is None:
-            raise LayerfoldError(f"`layerfold kit` needs {name}: install Layerfold with its `kit` extra")
+    for needed in ("torch", "onnxscript", "onnxruntime"):
+        if importlib.util.find_spec(needed) is None:
+            raise LayerfoldError(f"`layerfold kit` needs {needed}: install Layerfold with its `kit` extra")
     from layerfold.client import Client
     from layerfold.operator import kits
     from layerfold.operator.client import OperatorClient
     from layerfold.support import files
 
+    OneModel(config, name, is_changed=out is None)
     cluster = load(config)
     token, trust = cluster.operator_token(), cluster.ssl_context()
 
     async def download() -> tuple["Model", int]:
-        operator = OperatorClient(cluster.aggregators, token, trust)
+        operator = OperatorClient(cluster.aggregators, token, trust, model=name)
         status, pins = await operator.status(), await operator.pins()
         async with Client(cluster.aggregators, token, ca=trust, use_cdn=False, **pins) as client:
             model = await client.download(await operator.version())
@@ -59,15 +61,15 @@ def kit(
             files.write(out, data)
         except OSError as error:
             raise LayerfoldError(f"cannot write the kit to {out}: {error}") from None
-        name = str(out)
+        file = str(out)
     else:
-        name = with_storage(
-            cluster, lambda ledger, blobs: kits.publish(ledger, blobs, data, window or asked)
+        file = with_storage(
+            cluster, lambda ledger, blobs: kits.publish(ledger, blobs, data, window or asked), name
         ).name
     show(
         as_json,
-        {"name": name, "size_bytes": len(data), "window": length, "error": made.error},
-        f"{'Wrote' if out else 'Invitations now name'} {name}.",
+        {"name": file, "size_bytes": len(data), "window": length, "error": made.error},
+        f"{'Wrote' if out else 'Invitations now name'} {file}.",
         f"It has {len(data) / 1e6:,.2f} MB, and reads sequences of up to {length} tokens.",
         f"On other tokens and weights, its gradients are within {made.error:.0e} of PyTorch's.",
     )

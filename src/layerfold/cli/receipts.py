@@ -7,8 +7,8 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from layerfold.cli._operator import KeyOption, key_in_settings, load, show
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import KeyOption, key_in_settings, load, require_one_model, show
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.cli.versions import fraction_of
 from layerfold.errors import LayerfoldError
 
@@ -38,6 +38,7 @@ def receipts(
     key: KeyOption = None,
     server: ServerOption = None,
     ca: CaOption = None,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -47,7 +48,7 @@ def receipts(
     from layerfold.operator.tables import table
     from layerfold.support import files
 
-    client = _client(maker, key, server, ca, config)
+    client = _client(maker, key, server, ca, config, name)
     found = asyncio.run(client.receipts(round_number))
     if proof:
         data = msgspec.json.encode(asyncio.run(client.proof(round_number)))
@@ -93,9 +94,10 @@ def check_receipts(
         f"No update was applied: the round went back to version {found.reverted_to}.": (
             found.reverted_to is not None
         ),
+        f"No update was applied: the round took the weights of {found.taken_from}.": found.taken_from,
         f"{len(found.dropped):,} of them have a layer in a bucket that was dropped.": found.dropped,
         f"The record has {found.not_held:,} more of this maker's.": found.not_held,
-        f"Not checked: {found.of_others:,} of other rounds or makers.": found.of_others,
+        f"Not checked: {found.of_others:,} of other rounds, makers or models.": found.of_others,
     }
     show(
         as_json,
@@ -123,6 +125,7 @@ def channel(
     key: KeyOption = None,
     server: ServerOption = None,
     ca: CaOption = None,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -132,9 +135,11 @@ def channel(
 
     if (fraction_of(share) < 1 or precision or version is not None) and action != "approve":
         raise LayerfoldError("only `approve` takes a version, --share or --precision")
-    client = _client(maker, key, server, ca, config, "shipper")
+    client = _client(maker, key, server, ca, config, name, "shipper")
     found = asyncio.run(client.channel())
     if action:
+        if name is None:
+            asyncio.run(require_one_model(client))
         order = Order(action, found.shipping.number, version, fraction_of(share), precision)
         found = asyncio.run(client.change_channel(order))
     offered = "nothing" if found.offered is None else f"version {found.offered}"
@@ -154,6 +159,7 @@ def figures(
     key: KeyOption = None,
     server: ServerOption = None,
     ca: CaOption = None,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -161,7 +167,7 @@ def figures(
     from layerfold.operator import score_report
     from layerfold.operator.tables import table
 
-    found = asyncio.run(_client(maker, key, server, ca, config).maker_figures())
+    found = asyncio.run(_client(maker, key, server, ca, config, name).maker_figures())
     rows = [
         [
             str(past.version),
@@ -206,6 +212,7 @@ def _client(
     server: list[str] | None,
     ca: str | None,
     config: Path | None,
+    name: str | None,
     role: Literal["maker", "shipper"] = "maker",
 ) -> "OperatorClient":
     from layerfold.operator.client import OperatorClient
@@ -216,4 +223,4 @@ def _client(
 
     servers = convert({"aggregators": server, "ca": ca}, Servers, "--server") if server else load(config)
     credential = tokens.sign(keys.load_key(key or key_in_settings(config, maker)), role, maker=maker)
-    return OperatorClient(servers.aggregators, credential, servers.ssl_context())
+    return OperatorClient(servers.aggregators, credential, servers.ssl_context(), model=name)

@@ -1,12 +1,14 @@
 """The commands that show the phones' scores, and compare two versions by them."""
 
 import asyncio
+import functools
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import show, with_aggregators
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import OneModel, load, show, with_aggregators
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Precision
 
@@ -26,13 +28,14 @@ def register(app: typer.Typer) -> None:
 def scores(
     maker: Annotated[str | None, typer.Option(help="Only this maker, with its accuracy too.")] = None,
     history: Annotated[int, typer.Option(min=1, max=500, help="How many versions to list.")] = 20,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show each maker's loss on its phones' held-out text, with 95% error bars."""
     from layerfold.operator import score_report
 
-    status = with_aggregators(config, lambda client: client.status(history))
+    status = with_aggregators(config, lambda client: client.status(history), name)
     if maker is not None and maker not in status.makers:
         raise LayerfoldError(f"there is no maker {maker!r}, only: {', '.join(sorted(status.makers))}")
     curves = status.scores
@@ -61,8 +64,34 @@ def _version(name: str, status: "Status") -> int:
     return number
 
 
+async def _start(
+    client: "OperatorClient", config: Path | None, sides: list[str], phones: int | None, precision: Precision
+) -> None:
+    from layerfold.operator import copies
+    from layerfold.storage import connect
+
+    status = await client.status(history=0)
+    sides = [side.removeprefix(f"{status.model}:") for side in sides]
+    own = {side: _version(side, status) for side in sides if ":" not in side}
+    if not own:
+        raise LayerfoldError(f"the phones of {status.model} do the scoring, so one version must be its own")
+    # A phone of release 0.4.0 would take a higher number for one that the model has reached.
+    number = int(0 in own.values())
+    ask = functools.partial(
+        client.compare, own.get(sides[0], number), own.get(sides[1], number), phones, precision
+    )
+    if not (guests := [side for side in sides if side not in own]):
+        await ask()
+        return
+    settings = load(config)
+    async with connect(settings.storage, settings.cluster_tls) as cluster:
+        await copies.lend(cluster, status.model, await copies.find(cluster, guests[0]), ask, as_guest=number)
+
+
 def compare(
-    candidate: Annotated[str | None, typer.Argument(help=f"A version: {_NAMES}.")] = None,
+    candidate: Annotated[
+        str | None, typer.Argument(help=f"A version: {_NAMES}. For another model's, write NAME:VERSION.")
+    ] = None,
     against: Annotated[str, typer.Option(help="The version to beat.")] = "release",
     phones: Annotated[
         int | None,
@@ -70,6 +99,7 @@ def compare(
     ] = None,
     precision: Annotated[Precision, typer.Option(help="The weights that they fetch.")] = "average",
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the result.")] = 0,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -78,9 +108,7 @@ def compare(
 
     async def work(client: "OperatorClient") -> "ComparisonResult":
         if candidate is not None:
-            status = await client.status(history=0)
-            new, old = (_version(name, status) for name in (candidate, against))
-            await client.compare(new, old, phones, precision)
+            await _start(client, config, [candidate, against], phones, precision)
         deadline_s = asyncio.get_running_loop().time() + wait
         while result := (await client.status(history=0)).comparison:
             if result.verdict or asyncio.get_running_loop().time() >= deadline_s:
@@ -88,7 +116,7 @@ def compare(
             await asyncio.sleep(1)
         raise LayerfoldError("there is no comparison to show: name a version to start one")
 
-    result = with_aggregators(config, work)
+    result = OneModel(config, name, is_changed=candidate is not None).ask(work)
     later = (
         []
         if result.verdict or result.unreadable

@@ -134,7 +134,8 @@ def declare_lost(
     """
     from layerfold.cli._operator import load
     from layerfold.operator import rescue
-    from layerfold.storage import membership
+    from layerfold.protocol import records
+    from layerfold.storage import membership, scopes
     from layerfold.trust.keys import load_key
 
     key = load_key(load(config).key_path)
@@ -147,6 +148,11 @@ def declare_lost(
                 "ROOT_KEY`, release a version, and see `layerfold status`. "
                 "Today's versions are kept until `layerfold retention` is set again."
             )
+            for name in scopes.models(await cluster.ledger.read(records.MODELS)).lost.values():
+                print(
+                    f"The model {name} is LOST, and its files are kept. If a version is whole, "
+                    f"`layerfold init --from {name}:latest --name {name}` goes on from it, after `resume`."
+                )
         elif not json:
             print("The ledger is running, and has not gone back.")
         await membership.let_nodes_see_the_rescue_end(cluster)

@@ -4,8 +4,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import load, published, show, with_aggregators, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import OneModel, load, published, show, with_storage
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -21,22 +21,22 @@ def register(app: typer.Typer) -> None:
 
 def end_round(
     number: Annotated[int | None, typer.Argument(min=1, help="Default: the open round.")] = None,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Close a round with what it has, under the quorum that it opened with. Layers below it carry over."""
-    from layerfold.protocol.weights import decode_manifest
 
     async def work(client: "OperatorClient") -> tuple["Manifest", list["Unhonoured"]]:
         ending = number or (await client.version()).version + 1
         await client.end_round(ending)
         await published(client, ending)
-        manifest = decode_manifest(await client.file((await client.version(ending)).manifest))
+        manifest = await client.manifest(ending)
         return manifest, await client.unhonoured(
             ending
         ) if manifest.round and manifest.round.unhonoured else []
 
-    manifest, unhonoured = with_aggregators(config, work)
+    manifest, unhonoured = OneModel(config, name, is_changed=True).ask(work)
     phones, outcomes = (manifest.round.phones, manifest.round.layers) if manifest.round else (0, ())
     changed = sum(outcome.applied for outcome in outcomes)
     show(
@@ -68,17 +68,19 @@ def replace_seal_key(
     """
     from layerfold.operator.catalogue import current_round
     from layerfold.protocol import records
-    from layerfold.storage import transactions
+    from layerfold.storage import every_model, transactions
     from layerfold.storage.interfaces import under
 
     async def work(ledger: "Ledger", _: "Blobs") -> None:
-        seen = await ledger.read(under(records.LIVE))
-        number = current_round(seen).number
-        if seen.decoded_under(records.SEQUENCE, int) and not lose_updates:
-            raise LayerfoldError(
-                f"round {number} has updates under the old key, so nothing changed. See --help"
-            )
-        if not await ledger.write(transactions.unseal(seen)):
+        every = await every_model.read(ledger, under(records.LIVE))
+        current_round(every.cluster)
+        for scope, seen in (models := every.having(records.ROUND)).items():
+            if seen.decoded_under(records.SEQUENCE, int) and not lose_updates:
+                raise LayerfoldError(
+                    f"{every.open_round_of(scope)} has updates under the old key, "
+                    "so nothing changed. See --help"
+                )
+        if not await every_model.write(ledger, every, {s: transactions.unseal(models[s]) for s in models}):
             raise LayerfoldError("the round moved on meanwhile: stop every aggregator, and try again")
 
     with_storage(load(config), work)

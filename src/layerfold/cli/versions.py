@@ -2,17 +2,18 @@
 
 import asyncio
 import contextlib
-from pathlib import Path
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
-from layerfold.cli._operator import confirm, say, show, with_aggregators
-from layerfold.cli._options import ConfigOption, JsonOption, YesOption
+from layerfold.cli._operator import OneModel, confirm, say, show
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
 from layerfold.errors import LayerfoldError, Unavailable
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
+    from layerfold.protocol.messages import Manifest
     from layerfold.protocol.operator import Deletions
     from layerfold.protocol.shipping import Shipping
 
@@ -34,24 +35,22 @@ def _confirm_deletions(found: "Deletions", yes: bool) -> None:
 
 
 def _confirm_shipping(
-    config: Path | None, shipping: "Shipping", version: int, to_everyone: bool, yes: bool
+    model: OneModel, shipping: "Shipping", version: int, to_everyone: bool, yes: bool
 ) -> None:
     from layerfold.operator import score_report
 
-    results = with_aggregators(config, lambda client: client.comparisons(version))
+    results = model.ask(lambda client: client.comparisons(version))
     if doubt := score_report.doubt(results, shipping, version, to_everyone):
         confirm(doubt, yes)
 
 
-def _show_shipping(
-    config: Path | None, as_json: bool, shipping: "Shipping", with_history: bool = False
-) -> None:
+def _show_shipping(model: OneModel, as_json: bool, shipping: "Shipping", with_history: bool = False) -> None:
     from layerfold.operator import shipping_report
 
     show(as_json, shipping, *shipping_report.lines(shipping))
     if not as_json:
         with contextlib.suppress(Unavailable):  # The change has been made.
-            say(shipping_report.held_lines(with_aggregators(config, lambda client: client.status(0)).held))
+            say(shipping_report.held_lines(model.ask(lambda client: client.status(0)).held))
         say(shipping_report.history_lines(shipping) if with_history else [])
 
 
@@ -65,6 +64,7 @@ def release(
         Literal["average", "int8"], typer.Option(help="`average` is float32. `int8` has 27% of its bytes.")
     ] = "average",
     yes: YesOption = False,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -72,16 +72,17 @@ def release(
     if version is None and (makers or share or precision != "average"):
         raise LayerfoldError("--maker, --share and --precision need a version to release")
     fraction = 1.0 if share is None else fraction_of(share)
+    model = OneModel(config, name, is_changed=version is not None)
     if version is not None:
-        shipping = with_aggregators(config, lambda client: client.shipping())
-        _confirm_shipping(config, shipping, version, not makers and fraction == 1, yes)
+        shipping = model.ask(lambda client: client.shipping())
+        _confirm_shipping(model, shipping, version, not makers and fraction == 1, yes)
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:
             await client.release(version, makers or (), fraction, precision)
         return await client.shipping()
 
-    _show_shipping(config, as_json, with_aggregators(config, work), with_history=version is None)
+    _show_shipping(model, as_json, model.ask(work), with_history=version is None)
 
 
 def fraction_of(share: str) -> float:
@@ -96,72 +97,89 @@ def fraction_of(share: str) -> float:
     return fraction
 
 
-def promote(yes: YesOption = False, config: ConfigOption = None, as_json: JsonOption = False) -> None:
+def promote(
+    yes: YesOption = False, name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False
+) -> None:
     """Release the version that is on trial to every phone."""
-    shipping = with_aggregators(config, lambda client: client.shipping())
+    model = OneModel(config, name, is_changed=True)
+    shipping = model.ask(lambda client: client.shipping())
     if shipping.trial:
-        _confirm_shipping(config, shipping, shipping.trial.target.version, True, yes)
-    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.promote(shipping.number)))
+        _confirm_shipping(model, shipping, shipping.trial.target.version, True, yes)
+    _show_shipping(model, as_json, model.ask(lambda client: client.promote(shipping.number)))
 
 
-def rollback(config: ConfigOption = None, as_json: JsonOption = False) -> None:
+def rollback(name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """End the trial, or if there is none, go back to the release before this one."""
-    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.roll_back()))
+    model = OneModel(config, name, is_changed=True)
+    _show_shipping(model, as_json, model.ask(lambda client: client.roll_back()))
 
 
-def pin(version: Version, config: ConfigOption = None, as_json: JsonOption = False) -> None:
+def pin(
+    version: Version, name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False
+) -> None:
     """Keep a version's weights, whatever the retention."""
-    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.pin(version)))
+    model = OneModel(config, name, is_changed=True)
+    _show_shipping(model, as_json, model.ask(lambda client: client.pin(version)))
 
 
 def unpin(
-    version: Version, yes: YesOption = False, config: ConfigOption = None, as_json: JsonOption = False
+    version: Version,
+    yes: YesOption = False,
+    name: NameOption = None,
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """Leave a pinned version to the retention again."""
-    if version not in with_aggregators(config, lambda client: client.shipping()).pins:
+    model = OneModel(config, name, is_changed=True)
+    if version not in model.ask(lambda client: client.shipping()).pins:
         raise LayerfoldError(f"version {version} is not pinned")
-    _confirm_deletions(with_aggregators(config, lambda client: client.deletions({}, version)), yes)
-    _show_shipping(config, as_json, with_aggregators(config, lambda client: client.unpin(version)))
+    _confirm_deletions(model.ask(lambda client: client.deletions({}, version)), yes)
+    _show_shipping(model, as_json, model.ask(lambda client: client.unpin(version)))
 
 
-async def _reverted_to(client: "OperatorClient", number: int) -> int | None:
+async def republished(
+    client: "OperatorClient", number: int, wait_s: float, is_wanted: Callable[["Manifest"], bool]
+) -> "Manifest":
+    """Wait for the version that is to take other weights."""
     from layerfold.protocol.reasons import Refusal
-    from layerfold.protocol.weights import decode_manifest
 
     try:
-        return decode_manifest(await client.file((await client.version(number)).manifest)).reverted_to
+        async with asyncio.timeout(wait_s):
+            while (await client.version()).version < number:
+                await asyncio.sleep(0.25)
+    except (TimeoutError, Unavailable):
+        raise LayerfoldError(
+            f"the revert is stored, and happens when round {number} closes. `layerfold status` says more"
+        ) from None
+    try:
+        made = await client.manifest(number)
     except Refusal as refusal:
         raise LayerfoldError(f"cannot tell whether the revert took effect: {refusal}") from None
+    if not is_wanted(made):
+        raise LayerfoldError(f"round {number} was dropped, and the revert with it: give it again")
+    return made
 
 
 def revert(
     version: Version,
     yes: YesOption = False,
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the new version.")] = 600.0,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Train on from an older version, whose weights are published again under the next number."""
-    with_aggregators(config, lambda client: client.version(version))
+    model = OneModel(config, name, is_changed=True)
+    model.ask(lambda client: client.version(version))
     confirm(
         f"This ends the open round without applying its updates, and trains on from version {version}.", yes
     )
 
     async def work(client: "OperatorClient") -> int:
         number = await client.revert(version)
-        try:
-            async with asyncio.timeout(wait):
-                while (await client.version()).version < number:
-                    await asyncio.sleep(0.25)
-        except (TimeoutError, Unavailable):
-            raise LayerfoldError(
-                f"the revert is stored, and happens when round {number} closes. `layerfold status` says more"
-            ) from None
-        if await _reverted_to(client, number) != version:
-            raise LayerfoldError(f"round {number} was dropped, and the revert with it: give it again")
-        return number
+        return (await republished(client, number, wait, lambda made: made.reverted_to == version)).version
 
-    number = with_aggregators(config, work)
+    number = model.ask(work)
     show(
         as_json,
         {"version": number, "reverted_to": version},
@@ -181,6 +199,7 @@ def retention(
         str | None, typer.Option(metavar="DAYS", help="How long receipts can be looked up.")
     ] = None,
     yes: YesOption = False,
+    name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -194,8 +213,9 @@ def retention(
     if versions == "all":
         changes["versions"] = None
     convert(changes, Retention, "retention")
+    model = OneModel(config, name, is_changed=bool(changes))
     if changes:
-        _confirm_deletions(with_aggregators(config, lambda client: client.deletions(changes)), yes)
-        with_aggregators(config, lambda client: client.change_retention(changes))
-    kept = with_aggregators(config, lambda client: client.status(history=0)).retention
+        _confirm_deletions(model.ask(lambda client: client.deletions(changes)), yes)
+        model.ask(lambda client: client.change_retention(changes))
+    kept = model.ask(lambda client: client.status(history=0)).retention
     show(as_json, kept, *shipping_report.retention_lines(kept))

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator import catalogue
+from layerfold.operator import catalogue, models
 from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
 from layerfold.protocol import channels, names, records, scored, weights
 from layerfold.protocol.operator import Evaluation, LastBackup
@@ -94,7 +94,14 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
             for name, scope in scopes.models(seen).scopes.items():
                 if done := await _back_up_another(ledger, blobs, folder, newest, scope):
                     parts[name], others = Part(scope, Path(done.index).name), [*others, done]
-            first = await _back_up(ledger, blobs, folder, listing, newest, parts)
+            accounts = await models.accounts(ledger, blobs)
+
+            def with_others(index: Index) -> Index:
+                if parts and secrets and index.secrets.keyring != secrets.keyring:
+                    raise LayerfoldError("the cluster's keys were changed during this backup: take it again")
+                return replace(index, models=parts, accounts=accounts)
+
+            first = await _back_up(ledger, blobs, folder, listing, newest, with_others)
             with contextlib.suppress(Unavailable):  # The backup is whole without this note.
                 await ledger.write(transactions.backed_up(LastBackup(began_at, first.version)))
             return _with_others(first, others)
@@ -117,7 +124,7 @@ async def _back_up_another(
         return None
     try:
         with (own_folder := folder.of_model(scope)).writing():
-            return await _back_up(own_ledger, own_blobs, own_folder, own_folder.listing(), newest, {})
+            return await _back_up(own_ledger, own_blobs, own_folder, own_folder.listing(), newest)
     except LayerfoldError:
         if scope in scopes.models(await ledger.read(records.MODELS)).deleted:
             return None
@@ -125,13 +132,18 @@ async def _back_up_another(
 
 
 async def _back_up(
-    ledger: Ledger, blobs: Blobs, folder: Folder, listing: Listing, newest: int | None, parts: dict[str, Part]
+    ledger: Ledger,
+    blobs: Blobs,
+    folder: Folder,
+    listing: Listing,
+    newest: int | None,
+    finish: Callable[[Index], Index] = lambda index: index,
 ) -> Summary:
     copier, index = _Copier(blobs, folder), await _read_ledger(ledger, newest)
     sequence = 1 + max((other.sequence for other in listing.indexes.values()), default=0)
     for _ in range(_ATTEMPTS):
         try:
-            done = await copier.copy(replace(index, sequence=sequence, models=parts))
+            done = await copier.copy(finish(replace(index, sequence=sequence)))
         except Missing:
             # Retention may have overtaken us. If nothing was dropped meanwhile, the file is lost.
             earlier, index = index, await _read_ledger(ledger, newest)

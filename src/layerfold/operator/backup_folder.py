@@ -63,6 +63,8 @@ class Index(Struct, frozen=True, kw_only=True):
     models: dict[str, Part] = {}
     """By name."""
     channels: dict[str, Channel] = {}
+    accounts: records.Models = msgspec.field(default_factory=records.Models)
+    """What all models had spent of privacy. Only the first model's index has it."""
 
 
 class Summary(Struct, frozen=True):
@@ -71,11 +73,19 @@ class Summary(Struct, frozen=True):
     versions_with_weights: int
     files: int
     size_bytes: int
+    other_models: tuple[str, ...] = ()
 
 
 def summary(path: Path, index: Index, size_bytes: int) -> Summary:
     with_weights = sum(entry.has_weights for entry in index.versions)
-    return Summary(str(path), index.versions[-1].ref.version, with_weights, len(index.files), size_bytes)
+    return Summary(
+        str(path),
+        index.versions[-1].ref.version,
+        with_weights,
+        len(index.files),
+        size_bytes,
+        tuple(index.models),
+    )
 
 
 class Listing(NamedTuple):

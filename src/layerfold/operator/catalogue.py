@@ -8,7 +8,7 @@ from layerfold.protocol.channels import Channel
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage import transactions
+from layerfold.storage import every_model, transactions
 from layerfold.storage.interfaces import Ledger, Snapshot
 
 _ATTEMPTS = 10
@@ -48,11 +48,17 @@ async def find_version(ledger: Ledger, version: int | None, released: bool = Fal
 
 async def set_operators(ledger: Ledger, operators: dict[str, str]) -> None:
     for _ in range(_ATTEMPTS):
-        snapshot = await ledger.read(records.ROUND, records.CONFIG, records.SECRETS)
-        config = snapshot.required(records.CONFIG, records.Config)
-        if config.operators == operators:
+        every = await every_model.read(ledger, records.ROUND, records.CONFIG, records.SECRETS)
+        current_round(every.cluster)
+        changes = {}
+        for scope, seen in every.having(records.ROUND).items():
+            config = seen.required(records.CONFIG, records.Config)
+            if config.operators != operators:
+                require_own_keys(
+                    operators, config.makers, seen.required(records.SECRETS, records.Secrets).keyring
+                )
+                changes[scope] = transactions.configure(seen, replace(config, operators=operators))
+        if not changes:
             return
-        secrets = snapshot.required(records.SECRETS, records.Secrets)
-        require_own_keys(operators, config.makers, secrets.keyring)
-        await ledger.write(transactions.configure(snapshot, replace(config, operators=operators)))
+        await every_model.write(ledger, every, changes)
     raise Unavailable("the cluster's settings kept changing: try again")

@@ -20,7 +20,7 @@ from layerfold.protocol.channels import Order, Standing
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import Manifest, Receipt, Release, ServerInfo, Unhonoured, VersionRef
-from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, Status
+from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, ModelRow, Overview, Status
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision, ReleasePrecision
@@ -60,7 +60,9 @@ class OperatorClient:
         model: str | None = None,
     ) -> None:
         """`model` is a name or an id. Without one, every call is about the cluster's first model."""
-        self._query = {"model": model} if model else {}
+        self._query = {} if model is None else {"model": model}
+        if model is not None:  # An unset shell variable must not stand for the first model.
+            model_ids.checked_name(model.partition(".")[0])
         self._urls, self._token, self._ssl_context = list(urls), token, ssl_context
         self._failover: Failover | None = None
         self._patience_s, self._timeout_s = patience_s, timeout_s
@@ -69,6 +71,13 @@ class OperatorClient:
 
     async def status(self, history: int = 50) -> Status:
         return await self._get(f"/v1/admin/status?history={history}", Status)
+
+    async def overview(self) -> Overview:
+        return await self._get("/v1/admin/models", Overview)
+
+    async def model_names(self) -> list[str]:
+        """Those that are served, and that the token allows. A maker's will do."""
+        return [one.name for one in await self._get("/v1/models", list[ModelRow]) if one.version is not None]
 
     async def is_public(self) -> bool:
         """Whether an aggregator says that phones on other machines can reach it. This needs no model."""
@@ -89,6 +98,9 @@ class OperatorClient:
 
     async def pause(self) -> None:
         await self._command("POST", "/v1/admin/pause")
+
+    async def pause_all(self) -> None:
+        await self._command("POST", "/v1/admin/models/pause")
 
     async def resume(self) -> None:
         await self._command("POST", "/v1/admin/resume")
@@ -168,12 +180,27 @@ class OperatorClient:
         message = {"version": version, "id": secrets.token_hex(8)}
         return (await self._order("POST", "/v1/admin/revert", dict[str, int], message))["version"]
 
+    async def adopt(self, version: int, copy: str, without_privacy: bool = False) -> int:
+        """The same for another model's version, which `copies.lend` has copied."""
+        message = {
+            "version": version,
+            "id": secrets.token_hex(8),
+            "copy": copy,
+            "without_privacy": without_privacy,
+        }
+        return (await self._order("POST", "/v1/admin/revert", dict[str, int], message))["version"]
+
     async def compare(
-        self, candidate: int, against: int, phones: int | None = None, precision: Precision = "average"
+        self,
+        candidate: int,
+        against: int,
+        phones: int | None = None,
+        precision: Precision = "average",
+        copy: str = "",
     ) -> Comparison:
         """Have some phones of the next round score both versions. `status` has the result."""
         message = {"candidate": candidate, "against": against, "phones": phones, "precision": precision}
-        return await self._order("POST", "/v1/admin/comparison", Comparison, message)
+        return await self._order("POST", "/v1/admin/comparison", Comparison, message | {"copy": copy})
 
     async def comparisons(self, version: int) -> list[ComparisonResult]:
         """Those of its weights, on either side and under any number. The newest first."""

@@ -92,7 +92,10 @@ def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
         raise LayerfoldError(records.UNFINISHED_RESCUE)
     if entry := snapshot.entries.get(records.ROUND):
         version = records.decode_round(entry.value).base.version
-        raise LayerfoldError(f"this cluster already has a model, at version {version}. Nothing was changed")
+        raise LayerfoldError(
+            f"this cluster already has a model, at version {version}. Nothing was changed. "
+            "`init --name` adds another"
+        )
 
 
 def _storage(snapshot: Snapshot) -> records.StorageMap:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.privacy.record import dearest
-from layerfold.protocol import records, scored
+from layerfold.protocol import model_ids, records, scored
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.names import version_file
 from layerfold.protocol.scores import RoundScores
@@ -99,6 +99,14 @@ async def versions(
         max([opened.number, *map(number_in, named | markers)]),
         any(entry_for(name).ref not in said for name in marked),
     )
+
+
+async def last_manifest(source: Holdings, scope: str) -> Manifest | None:
+    """The newest that can be read, but for copies of other models' versions."""
+    for name in sorted(await source.whole(await source.manifests()), key=number_in, reverse=True):
+        if model_ids.scope_of((manifest := decode_manifest(await source.get(name))).model or "") == scope:
+            return manifest
+    return None
 
 
 async def _read(source: Holdings, name: str) -> tuple[str, bytes]:

@@ -22,7 +22,8 @@ from layerfold.operator import catalogue, deployment, rekey
 from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, names, records, tokens
-from layerfold.storage import Cluster, connect, membership, transactions
+from layerfold.storage import Cluster, connect, every_model, membership, transactions
+from layerfold.storage.every_model import EveryModel
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 from layerfold.support import files
 from layerfold.trust import authority, keys, seal
@@ -37,6 +38,7 @@ class _Stopped(Struct, frozen=True):
     """Where the first step left the cluster."""
 
     round: int = 0
+    """The sum of all models' open rounds."""
     secrets_revision: int = 0
     authority: str = ""
     """A hash of the one that was to be replaced."""
@@ -81,16 +83,16 @@ async def replace_all(
             await asyncio.sleep(_POLL_S)
 
     async def stop_rounds(cluster: Cluster) -> _Stopped:
-        seen = await cluster.ledger.read(under(records.LIVE))
-        rekey.check_root(tokens.public_hex(root), *_records(seen), new_root=False)
+        every = await every_model.read(cluster.ledger, under(records.LIVE))
+        rekey.check_root(tokens.public_hex(root), *_records(every.cluster), new_root=False)
         nodes, found = await membership.survey(cluster)
         if silent := sorted(nodes.keys() - found.keys()):
             raise LayerfoldError(
                 f"no key was replaced, because {', '.join(silent)} does not answer, and every node must take "
                 "the new authority. Start it or run `layerfold nodes retire`, and then run this again"
             )
-        await _reseal(cluster.ledger, seen, seal.create_if_absent(notes / seal.FILE_NAME))
-        return _standing(seen, _authority(folder))
+        await _reseal(cluster.ledger, every, seal.create_if_absent(notes / seal.FILE_NAME))
+        return _standing(every, _authority(folder))
 
     async def replace_signing_keys(cluster: Cluster) -> keyring.Keyring | None:
         nodes, found = await membership.survey(cluster)
@@ -98,10 +100,11 @@ async def replace_all(
         done = {name for name, info in found.items() if info.serving or name not in voters}
         if behind := sorted(nodes.keys() - done):
             raise Unavailable(f"{', '.join(behind)} does not serve under the new authority")
-        seen = await cluster.ledger.read(under(records.LIVE))
-        if earlier and not (_records(seen)[0].paused and _standing(seen, earlier.authority) == earlier):
+        every = await every_model.read(cluster.ledger, under(records.LIVE))
+        is_paused = all(_records(seen)[0].paused for seen in every.having(records.ROUND).values())
+        if earlier and not (is_paused and _standing(every, earlier.authority) == earlier):
             return None
-        await _reseal(cluster.ledger, seen, notes / seal.FILE_NAME)  # The thief could write until now.
+        await _reseal(cluster.ledger, every, notes / seal.FILE_NAME)  # The thief could write until now.
         await catalogue.set_operators(cluster.ledger, keys.trusted(keys.load_key(key_path)))
         authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
         return await rekey.endorse(
@@ -135,8 +138,9 @@ def _authority(folder: Path) -> str:
     return names.digest(path.read_bytes()) if path.exists() and path.with_suffix(".key").exists() else "none"
 
 
-def _standing(seen: Snapshot, old_authority: str) -> _Stopped:
-    return _Stopped(catalogue.current_round(seen).number, seen.revision_of(records.SECRETS), old_authority)
+def _standing(every: EveryModel, old_authority: str) -> _Stopped:
+    rounds = sum(catalogue.current_round(seen).number for seen in every.having(records.ROUND).values())
+    return _Stopped(rounds, every.cluster.revision_of(records.SECRETS), old_authority)
 
 
 def _earlier_run(notes: Path, authority_now: str) -> _Stopped | None:
@@ -158,20 +162,25 @@ def _records(seen: Snapshot) -> tuple[records.Config, records.Secrets]:
     return seen.required(records.CONFIG, records.Config), seen.required(records.SECRETS, records.Secrets)
 
 
-async def _reseal(ledger: Ledger, seen: Snapshot, new_key: Path) -> None:
+async def _reseal(ledger: Ledger, every: EveryModel, new_key: Path) -> None:
     """Pause, and admit only aggregators with the new seal key, once no update rests on the old one."""
-    config, number = _records(seen)[0], catalogue.current_round(seen).number
-    fingerprint = seal.load(new_key).fingerprint
-    is_done = seen.decoded(records.SEAL, str) == fingerprint
-    has_updates = not is_done and bool(seen.decoded_under(records.SEQUENCE, int))
-    if has_updates:
-        lost_rounds.require_that_round_may_end(config.loss, config.settings.budget)
-    wanted = replace(config, paused=True, ended_round=number if has_updates else config.ended_round)
-    if wanted != config and not await ledger.write(transactions.configure(seen, wanted)):
+    fingerprint, pauses, seals, awaited = seal.load(new_key).fingerprint, {}, {}, []
+    for scope, seen in every.having(records.ROUND).items():
+        config, number = _records(seen)[0], catalogue.current_round(seen).number
+        wanted = replace(config, paused=True)
+        if seen.decoded(records.SEAL, str) != fingerprint:
+            seals[scope] = transactions.unseal(seen, fingerprint)
+            if seen.decoded_under(records.SEQUENCE, int):
+                lost_rounds.require_that_round_may_end(config.loss, config.settings.budget)
+                wanted = replace(wanted, ended_round=number)
+                awaited.append(every.open_round_of(scope))
+        if wanted != config:
+            pauses[scope] = transactions.configure(seen, wanted)
+    if not await every_model.write(ledger, every, pauses):
         raise Unavailable("the settings changed meanwhile")
-    if has_updates:
-        raise Unavailable(f"round {number} is not published yet")
-    if not is_done and not await ledger.write(transactions.unseal(seen, fingerprint)):
+    if awaited:
+        raise Unavailable(f"{awaited[0]} is not published yet")
+    if not await every_model.write(ledger, every, seals):
         raise Unavailable("the round moved on meanwhile")
 
 

@@ -31,15 +31,21 @@ def _scopes(seen: Snapshot) -> dict[str, str]:
 
 
 async def find(ledger: Ledger, name: str | None, or_lost: bool = False) -> str:
-    """The scope of that model. None is the first."""
+    """The scope of the model with that name or id. None is the first."""
     if name is None:
         return FIRST_SCOPE
     seen = await ledger.read(records.MODELS, records.ROUND)
     current_round(seen)
-    known = {its: scope for scope, its in scopes.models(seen).lost.items() if or_lost} | _scopes(seen)
-    if name not in known:
-        raise LayerfoldError(f"there is no model {name!r:.60}, only: {', '.join(known)}")
-    return known[name]
+    known = [
+        *_scopes(seen).items(),
+        *((its, scope) for scope, its in scopes.models(seen).lost.items() if or_lost),
+    ]
+    found = {model_ids.of(its, scope): scope for its, scope in known if name in (its, f"{its}.{scope}")}
+    if not found:
+        raise LayerfoldError(f"there is no model {name!r:.60}, only: {', '.join(dict(known))}")
+    if len(found) > 1:
+        raise LayerfoldError(f"a lost model is called {name} too, so write one of: {', '.join(found)}")
+    return found.popitem()[1]
 
 
 async def add(ledger: Ledger, name: str, scope: str | None = None) -> str:
@@ -71,7 +77,9 @@ async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
         if scope not in (*listed.scopes.values(), *listed.lost):
             raise LayerfoldError(f"no model that can be deleted has the scope {scope!r}")
         blobs.use(seen.required(records.STORAGE, records.StorageMap))
-        spent = await last_account(scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1])
+        spent = await _account(
+            scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1], is_ending=True
+        )
         shorter = replace(
             across_models.merged(listed, spent),
             scopes={name: other for name, other in listed.scopes.items() if other != scope},
@@ -82,8 +90,16 @@ async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
     raise Unavailable(CHANGING)
 
 
-async def last_account(own: Snapshot, blobs: Blobs) -> records.Models:
-    """Of a model that publishes no more."""
+async def accounts(ledger: Ledger, blobs: Blobs) -> records.Models:
+    """What every model has spent, deleted ones too. Empty for a cluster that has only ever had one."""
+    every = await every_model.read(ledger, records.ROUND, records.CONFIG)
+    if every.listed == records.Models():
+        return every.listed
+    found = [await _account(seen, scopes.of(ledger, blobs, scope)[1]) for scope, seen in every.seen.items()]
+    return across_models.merged(records.Models(), every.listed, *found)
+
+
+async def _account(own: Snapshot, blobs: Blobs, is_ending: bool = False) -> records.Models:
     if records.ROUND not in own.entries:
         return records.Models()
     opened, config = current_round(own), own.required(records.CONFIG, records.Config)
@@ -91,4 +107,14 @@ async def last_account(own: Snapshot, blobs: Blobs) -> records.Models:
         base = decode_manifest(await blobs.get(opened.base.manifest))
     except Missing:
         return across_models.unknown(every_model.name_in(own))
-    return across_models.account(base, across_models.at_its_end(base, opened, config))
+    return across_models.account(base, across_models.at_its_end(base, opened, config) if is_ending else 0.0)
+
+
+async def remember(ledger: Ledger, *known: records.Models) -> None:
+    """Take in what a ledger that has gone back may have forgotten of privacy."""
+    for _ in range(ATTEMPTS):
+        seen, listed = await read(ledger)
+        if (after := across_models.after_a_loss(across_models.merged(listed, *known))) == listed:
+            return
+        await ledger.write(transactions.models(seen, after))
+    raise Unavailable(CHANGING)

@@ -1,39 +1,95 @@
-"""Adds a model to a cluster that has one."""
+"""Gives a cluster a model, whether or not it has one."""
 
 import asyncio
+import contextlib
 import os
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Iterable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
-from layerfold.operator import models
+from layerfold.operator import kits, models
 from layerfold.operator.catalogue import current_round
+from layerfold.operator.copies import Source
 from layerfold.operator.first_round import first_records
-from layerfold.operator.initialise import write_version_0
-from layerfold.privacy import across_models, choice, worth
+from layerfold.operator.initialise import initialise, write_version_0
+from layerfold.privacy import accounting, across_models, choice, worth
 from layerfold.privacy.blinding import new_salt
 from layerfold.protocol import model_ids, records, weights
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.privacy import Budget, shown
 from layerfold.protocol.settings import check_seated
 from layerfold.storage import every_model, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
-
-WriteFiles = Callable[[Blobs, records.StorageMap], Awaitable[Manifest]]
-"""Stores all that version 0 names."""
 
 
 class ModelExists(LayerfoldError):
     """An earlier try may have added it, although it heard no answer."""
 
 
+class Loaded(NamedTuple):
+    ref: VersionRef
+    config: records.Config
+    notes: list[str]
+
+
+async def load(
+    ledger: Ledger,
+    blobs: Blobs,
+    name: str | None,
+    source: Checkpoint | Source,
+    config: records.Config,
+    named_keys: Iterable[tuple[str, str]],
+) -> Loaded:
+    """As the first model, or beside it. `named_keys` are makers' keys that it must trust."""
+    first, notes = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config), []
+    if first and name:
+        if unknown := [maker for maker, key in named_keys if key not in first.makers.get(maker, {}).values()]:
+            raise LayerfoldError(
+                f"all models share their makers: first run `layerfold makers add {unknown[0]} KEY`"
+            )
+        ref = await add_model(ledger, blobs, name, source, config)
+        own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
+        if isinstance(source, Source) and source.config and (kit := source.config.kit):
+            with contextlib.suppress(Missing):
+                await kits.publish(
+                    own_ledger, own_blobs, bytes(await source.read(blobs, kit.name)), kit.window
+                )
+        notes = _privacy_notes(await models.accounts(ledger, blobs), ref.model, config.settings.budget)
+    else:
+        assert isinstance(source, Checkpoint)
+        check_seated(config.settings, len(config.holders))
+        own_ledger, model = ledger, model_ids.of(name or "", "")
+        ref = await initialise(ledger, blobs, source, _held_unless_chosen(config), model=model)
+    return Loaded(
+        ref, (await own_ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config) or config, notes
+    )
+
+
+def _privacy_notes(known: records.Models, model: str, budget: Budget | None) -> list[str]:
+    if budget is None or not known.spent:
+        return []
+    spent, name = across_models.overall(known, budget.delta).epsilon_in_all, model_ids.name_of(model)
+    notes = [
+        f"This is no fresh budget for a phone that also takes part in other models, which together have "
+        f"spent epsilon {shown(spent)}. `layerfold status` adds them up."
+    ]
+    if rho := sum(rho for its, rho in across_models.of_namesakes(known, name).items() if its != model):
+        earlier = shown(accounting.epsilon_of(rho, budget.delta))
+        notes.append(
+            f"Earlier models called {name} spent epsilon {earlier}, which counts against this one's budget."
+        )
+    return notes
+
+
 async def add_model(
     ledger: Ledger,
     blobs: Blobs,
     name: str,
-    source: Checkpoint | WriteFiles,
+    source: Checkpoint | Source,
     config: records.Config,
     *,
     patience_s: float = 10.0,
@@ -45,12 +101,7 @@ async def add_model(
     if isinstance(source, Checkpoint):
         await asyncio.to_thread(source.check, config.settings.max_layers)
 
-    async def write_files(own: Blobs, storage: records.StorageMap) -> Manifest:
-        if isinstance(source, Checkpoint):
-            return await write_version_0(own, storage, source)
-        return await source(own, storage)
-
-    adding, deadline_s, conflicts = _Adding(ledger, blobs, name, write_files, config), None, 0
+    adding, deadline_s, conflicts = _Adding(ledger, blobs, name, source, config), None, 0
     while conflicts < models.ATTEMPTS:
         try:
             if ref := await adding.attempt():
@@ -69,16 +120,19 @@ def _shared_config(own: records.Config, first: records.Config) -> records.Config
         raise LayerfoldError("the cluster's keys may be old ones until `layerfold resume`, so run that first")
     check_seated(own.settings, len(first.holders))
     own = replace(own, makers=first.makers, operators=first.operators, holders=first.holders)
-    own = replace(own, is_public=own.is_public or first.is_public)
-    return choice.waiting(own) if own.is_public and own.privacy_choice == "none" else own
+    return _held_unless_chosen(replace(own, is_public=own.is_public or first.is_public))
+
+
+def _held_unless_chosen(config: records.Config) -> records.Config:
+    return choice.waiting(config) if config.is_public and config.privacy_choice == "none" else config
 
 
 class _Adding:
     def __init__(
-        self, ledger: Ledger, blobs: Blobs, name: str, write_files: WriteFiles, config: records.Config
+        self, ledger: Ledger, blobs: Blobs, name: str, source: Checkpoint | Source, config: records.Config
     ) -> None:
         self._ledger, self._blobs, self._name = ledger, blobs, name
-        self._write_files, self._config = write_files, config
+        self._source, self._config = source, config
         self._ticket_key, self._salt = os.urandom(32), new_salt()
         self._scope: str | None = None
         self._written: dict[int, Manifest] = {}
@@ -96,7 +150,7 @@ class _Adding:
         scope = self._scope
         own_secrets = scopes.key_in(scope, records.SECRETS)
         seen, listed = await models.read(
-            self._ledger, records.CONFIG, records.STORAGE, *{records.SECRETS, own_secrets}
+            self._ledger, records.CONFIG, records.STORAGE, records.SEAL, *{records.SECRETS, own_secrets}
         )
         if scope not in listed.every_scope:
             raise LayerfoldError(f"the model {self._name} was deleted while it was being added")
@@ -120,14 +174,14 @@ class _Adding:
 
     async def _stored(self, seen: Snapshot, scope: str, secrets: records.Secrets) -> Manifest:
         if (epoch := seen.revision_of(records.STORAGE)) not in self._written:
-            blobs = scopes.of(self._ledger, self._blobs, scope)[1]
+            blobs, source = scopes.of(self._ledger, self._blobs, scope)[1], self._source
             blobs.use(storage := seen.required(records.STORAGE, records.StorageMap))
+            if isinstance(source, Source):
+                written = await source.as_version_0(self._blobs, blobs, storage)
+            else:
+                written = await write_version_0(blobs, storage, source)
             manifest = across_models.carrying(
-                replace(
-                    await self._write_files(blobs, storage),
-                    salt=self._salt,
-                    model=model_ids.of(self._name, scope),
-                ),
+                replace(written, salt=self._salt, model=model_ids.of(self._name, scope)),
                 across_models.of_namesakes(scopes.models(seen), self._name),
             )
             ref, data = weights.sign_manifest(manifest, secrets)

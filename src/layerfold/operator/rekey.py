@@ -12,12 +12,14 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.catalogue import current_round
 from layerfold.protocol import keyring, numbering, records, tokens
+from layerfold.protocol.messages import SignedKeyring
+from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.privacy import Loss
-from layerfold.storage import paging, transactions
-from layerfold.storage.interfaces import Ledger
+from layerfold.storage import every_model, paging, scopes, transactions
+from layerfold.storage.interfaces import Ledger, Snapshot, Transaction
 from layerfold.support import files
 
-_ATTEMPTS = 10
+_ATTEMPTS = 30
 ClusterChoice = Callable[[str, bool], str]
 """Is given the cluster's id, and whether the root has vouched for it."""
 
@@ -28,6 +30,15 @@ def _public(private: bytes) -> str:
 
 def _is_known_replaced(secrets: records.Secrets, loss: Loss | None) -> bool:
     return loss is not None and loss.replaced_key == _public(secrets.manifest_key)
+
+
+def _records(seen: Snapshot) -> tuple[records.Secrets, Loss | None]:
+    return seen.required(records.SECRETS, records.Secrets), seen.required(records.CONFIG, records.Config).loss
+
+
+def were_replaced(every: every_model.EveryModel) -> bool:
+    """The models share their signing key, so what one's later versions show of it holds for all."""
+    return any(_is_known_replaced(*_records(seen)) for seen in every.having(records.SECRETS).values())
 
 
 def _gaps(
@@ -53,10 +64,14 @@ def _gaps(
 
 
 def with_new_keys(
-    secrets: records.Secrets, open_round: int, loss: Loss | None = None, listed: Collection[int] = ()
+    secrets: records.Secrets,
+    open_round: int,
+    loss: Loss | None = None,
+    listed: Collection[int] = (),
+    manifest_key: bytes = b"",
 ) -> records.Secrets:
     """The new key takes the rounds that the old one may not have had. `listed` has the ledger's versions."""
-    keys = {"ticket_key": os.urandom(32), "manifest_key": os.urandom(32)}
+    keys = {"ticket_key": os.urandom(32), "manifest_key": manifest_key or os.urandom(32)}
     ends = dict[int, bytes]()
     for own, last in _gaps(secrets, open_round, loss, listed):
         ends |= {own: secrets.manifest_key, last: keys["manifest_key"]}
@@ -76,6 +91,21 @@ def keyring_of(secrets: records.Secrets, authorities: str, number: int, open_rou
         ),
         authorities=authorities,
     )
+
+
+def with_model(
+    ring: keyring.Keyring, scope: str, secrets: records.Secrets, open_round: int
+) -> keyring.Keyring:
+    """A round has the first key that reaches it. A model's own lost rounds may need entries of their own."""
+    entries, place = list(ring.earlier_keys), 0
+    for old in (one for one in secrets.retired if one.last_round >= 0):
+        key = _public(old.manifest_key)
+        place = next((i for i in range(place, len(entries)) if entries[i].key == key), len(entries))
+        entry = entries[place] if place < len(entries) else keyring.EarlierKey(key, 0)
+        last_rounds = entry.last_rounds | {scope: min(old.last_round, open_round)}
+        entries[place : place + 1] = [replace(entry, last_rounds=last_rounds)]
+        place += 1
+    return replace(ring, earlier_keys=tuple(entries))
 
 
 def _next_number(secrets: records.Secrets, root_key: str) -> int:
@@ -151,30 +181,76 @@ async def endorse(
     cluster_from: ClusterChoice = lambda found, _: found,
 ) -> keyring.Keyring:
     for _ in range(_ATTEMPTS):
-        snapshot = await ledger.read(records.ROUND, records.SECRETS, records.CONFIG)
-        open_round = current_round(snapshot).number
-        secrets = snapshot.required(records.SECRETS, records.Secrets)
-        config = snapshot.required(records.CONFIG, records.Config)
-        root_key = tokens.public_hex(root)
-        check_root(root_key, config, secrets, new_root)
-        if new_keys:
-            listed = await paging.by_version(ledger) if secrets.may_be_replaced else {}
-            secrets = with_new_keys(secrets, open_round, config.loss, listed.keys())
-        elif _is_known_replaced(secrets, config.loss):
-            raise LayerfoldError(
-                "a later version or backup shows that these keys were replaced: run `layerfold keys replace`"
-            )
-        elif secrets.may_be_replaced and not never_leaked:
-            raise LayerfoldError(
-                "these keys came back with a backup or an old disk, and may have leaked and been replaced "
-                "since: run `layerfold keys replace`, which also endorses"
-            )
-        secrets = replace(secrets, may_be_replaced=False)
-        is_vouched = secrets.keyring is not None and keyring.is_of(secrets.keyring, root_key)
-        cluster = cluster_from(keyring.cluster_id(secrets.keyring, secrets.first_key), is_vouched)
-        ring = keyring_of(secrets, authorities, number_from(_next_number(secrets, root_key)), open_round)
+        every = await every_model.read(ledger, records.ROUND, records.SECRETS, records.CONFIG)
+        open_round, models = current_round(every.cluster).number, every.having(records.ROUND)
+        before, root_key = _records(every.cluster)[0], tokens.public_hex(root)
+        check_root(root_key, every.cluster.required(records.CONFIG, records.Config), before, new_root)
+        if not new_keys:
+            _require_unreplaced(every, never_leaked)
+        after, manifest_key = dict[str, records.Secrets](), os.urandom(32)
+        for scope, seen in models.items():
+            secrets, loss = _records(seen)
+            if new_keys:
+                own = scopes.ledger_of(ledger, scope)
+                listed = await paging.by_version(own) if secrets.may_be_replaced else {}
+                secrets = with_new_keys(
+                    secrets, current_round(seen).number, loss, listed.keys(), manifest_key
+                )
+            after[scope] = replace(secrets, may_be_replaced=False)
+        is_vouched = before.keyring is not None and keyring.is_of(before.keyring, root_key)
+        cluster = cluster_from(keyring.cluster_id(before.keyring, before.first_key), is_vouched)
+        ring = keyring_of(
+            after[FIRST_SCOPE], authorities, number_from(_next_number(before, root_key)), open_round
+        )
         ring = replace(ring, cluster=cluster)
-        signed = keyring.sign(ring, root)
-        if await ledger.write(transactions.keys(snapshot, replace(secrets, keyring=signed))):
+        for scope in filter(None, models):
+            ring = with_model(ring, scope, after[scope], current_round(models[scope]).number)
+        if await _store(ledger, every, after, keyring.sign(ring, root)):
             return ring
     raise Unavailable("the round kept changing: try again")
+
+
+def _require_unreplaced(every: every_model.EveryModel, never_leaked: bool) -> None:
+    if were_replaced(every):
+        raise LayerfoldError(
+            "a later version or backup shows that these keys were replaced: run `layerfold keys replace`"
+        )
+    if _records(every.cluster)[0].may_be_replaced and not never_leaked:
+        raise LayerfoldError(
+            "these keys came back with a backup or an old disk, and may have leaked and been replaced "
+            "since: run `layerfold keys replace`, which also endorses"
+        )
+
+
+async def _store(
+    ledger: Ledger, every: every_model.EveryModel, after: dict[str, records.Secrets], signed: SignedKeyring
+) -> bool:
+    """All keys change at once. If so many copies of the keyring do not fit beside them, those follow."""
+
+    def change(holders: Collection[str]) -> Transaction:
+        own = {
+            scope: replace(one, keyring=signed if scope in holders else None) for scope, one in after.items()
+        }
+        return every.as_one({scope: transactions.keys(every.seen[scope], one) for scope, one in own.items()})
+
+    if every_model.fits(whole := change(after)):
+        return bool(await ledger.write(whole))
+    if not await ledger.write(change([FIRST_SCOPE])):
+        return False
+    for own in (scopes.ledger_of(ledger, scope) for scope in after if scope):
+        try:
+            await _give_keyring(own, signed)
+        except Unavailable as error:
+            raise Unavailable(
+                f"{error}. Some models lack the keyring: run `layerfold keys endorse`"
+            ) from None
+    return True
+
+
+async def _give_keyring(ledger: Ledger, signed: SignedKeyring) -> None:
+    for _ in range(_ATTEMPTS):
+        seen = await ledger.read(records.ROUND, records.SECRETS)
+        if (secrets := seen.decoded(records.SECRETS, records.Secrets)) is None or secrets.keyring:
+            return
+        await ledger.write(transactions.keys(seen, replace(secrets, keyring=signed)))
+    raise Unavailable("the round kept changing")

@@ -11,8 +11,18 @@ from layerfold.operator import score_report, shipping_report
 from layerfold.operator.survey import Outage
 from layerfold.operator.tables import table
 from layerfold.protocol.layout import Layout, TensorSpec
-from layerfold.protocol.operator import AggregatorHealth, HolderHealth, NodeHealth, Status, VersionSummary
+from layerfold.protocol.operator import (
+    AggregatorHealth,
+    HolderHealth,
+    ModelRow,
+    NodeHealth,
+    OverallPrivacy,
+    Overview,
+    Status,
+    VersionSummary,
+)
 from layerfold.protocol.privacy import shown
+from layerfold.protocol.records import MOST_MODELS
 
 _BAR_CELLS = 30
 _FAILURES_SHOWN = 12
@@ -37,10 +47,47 @@ def layout_lines(layout: Layout, assets: Iterable[str]) -> list[str]:
     return [*lines, f"Other files, which phones can download: {', '.join(assets) or 'none'}"]
 
 
+def overview_lines(overview: Overview) -> list[str]:
+    rows = [
+        [
+            one.id if one.state == "lost" else one.name,
+            one.state,
+            *("" if number is None else str(number) for number in (one.version, one.released)),
+            shipping_report.utc(one.published_at) if one.published_at else "",
+            _epsilon(one),
+            "on" * one.has_masks,
+        ]
+        for one in overview.models
+    ]
+    lines = table(["Model", "State", "Version", "Release", "Published (UTC)", "Epsilon", "Masks"], rows)
+    return [*lines, *(overall_lines(overview.privacy) if overview.privacy else [])]
+
+
+def _epsilon(model: ModelRow) -> str:
+    if model.budget is None:
+        return "" if model.version is None else "off"
+    return f"{'?' if model.epsilon is None else shown(model.epsilon)} of {model.budget:g}"
+
+
+def overall_lines(spent: OverallPrivacy) -> list[str]:
+    if not spent.epsilon_in_all:
+        return []
+    allowed = "every model" if spent.most_allowed >= MOST_MODELS else f"{spent.most_allowed} of them"
+    return [
+        f"Across models, deleted ones included, a phone has spent at most epsilon {shown(spent.epsilon)} at "
+        f"delta {spent.delta:g}, since tokens have allowed {allowed}.",
+        *[f"One that took part in all has spent {shown(spent.epsilon_in_all)}."]
+        * (spent.epsilon_in_all > spent.epsilon),
+        *[f"That leaves out the rounds without privacy of: {', '.join(spent.unprotected)}."]
+        * bool(spent.unprotected),
+    ]
+
+
 def status_lines(status: Status) -> list[str]:
     current, settings = status.round, status.round.settings
     release = status.release
     lines = [
+        *([*overview_lines(status.overview), "", f"Model {status.model}"] if status.overview else []),
         f"Version {status.version}"
         + (f" (release {release.number} is version {release.target.version})" if release else ""),
         f"Round {current.number} is {current.phase}{', paused' if status.paused else ''}: "
@@ -154,6 +201,8 @@ def _role(aggregator: AggregatorHealth) -> str:
 
 
 def _layers_at_quorum(version: VersionSummary) -> str:
+    if version.taken_from:
+        return f"from {version.taken_from}"
     if version.reverted_to is not None:
         return f"revert to {version.reverted_to}"
     reached = sum(count >= version.quorum for count in version.by_layer)

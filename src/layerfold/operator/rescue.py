@@ -17,8 +17,8 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import forgotten
 from layerfold.operator.catalogue import current_round, makers_channels, shipping
 from layerfold.operator.restore import renumbered
-from layerfold.privacy import lost_rounds, worth
-from layerfold.protocol import channels, names, numbering, receipt_table, records, scored, tokens
+from layerfold.privacy import across_models, lost_rounds, worth
+from layerfold.protocol import channels, model_ids, names, numbering, receipt_table, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
@@ -27,10 +27,14 @@ from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
 from layerfold.storage.garbage import number_in
-from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
 from layerfold.trust.keys import trusted
 from layerfold.trust.seal import new_salt
 
+REPLACED_KEY = (
+    "the ledger's signing key has been replaced since, so it may have leaked, and phones refuse it: "
+    "first run `layerfold keys replace ROOT_KEY`"
+)
 _ATTEMPTS = 10
 _PATIENCE_S = 120.0
 _KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS, *listing.KEYS
@@ -78,7 +82,7 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
     """Try the next model that is waiting, if any. The first goes last, and with it the rescue ends."""
     listed = scopes.models(every := await cluster.ledger.read(records.MODELS, records.RESCUE))
     rescue = every.required(records.RESCUE, records.Rescue)
-    for name, scope in () if rescue.is_finished else listed.scopes.items():
+    for scope in () if rescue.is_finished else listed.scopes.values():
         ledger, blobs = scopes.of(cluster.ledger, cluster.blobs, scope)
         seen = await ledger.read(*_KEYS, records.RESCUED)
         if seen.revision_of(records.RESCUE) != every.revision_of(records.RESCUE):
@@ -89,11 +93,35 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
         try:
             await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark})
         except forgotten.NothingWhole:  # It may have been deleted since, and must not hold up the others.
-            others = {other: its for other, its in listed.scopes.items() if other != name}
-            shorter = replace(listed, scopes=others, lost=listed.lost | {scope: name})
-            await cluster.ledger.write(transactions.models(every, shorter))
+            config = seen.decoded(records.CONFIG, records.Config)
+            await cluster.ledger.write(
+                transactions.models(every, await _with_lost(listed, scope, source, config))
+            )
         return True
-    return False
+    if rescue.is_finished:
+        return False
+    after, known = across_models.after_a_loss(listed), {*listed.every_scope, *listed.deleted, *listed.lost}
+    for scope in (
+        await salvage.Witnesses.of(cluster, lost)
+    ).scopes() - known:  # added after this ledger's time
+        after = await _with_lost(after, scope, await salvage.Witnesses.of(cluster, lost, scope), None)
+    if after != listed:
+        await cluster.ledger.write(transactions.models(every, after))
+    return after != listed
+
+
+async def _with_lost(
+    listed: records.Models, scope: str, source: forgotten.Holdings, config: records.Config | None
+) -> records.Models:
+    """Nobody is asked how far its lost rounds got, so its whole budget counts as spent."""
+    last = await forgotten.last_manifest(source, scope)
+    name = {its: name for name, its in listed.scopes.items()}.get(scope, scope)
+    budget, account = config.settings.budget if config else None, across_models.unknown(name)
+    if last:
+        name, period = model_ids.name_of(last.model or ""), last.privacy.period if last.privacy else None
+        account = across_models.account(last, across_models.all_of(budget, period.budget if period else None))
+    others = {other: its for other, its in listed.scopes.items() if its != scope}
+    return replace(across_models.merged(listed, account), scopes=others, lost=listed.lost | {scope: name})
 
 
 async def finish(
@@ -240,55 +268,58 @@ def _round_after(entry: records.VersionEntry, opened: records.Round, config: rec
 
 
 async def settle(ledger: Ledger, blobs: Blobs, word: lost_rounds.Word) -> Settlement | None:
-    """End the open round, so that its version records the cost. None if nothing needs recording.
-
-    The numbers first skip ahead if the operator knows of a higher one, as after a wrong clock.
-    """
+    """Of one model."""
     for _ in range(_ATTEMPTS):
-        seen = await ledger.read(*_KEYS)
-        if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
-            raise LayerfoldError(records.UNFINISHED_RESCUE)
-        opened = current_round(seen)
-        config = seen.required(records.CONFIG, records.Config)
-        if config.loss is None or config.loss.settlement:
-            raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
-        loss, latest, said = config.loss, opened.base.version, word.last_version or 0
-        if config.holders and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
-            raise LayerfoldError(
-                "not resumed: key holders have seats, so masks may have been switched on since. Run "
-                "`layerfold settings --set masks.bits=8` first, or add --without-masks"
-            )
-        is_bare = bool(config.settings.masking and not opened.settings.masking)
-        if skips := loss.repeats_numbers or said > latest or is_bare:
-            latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
-        known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
-        paid = lost_rounds.settle(
-            loss, known, word, latest + 1, opened.settings.budget, config.settings.budget
-        )
-        secrets = seen.required(records.SECRETS, records.Secrets)
-        if loss.replaced_key == _manifest_key(secrets):
-            raise LayerfoldError(
-                "the ledger's signing key has been replaced since, so it may have leaked, and phones refuse "
-                "it: first run `layerfold keys replace ROOT_KEY`"
-            )
-        if config.is_public and (why := worth.refusal(config.settings, known.privacy, known.layout)):
-            raise LayerfoldError(f"not resumed: first mend this with `layerfold settings`. {why}")
-        after = replace(config, loss=None)
-        if paid:
-            settled = replace(loss, settlement=paid, repeats_numbers=False)
-            after = replace(config, loss=settled, ended_round=paid.round)
-        if skips:
-            base = decode_manifest(await blobs.get(opened.base.manifest))
-            entry = await _store(blobs, seen, opened.base, base, base, latest)
-            entry = await _with_dropped(ledger, blobs, seen, entry)
-            after = replace(after, release_floor=max(latest, config.release_floor))
-            secrets = secrets.lost(opened.number, latest, loss)
-            # Phones refuse a release whose number is below one that they have seen.
-            release = replace(shipping(seen), number=max(latest, shipping(seen).number))
-            more = {records.SECRETS: json.encode(secrets), records.RELEASE: json.encode(release)}
-            transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, more)
-        else:
-            transaction = transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
+        paid, transaction = await settlement(ledger, blobs, word)
         if await ledger.write(transaction):
             return paid
     raise Unavailable("the cluster's settings kept changing: try again")
+
+
+async def settlement(
+    ledger: Ledger, blobs: Blobs, word: lost_rounds.Word
+) -> tuple[Settlement | None, Transaction]:
+    """It ends the open round, so that its version records the cost. None if nothing needs recording.
+
+    The numbers first skip ahead if the operator knows of a higher one, as after a wrong clock.
+    """
+    seen = await ledger.read(*_KEYS)
+    if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
+        raise LayerfoldError(records.UNFINISHED_RESCUE)
+    opened = current_round(seen)
+    config = seen.required(records.CONFIG, records.Config)
+    if config.loss is None or config.loss.settlement:
+        raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
+    loss, latest, said = config.loss, opened.base.version, word.last_version or 0
+    if config.holders and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
+        raise LayerfoldError(
+            "not resumed: key holders have seats, so masks may have been switched on since. Run "
+            "`layerfold settings --set masks.bits=8` first, or add --without-masks"
+        )
+    is_bare = bool(config.settings.masking and not opened.settings.masking)
+    if skips := loss.repeats_numbers or said > latest or is_bare:
+        latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
+    known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
+    paid = lost_rounds.settle(loss, known, word, latest + 1, opened.settings.budget, config.settings.budget)
+    secrets = seen.required(records.SECRETS, records.Secrets)
+    if loss.replaced_key == _manifest_key(secrets):
+        raise LayerfoldError(REPLACED_KEY)
+    if config.is_public and (why := worth.refusal(config.settings, known.privacy, known.layout)):
+        raise LayerfoldError(f"not resumed: first mend this with `layerfold settings`. {why}")
+    after = replace(config, loss=None)
+    if paid:
+        settled = replace(loss, settlement=paid, repeats_numbers=False)
+        after = replace(config, loss=settled, ended_round=paid.round)
+    if skips:
+        base = decode_manifest(await blobs.get(opened.base.manifest))
+        entry = await _store(blobs, seen, opened.base, base, base, latest)
+        entry = await _with_dropped(ledger, blobs, seen, entry)
+        after = replace(after, release_floor=max(latest, config.release_floor))
+        secrets = secrets.lost(opened.number, latest, loss)
+        # Phones refuse a release whose number is below one that they have seen.
+        release = replace(shipping(seen), number=max(latest, shipping(seen).number))
+        more = {records.SECRETS: json.encode(secrets), records.RELEASE: json.encode(release)}
+        transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, more)
+    else:
+        transaction = transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
+    return paid, transaction

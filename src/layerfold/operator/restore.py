@@ -6,7 +6,7 @@ import os
 import time
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import json
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
@@ -87,6 +87,8 @@ def restored_settings(backup: Backup) -> RoundSettings:
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
     """The same weights, as the version after `ref`. `known` has the privacy account."""
     spent, manifest = record.after_restore(manifest, known), replace(manifest, salt=new_salt())
+    inherited = dict.fromkeys(manifest.inherited or (), 0.0) | (known.inherited or {})
+    manifest = replace(manifest, inherited=inherited or UNSET, taken_from=UNSET)
     return replace(
         manifest, version=number, previous=ref.manifest, round=None, reverted_to=None, privacy=spent
     )
@@ -115,10 +117,11 @@ async def restore(
     for name, model in backup.models.items():
         own = scopes.of(ledger, blobs, await models.add(ledger, name, backup.index.models[name].scope))
         if not await _is_restored(own[0], name, model):
-            ref = await _restore_one(*own, model, operator_key, above, patience_s)
+            ref = await _restore_one(*own, model, backup, operator_key, above, patience_s)
             with contextlib.suppress(OSError):  # A backup may be read-only.
                 model.folder.note("restored", ref.version)
-    return await _restore_one(ledger, blobs, backup, operator_key, above, patience_s)
+    await models.remember(ledger, *(index.accounts for index in backup.of_this_cluster()))
+    return await _restore_one(ledger, blobs, backup, backup, operator_key, above, patience_s)
 
 
 async def _is_restored(ledger: Ledger, name: str, model: Backup) -> bool:
@@ -135,10 +138,12 @@ async def _restore_one(
     ledger: Ledger,
     blobs: Blobs,
     backup: Backup,
+    first: Backup,
     operator_key: Ed25519PrivateKey,
     above: int | None,
     patience_s: float,
 ) -> VersionRef:
+    """The `first` model was copied last, so its makers and holders are the newest."""
     index = backup.index
     number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
     known, loss = _lost_rounds(backup)
@@ -161,7 +166,8 @@ async def _restore_one(
         replace(
             index.config,
             settings=restored_settings(backup),
-            holders=backup.of_this_cluster()[-1].config.holders,
+            makers=first.index.config.makers,
+            holders=first.of_this_cluster()[-1].config.holders,
             paused=True,
             loss=replace(loss, manifest=ref.manifest),
             revert=index.config.revert and index.config.revert.up_to(latest.version),

@@ -66,7 +66,7 @@ def rise_line(rise: Rise) -> str:
 def headline(result: ComparisonResult, maker: str | None = None) -> str:
     """With a `maker`, the result is only its own part."""
     asked = result.comparison
-    new, old = asked.candidate.version, asked.against.version
+    new, old = asked.label(asked.candidate), asked.label(asked.against)
     if result.unreadable:
         return f"Round {asked.round} compared version {new} with {old}, and the result cannot be read."
     if result.verdict is None:

@@ -10,13 +10,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import catalogue
+from layerfold.operator import catalogue, models
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol import records
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.reasons import Refusal
-from layerfold.storage import connect, outage
+from layerfold.storage import connect, outage, scopes
 from layerfold.storage.interfaces import Ledger, Snapshot
 from layerfold.support import tls
 
@@ -34,11 +34,11 @@ class Outage(Struct, frozen=True):
     stalled: bool = True
 
 
-async def diagnose(settings: OperatorSettings, history: int) -> Status | Outage:
+async def diagnose(settings: OperatorSettings, history: int, name: str | None = None) -> Status | Outage:
     # In an outage both questions run into their time limits, so they are asked together.
-    storage = asyncio.create_task(_ask_storage(settings))
+    storage = asyncio.create_task(_ask_storage(settings, name))
     try:
-        status, problems = await _ask_aggregators(settings, history)
+        status, problems = await _ask_aggregators(settings, history, name)
         if status:
             return replace(status, warnings=list(dict.fromkeys([*status.warnings, *problems])))
         (why, version), health = await storage
@@ -54,12 +54,14 @@ async def diagnose(settings: OperatorSettings, history: int) -> Status | Outage:
         await asyncio.gather(storage, return_exceptions=True)
 
 
-async def _ask_aggregators(settings: OperatorSettings, history: int) -> tuple[Status | None, list[str]]:
+async def _ask_aggregators(
+    settings: OperatorSettings, history: int, name: str | None
+) -> tuple[Status | None, list[str]]:
     """Asks all of them: one that is down is missing from the others' status, and is worth a warning."""
     token, context = settings.operator_token(), settings.ssl_context()
 
     clients = {
-        url: OperatorClient([url], token, context, patience_s=0, timeout_s=_ANSWER_S)
+        url: OperatorClient([url], token, context, patience_s=0, timeout_s=_ANSWER_S, model=name)
         for url in settings.aggregators
     }
     answers = await _enough_answers(clients, history)
@@ -151,21 +153,24 @@ def _partial_views(statuses: Sequence[Status]) -> Iterator[str]:
             yield outage.one_is_cut_off(status.answered_by, missed)
 
 
-async def _ask_storage(settings: OperatorSettings) -> tuple[tuple[str, int | None], list[NodeHealth]]:
+async def _ask_storage(
+    settings: OperatorSettings, name: str | None
+) -> tuple[tuple[str, int | None], list[NodeHealth]]:
     if not settings.storage:
         return ("No aggregator gives a status, and these settings name no storage node.", None), []
     async with connect(settings.storage, settings.cluster_tls) as cluster:
-        snapshot, health = await asyncio.gather(_read(cluster.ledger), cluster.blobs.health())
+        snapshot, health = await asyncio.gather(_read(cluster.ledger, name), cluster.blobs.health())
     if snapshot is None:
         return (outage.no_ledger(health), None), health
     why, version = _explain(snapshot)
     return (outage.cannot_store(health) or why, version), health
 
 
-async def _read(ledger: Ledger) -> Snapshot | None:
+async def _read(ledger: Ledger, name: str | None) -> Snapshot | None:
     with contextlib.suppress(Unavailable, TimeoutError):
         async with asyncio.timeout(_ANSWER_S):
-            return await ledger.read(records.ROUND, records.RESTORE)
+            own = scopes.ledger_of(ledger, await models.find(ledger, name))
+            return await own.read(records.ROUND, records.RESTORE)
     return None
 
 

@@ -5,17 +5,18 @@ first so many, so of two versions' parts for one model the larger covers both. P
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from layerfold.errors import LayerfoldError
 from layerfold.privacy import accounting, choice, record
 from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import OverallPrivacy
-from layerfold.protocol.privacy import DEFAULT_DELTA, Budget
-from layerfold.protocol.records import Config, Models, Round
+from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, shown
+from layerfold.protocol.records import MOST_MODELS, Config, Models, Round
 
 Parts = dict[str, float]
 """A model's id -> the rho of its own rounds."""
@@ -36,18 +37,22 @@ def parts_of(manifest: Manifest, at_least: float = 0.0) -> Parts:
     return inherited | {manifest.model or "": own if own > whole * _ROUNDING else 0.0}
 
 
-def after_a_round(base: Manifest, budget: Budget | None) -> float:
+def _after_a_round(base: Manifest, budget: Budget | None) -> float:
     """The most that is spent once the round after `base` has let anything out."""
     period = budget and accounting.plan(budget, base.privacy, base.layout, base.version + 1)
     return max(_rho(base), period.rho_before) + accounting.round_rho(period) if period else _rho(base)
 
 
+def all_of(*budgets: Budget | None) -> float:
+    """What a model is taken to have spent if nobody has said how far its lost rounds got."""
+    return max((accounting.rho_of(one.epsilon, one.delta) for one in budgets if one), default=0.0)
+
+
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
     """The most that a model can have spent, if it is deleted now."""
     if config.loss and not choice.is_about_choice(config.loss):  # Its lost rounds are not paid for.
-        budgets = config.loss.open_budget, config.loss.next_budget, config.settings.budget
-        return max([_rho(base), *(accounting.rho_of(one.epsilon, one.delta) for one in budgets if one)])
-    return after_a_round(base, opened.settings.budget if opened.phase == "sealed" else None)
+        return all_of(config.loss.open_budget, config.loss.next_budget, config.settings.budget)
+    return _after_a_round(base, opened.settings.budget if opened.phase == "sealed" else None)
 
 
 def merged(listed: Models, *others: Models) -> Models:
@@ -71,6 +76,11 @@ def unknown(name: str) -> Models:
     return Models(unprotected=(name,))
 
 
+def after_a_loss(listed: Models) -> Models:
+    """A ledger that has gone back may have forgotten a wider token."""
+    return replace(listed, most_allowed=MOST_MODELS) if listed != Models() else listed
+
+
 def of_namesakes(listed: Models, name: str) -> Parts:
     """A token that allowed those allows a new model of their name, so that begins with what they spent."""
     return {model: rho for model, rho in listed.spent.items() if model_ids.name_of(model) == name}
@@ -87,6 +97,38 @@ def carrying(manifest: Manifest, parts: Parts, delta: float = DEFAULT_DELTA) -> 
         spent = replace(risen, unprotected=record.unprotected(manifest), salt=spent.salt if spent else "")
     inherited = {model: rho for model, rho in after.items() if model != own}
     return replace(manifest, privacy=spent, inherited=inherited or UNSET)
+
+
+def adopting(manifest: Manifest, source: Manifest) -> Manifest:
+    """With the account that it has once its weights are those of another model's version."""
+    after = carrying(manifest, parts_of(source), source.privacy.delta if source.privacy else DEFAULT_DELTA)
+    return replace(after, privacy=record.after_adoption(after.privacy, manifest.version, source))
+
+
+def require_affordable(
+    base: Manifest,
+    source: Manifest,
+    budgets: Iterable[Budget | None],
+    without_privacy: bool,
+    unspared: Budget | None = None,
+) -> None:
+    """Invitations have promised phones that the model never spends more than its budget.
+
+    `unspared` is the open round's, if that is paid for although it is not applied.
+    """
+    rise = _rho(carrying(base, parts_of(source))) - _rho(base)
+    rho = _after_a_round(base, unspared) + rise
+    for budget in filter(None, budgets):
+        if record.unprotected(source) and not without_privacy:
+            raise LayerfoldError(
+                "those weights had rounds without privacy, and this model has a budget. "
+                "To take them all the same, pass --without-privacy"
+            )
+        if rise and rho > accounting.rho_of(budget.epsilon, budget.delta):
+            raise LayerfoldError(
+                f"with those weights this model would have spent epsilon "
+                f"{shown(accounting.epsilon_of(rho, budget.delta))}, over its budget of {budget.epsilon:g}"
+            )
 
 
 def overall(known: Models, delta: float) -> OverallPrivacy:

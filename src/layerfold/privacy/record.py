@@ -59,3 +59,12 @@ def after_restore(restored: Manifest, known: Manifest) -> Spending | None:
     return spent and _listing(
         replace(spent, private_since=since, turns=()), unprotected(restored), unprotected(known)
     )
+
+
+def after_adoption(spent: Spending | None, number: int, source: Manifest) -> Spending | None:
+    """Version `number` takes another model's weights, and stands for any of its rounds without privacy."""
+    return (
+        _listing(spent, spent.unprotected or (), ((number, number),))
+        if spent and unprotected(source)
+        else spent
+    )

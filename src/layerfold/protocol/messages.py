@@ -68,6 +68,16 @@ class VersionRef(Struct, frozen=True, omit_defaults=True):
     """As in the manifest, which alone vouches for it."""
 
 
+class Origin(Struct, frozen=True):
+    """A version of another model."""
+
+    model: str
+    version: int
+
+    def __str__(self) -> str:
+        return f"{name_of(self.model)}:{self.version}"
+
+
 ComeBackReason = Literal["not_sampled", "already_counted", "maker_full", "round_closing", "paused"]
 
 
@@ -287,6 +297,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """None for a version that was loaded or restored, not trained."""
     reverted_to: int | None = None
     """Set if an operator had this version take that one's weights. Its round then applied no layer."""
+    taken_from: Origin | UnsetType = UNSET
+    """The same, if the weights were another model's."""
     privacy: Spending | None = None
     """None until the first private round."""
     salt: str = ""

@@ -2,9 +2,10 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
-from layerfold.protocol.messages import Release
+from layerfold.protocol.messages import Origin, Release
+from layerfold.protocol.model_ids import UNNAMED
 from layerfold.protocol.privacy import Spending
 from layerfold.protocol.scores import ComparisonResult, Rise, Trend, VersionScores
 from layerfold.protocol.scores import Score as Score
@@ -106,6 +107,8 @@ class Reverted(Struct, frozen=True):
     version: int
     reverted_to: int
     at: float
+    taken_from: Origin | UnsetType = UNSET
+    """Set if that was another model's version."""
 
 
 class RoundStatus(Struct, frozen=True, kw_only=True):
@@ -136,6 +139,7 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     first_layer: int = 0
     evaluation: Evaluation | None
     reverted_to: int | None = None
+    taken_from: Origin | None = None
     rates: list[float] = []
     """What the optimiser stepped each layer with. 0 for a layer that carried over."""
     new_bytes: int = 0
@@ -172,7 +176,31 @@ class OverallPrivacy(Struct, frozen=True, kw_only=True):
     """The models that had, or may have had, rounds without privacy. No figure covers those rounds."""
 
 
+class ModelRow(Struct, frozen=True):
+    name: str
+    id: str
+    state: Literal["training", "paused", "waiting", "unfinished", "lost"]
+    """It waits for a privacy choice, or for a word on lost rounds. The last two have nothing below."""
+    version: int | None = None
+    published_at: float | None = None
+    released: int | None = None
+    """To every phone, or to those of the maker that asks."""
+    has_masks: bool = False
+    budget: float | None = None
+    epsilon: float | None = None
+    """What it has spent. Only an `Overview` has this."""
+
+
+class Overview(Struct, frozen=True):
+    models: list[ModelRow]
+    privacy: OverallPrivacy | None
+    """None if a manifest cannot be read now, or if the token is only for some models."""
+
+
 class Status(Struct, frozen=True, kw_only=True):
+    model: str = UNNAMED
+    overview: Overview | None = None
+    """None if the cluster has never had another model."""
     version: int
     layers: list[str]
     round: RoundStatus

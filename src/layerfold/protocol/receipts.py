@@ -11,7 +11,7 @@ import msgspec
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import model_ids, names
 from layerfold.protocol.keyring import Keyring, is_signed
-from layerfold.protocol.messages import Receipt, SignedKeyring
+from layerfold.protocol.messages import Origin, Receipt, SignedKeyring
 from layerfold.protocol.weights import decode_manifest
 
 
@@ -84,6 +84,8 @@ class Findings(msgspec.Struct, frozen=True, kw_only=True):
     """The round's updates were counted and not applied, since it published this version's weights again."""
     dropped: list[str] = []
     """Phones in the record with a layer in a masked bucket that was not applied."""
+    taken_from: Origin | None = None
+    """As `reverted_to`, for another model's version."""
 
 
 def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
@@ -124,5 +126,6 @@ def check(proof: Proof, held: Sequence[Receipt], keyring: Keyring) -> Findings:
         lost_layers=sorted(lost),
         in_doubt=sorted(signed[text] for text in signed.keys() & recorded & exposed),
         reverted_to=manifest.reverted_to,
+        taken_from=manifest.taken_from or None,
         dropped=sorted(signed[text] for text in signed.keys() & recorded & dropped),
     )

@@ -207,6 +207,9 @@ def is_being_rescued(rescue: Rescue | None) -> bool:
     return rescue is not None and not rescue.is_finished
 
 
+COPY_IS_LATE = "the round that those files were copied for is over"
+
+
 class Revert(Struct, frozen=True):
     """An operator's word that `round` publishes the weights of `target`. It says nothing to later rounds."""
 
@@ -214,6 +217,7 @@ class Revert(Struct, frozen=True):
     """Chosen by the caller, so that a retry does not revert a second round."""
     round: int
     target: VersionRef
+    """If it is another model's, its manifest is that of a copy, whose files are named for `round`."""
     last: tuple[Reverted, ...] = ()
     """The last few, ending with this one, for operators to see."""
 

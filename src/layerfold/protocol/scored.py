@@ -15,7 +15,12 @@ from layerfold.protocol.scores import Comparison, ComparisonResult
 
 def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
     """With that comparison among its own, if it was the candidate."""
-    if asked is None or asked.candidate.version != entry.ref.version or asked in entry.comparisons:
+    if (
+        asked is None
+        or asked.guest
+        or asked.candidate.version != entry.ref.version
+        or asked in entry.comparisons
+    ):
         return entry
     return replace(entry, comparisons=tuple(sorted((*entry.comparisons, asked), key=lambda one: one.round)))
 
@@ -34,6 +39,7 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
     """Those that keep weights or receipts, or the scores of weights that are kept. `last` is the config's."""
     kept = {version for version, entry in entries.items() if entry.has_weights or entry.has_receipts}
     kept |= {version + 1 for version in kept}
+    kept |= {last.round} if last and last.guest else set()
     shippable = {entry.first_version for entry in entries.values() if entry.has_weights}
     # An entry of release 0.3.0 may have the weights of any version up to its own.
     old = (version for version, entry in entries.items() if entry.has_weights and entry.first_version is None)

@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
-from layerfold.protocol.messages import VersionRef
+from layerfold.protocol.messages import Origin, VersionRef
 from layerfold.protocol.recipe import Precision
 
 MAX_LOSS = 30.0
@@ -167,7 +167,11 @@ class Rise(Struct, frozen=True):
     best_version: int
 
 
-class Comparison(Struct, frozen=True):
+GUEST = "guest.0000000000000000"
+"""The model that the copy of another model's version names, so that it can pass for a version of none."""
+
+
+class Comparison(Struct, frozen=True, omit_defaults=True):
     """An operator's word that some phones of `round` score two versions. It says nothing to later rounds."""
 
     round: int
@@ -176,6 +180,11 @@ class Comparison(Struct, frozen=True):
     phones: int
     """How many of each maker are asked."""
     precision: Precision
+    guest: Origin | None = None
+    """What the side whose model is `GUEST` is a copy of. Its own number only tells it from the other side."""
+
+    def label(self, side: VersionRef) -> str:
+        return str(self.guest if side.model == GUEST else side.version)
 
 
 Verdict = Literal["better", "worse", "unclear"]

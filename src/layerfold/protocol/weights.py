@@ -9,8 +9,9 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
-from layerfold.protocol import codes, formats, names, tensors
-from layerfold.protocol.layout import Layer
+from layerfold.errors import LayerfoldError
+from layerfold.protocol import codes, formats, model_ids, names, tensors
+from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import MANIFEST_FORMAT, FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.recipe import Precision
 from layerfold.protocol.records import Secrets
@@ -146,6 +147,24 @@ def first_version(manifest: Manifest) -> int:
     """The first that had these weights. A revert, a restore or an empty round gives them a new number."""
     files = (names.parse(layer.file("average").name) for layer in manifest.layers)
     return max(file.version for file in files if isinstance(file, names.VersionFileName))
+
+
+def _tensors(layout: Layout) -> object:
+    return [(layer.name, layer.kind, layer.tensors) for layer in layout.layers], layout.frozen, layout.tied
+
+
+def require_alike(own: Manifest, other: Manifest) -> None:
+    """Phones keep their trainer, tokenizer and kit from one version to the next."""
+    first, second = (model_ids.name_of(one.model or "") for one in (own, other))
+    if own.model == other.model:
+        raise LayerfoldError(f"that is a version of {first} itself, and not of another model")
+    if _tensors(own.layout) != _tensors(other.layout):
+        raise LayerfoldError(f"{first} and {second} differ in their layers or tensors")
+    ours, theirs = (
+        {(name, file.name.rpartition(".")[2]) for name, file in one.assets.items()} for one in (own, other)
+    )
+    if ours != theirs:
+        raise LayerfoldError(f"{first} and {second} differ in their {min(ours ^ theirs)[0]}")
 
 
 def signing_key(secrets: Secrets) -> Ed25519PrivateKey:

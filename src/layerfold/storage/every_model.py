@@ -31,6 +31,11 @@ class EveryModel(NamedTuple):
     def having(self, key: str) -> dict[str, Snapshot]:
         return {scope: seen for scope, seen in self.seen.items() if key in seen.entries}
 
+    def open_round_of(self, scope: str) -> str:
+        """In words."""
+        seen = self.seen[scope]
+        return f"round {open_round(seen).number}" + f" of {name_in(seen)}" * (len(self.seen) > 1)
+
     def as_one(self, changes: Mapping[str, Transaction]) -> Transaction:
         """Of each scope's own. A model that is added meanwhile fails it."""
         whole = functools.reduce(transactions.together, map(_in_scope, changes, changes.values()))
@@ -86,3 +91,16 @@ def open_round(seen: Snapshot) -> records.Round:
 def name_in(seen: Snapshot) -> str:
     """Of the model whose round that has."""
     return model_ids.name_of(open_round(seen).base.model)
+
+
+async def write(ledger: Ledger, every: EveryModel, changes: Mapping[str, Transaction]) -> bool:
+    """In one transaction if that fits. Otherwise the first model goes last, and False may leave some done."""
+    parts = (
+        [changes]
+        if changes and fits(every.as_one(changes))
+        else [{s: changes[s]} for s in reversed([*changes])]
+    )
+    for part in parts:
+        if not await ledger.write(every.as_one(part)):
+            return False
+    return True

@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Protocol
 
 import msgspec
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.protocol import names
+from layerfold.protocol import model_ids, names
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
 from layerfold.storage import Cluster, messages, scopes
@@ -50,10 +50,13 @@ class Servers:
         self.get = scopes.of(cluster.ledger, cluster.blobs, scope)[1].get
 
     async def markers(self) -> set[str]:
+        return names.within(self._scope, await self.every_marker())
+
+    async def every_marker(self) -> set[str]:
         answers = list((await _listings(self._peers, messages.PUBLISHED)).values())
         if not (listed := [answer for answer in answers if isinstance(answer, set)]):
             raise Unavailable(f"no storage node answered ({answers[0]})")
-        return names.within(self._scope, set().union(*listed))
+        return set[str]().union(*listed)
 
 
 class Witnesses(Servers):
@@ -75,6 +78,10 @@ class Witnesses(Servers):
 
     async def manifests(self) -> set[str]:
         return names.within(self._scope, map(pieces.blob_of, set().union(*self._manifests.values())))
+
+    def scopes(self) -> set[str]:
+        """Of every model that has a manifest on some node."""
+        return {names.unscoped(name)[1] for listed in self._manifests.values() for name in listed}
 
     async def receipts(self, version: int) -> set[str]:
         urls = (f"{url}{messages.RECEIPTS}{version}" for url in self._manifests)
@@ -109,7 +116,10 @@ class Directories:
             raise LayerfoldError("these data directories belong to different clusters")
 
     async def markers(self) -> set[str]:
-        return names.within(self._scope, (name for disk in self._disks for name in disk.published()))
+        return names.within(self._scope, await self.every_marker())
+
+    async def every_marker(self) -> set[str]:
+        return {name for disk in self._disks for name in disk.published()}
 
     async def get(self, name: str) -> Bytes:
         if (data := await asyncio.to_thread(self._join, names.scoped(name, self._scope))) is None:
@@ -136,3 +146,20 @@ async def published(source: Source, version: int | None = None) -> VersionRef | 
     if not listed:
         return None
     return msgspec.json.decode(await source.get(max(listed, key=number_in)), type=VersionRef)
+
+
+async def named(source_of: Callable[[str], Servers | Directories], name_or_id: str | None) -> Source:
+    """`source_of` takes a scope. The disks may still hold a deleted model of the same name."""
+    first = source_of(names.FIRST_SCOPE)
+    if name_or_id is None:
+        return first
+    held = sorted({names.unscoped(marker)[1] for marker in await first.every_marker()})
+    ids = []
+    for scope in held:
+        with contextlib.suppress(Missing):
+            ids += [ref.model] if (ref := await published(source_of(scope))) else []
+    found = [one for one in ids if name_or_id in (one, model_ids.name_of(one))]
+    if len(found) != 1:
+        known = ", ".join(one or model_ids.UNNAMED for one in found or ids) or "none"
+        raise LayerfoldError(f"pass --name with one of the models that these disks hold: {known}")
+    return source_of(model_ids.scope_of(found[0]))

@@ -31,7 +31,7 @@
 | recall | round; the rescue's mark | versions' entries, as the storage nodes have them |
 | jump | round; config; storage; the mark | a version under a new number, and its round; deletes the work |
 | models | the list of models; the rescue's mark; a deleted one's round | that list; deletes its records |
-| add | that list and mark; storage; the first model's config and secrets | another model's first records |
+| add | that list and mark; storage; the first model's config, secrets, seal | another's first records |
 | admit | no round; the early makers | the early makers |
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
@@ -420,8 +420,9 @@ def models(
 
 def add_model(first: Snapshot, scope: str, own: Mapping[str, bytes]) -> Transaction:
     """It has copied the first model's makers and keys. The list is written again, so that servers notice."""
-    shared = records.MODELS, records.RESCUE, records.STORAGE, records.CONFIG, records.SECRETS
-    puts = {records.prefix_of(scope) + key: value for key, value in own.items()}
+    shared = records.MODELS, records.RESCUE, records.STORAGE, records.CONFIG, records.SECRETS, records.SEAL
+    seal = {records.SEAL: found.value} if (found := first.entries.get(records.SEAL)) else {}
+    puts = {records.prefix_of(scope) + key: value for key, value in {**own, **seal}.items()}
     return Transaction(
         "add", unchanged(first, *shared), puts | {records.MODELS: first.entries[records.MODELS].value}
     )

@@ -53,7 +53,7 @@ def _verified(state: State, token: str) -> tokens.Caller:
     return tokens.verify(token, config.makers, config.operators, cluster)
 
 
-def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller:
+def authenticate(state: State, token: str, *roles: tokens.Role, for_any_model: bool = False) -> tokens.Caller:
     """With no `roles`, any will do."""
     caller = _verified(state, token)
     if caller.role in tokens.MAKERS_ROLES and lost_rounds.holds_the_round(state.view.config.loss):
@@ -62,7 +62,7 @@ def authenticate(state: State, token: str, *roles: tokens.Role) -> tokens.Caller
         )
     if roles and caller.role not in roles:
         raise Refusal(Reason.FORBIDDEN, f"this needs the token of: {' or '.join(roles)}")
-    if not caller.may_use(state.view.model):
+    if not (for_any_model or caller.may_use(state.view.model)):
         raise Refusal(
             Reason.FORBIDDEN, f"the token is not for the model {model_ids.name_of(state.view.model)}"
         )

@@ -102,6 +102,7 @@ def version_files(
         version=book.number,
         previous=view.round.base.manifest,
         reverted_to=None,
+        taken_from=msgspec.UNSET,
         salt=book.base.salt or names.digest(b"salt" + view.secrets.first_key)[:16],  # 0.3.0 drew none.
         privacy=privacy,
         layers=tuple(results[i].files if i in results else old for i, old in enumerate(book.base.layers)),

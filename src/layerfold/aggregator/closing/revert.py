@@ -1,4 +1,4 @@
-"""Trains on from an older version, at an operator's word.
+"""Trains on from an older version or another model's, at an operator's word.
 
 The open round is ended as by `end-round`, so its updates are counted in it, once. But the version that it
 publishes has the older weights, and its record says that no layer was applied. That is the usual single
@@ -9,8 +9,11 @@ import math
 
 from msgspec.structs import replace
 
+from layerfold.aggregator.state.durable import top_up
 from layerfold.aggregator.state.view import View
-from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.errors import Missing
+from layerfold.privacy.across_models import adopting
+from layerfold.protocol.messages import Manifest, Origin, VersionRef
 from layerfold.protocol.records import Config
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs
@@ -29,8 +32,17 @@ def fresh_start(config: Config, up_to: float = math.inf) -> int:
 
 async def wanted(view: View, blobs: Blobs) -> Manifest | None:
     """The version whose weights the round must publish instead of its own."""
-    target = pending(view)
-    return decode_manifest(await blobs.get(target.manifest)) if target else None
+    if (target := pending(view)) is None:
+        return None
+    if target.model == view.model:
+        return decode_manifest(await blobs.get(target.manifest))
+    try:  # No node repairs a copy until a version lists it. If it is lost, the operator can make another.
+        copy = decode_manifest(await blobs.get(target.manifest))
+        files = copy.frozen, copy.learning, *(file for layer in copy.layers for file in layer.weights())
+        await top_up(blobs, [file.name for file in files if file], view, blobs.get, at_once=4)
+    except Missing:
+        return None
+    return copy
 
 
 def reverted(trained: Manifest, older: Manifest) -> Manifest:
@@ -39,11 +51,15 @@ def reverted(trained: Manifest, older: Manifest) -> Manifest:
     Clips, prices and the rate's schedule go back with the weights, because the damage may have reached them.
     """
     assert trained.round
-    outcomes = tuple(replace(outcome, applied=False, rate=0.0) for outcome in trained.round.layers)
+    record = trained.round
+    outcomes = tuple(replace(outcome, applied=False, rate=0.0) for outcome in record.layers)
+    if older.model == trained.model:
+        trained = replace(trained, reverted_to=older.version)
+    else:
+        trained = replace(adopting(trained, older), taken_from=Origin(older.model or "", older.version))
     return replace(
         trained,
         layers=tuple(replace(layer, state=None, steps=0) for layer in older.layers),
         learning=older.learning,
-        round=replace(trained.round, layers=outcomes),
-        reverted_to=older.version,
+        round=replace(record, layers=outcomes),
     )

@@ -71,7 +71,7 @@ def headers_of(refusal: Refusal) -> dict[str, str]:
 def problem_answer(request: web.Request, refusal: Refusal) -> web.Response:
     response = json_answer(refusal.problem, refusal.reason.status)
     # Operators' own polls would show them phones that were never turned away.
-    if not (refusal.reason is Reason.UNAVAILABLE and request.path.startswith("/v1/admin/")):
+    if not (refusal.reason is Reason.UNAVAILABLE and request.path.startswith(("/v1/admin/", "/v1/models"))):
         note_refusal(request.get(REFUSALS, request.app[HOST].first.refusals), refusal)
     response.headers.update(headers_of(refusal))
     return response

@@ -1,13 +1,16 @@
 """The routes under /v1/admin/. Sending one twice changes nothing more."""
 
 from collections.abc import Callable
+from typing import Literal
 
 from aiohttp import web
+from msgspec import json
 from msgspec.structs import replace
 
+from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import json_answer, json_body
+from layerfold.aggregator.http.answers import bearer, json_answer, json_body
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.state.tracker import State
@@ -15,14 +18,15 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import choice, lost_rounds, worth
-from layerfold.protocol import records, tokens
+from layerfold.protocol import model_ids, records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
 from layerfold.protocol.masking import MOST_HOLDERS, Seat
+from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Absence, Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.settings import RoundSettings, check_reachable, check_seated
-from layerfold.storage import transactions
-from layerfold.storage.interfaces import Transaction, under
+from layerfold.storage import every_model, transactions
+from layerfold.storage.interfaces import Span, Transaction, under
 from layerfold.trust.keys import check_name
 
 
@@ -49,6 +53,47 @@ class OperatorRoutes:
             return transactions.configure(view, config, opened), answer(config)
 
         return json_answer(await make_change(request, make, *subjects))
+
+    async def _share(
+        self,
+        request: web.Request,
+        change: Callable[[State], records.Config],
+        field: Literal["makers", "holders", "paused"],
+        answer: Callable[[records.Config], object],
+        subject: str,
+    ) -> web.Response:
+        """Change the first model's config, and give every other the same `field`, in one transaction."""
+
+        async def make(state: State) -> tuple[Transaction, object]:
+            every, first = await self._every_model(request, state, records.CONFIG), change(state)
+            if len(json.encode(first)) > len(json.encode(state.view.config)):
+                every_model.require_room(first, len(every.seen))
+            changes = {FIRST_SCOPE: transactions.configure(state.view, first)}
+            for scope, seen in every.having(records.CONFIG).items():
+                config = replace(
+                    seen.required(records.CONFIG, records.Config), **{field: getattr(first, field)}
+                )
+                if field == "holders":
+                    check_seated(config.settings, len(config.holders))
+                changes.setdefault(scope, transactions.configure(seen, config))
+            return every.as_one(changes), answer(first)
+
+        return json_answer(await make_change(request, make, subject))
+
+    async def _every_model(
+        self, request: web.Request, state: State, key: str | Span
+    ) -> every_model.EveryModel:
+        if authenticate(state, bearer(request)).models:
+            raise Refusal(Reason.FORBIDDEN, "this concerns every model, and the token is only for some")
+        if model_ids.scope_of(state.view.model):
+            raise LayerfoldError("this concerns every model, so name none")
+        return await every_model.read(self._aggregator.tracker.ledger, key)
+
+    async def pause_all(self, request: web.Request) -> web.Response:
+        def change(state: State) -> records.Config:
+            return replace(state.view.config, paused=True)
+
+        return await self._share(request, change, "paused", lambda _: {"paused": True}, "pause")
 
     async def pause(self, request: web.Request) -> web.Response:
         paused = request.path.endswith("/pause")
@@ -119,7 +164,7 @@ class OperatorRoutes:
         def answer(_: records.Config) -> object:
             return {"maker": maker, "key_id": tokens.key_id(public)}
 
-        return await self._configure(request, change, answer, f"maker {maker}")
+        return await self._share(request, change, "makers", answer, f"maker {maker}")
 
     async def revoke_key(self, request: web.Request) -> web.Response:
         maker, key_id = request.match_info["maker"], request.match_info["key"]
@@ -131,7 +176,7 @@ class OperatorRoutes:
             return without_maker_key(state.view.config, maker, key_id)
 
         answer = {"maker": maker, "key_id": key_id}
-        return await self._configure(request, change, lambda _: answer, f"maker {maker}")
+        return await self._share(request, change, "makers", lambda _: answer, f"maker {maker}")
 
     async def seat_holder(self, request: web.Request) -> web.Response:
         name, seat = request.match_info["name"], await json_body(request, Seat)
@@ -146,7 +191,7 @@ class OperatorRoutes:
                     raise LayerfoldError(f"that key is {other}'s, and no holder may act as another")
             return replace(state.view.config, holders=seats)
 
-        return await self._configure(request, change, lambda config: config.holders, f"holder {name}")
+        return await self._share(request, change, "holders", lambda config: config.holders, f"holder {name}")
 
     async def unseat_holder(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
@@ -155,20 +200,24 @@ class OperatorRoutes:
             seats = dict(state.view.config.holders)
             if not seats.pop(name, None):
                 raise Refusal(Reason.NOT_FOUND, f"no key holder is named {name!r:.80}")
-            check_seated(state.view.config.settings, len(seats))
             return replace(state.view.config, holders=seats)
 
-        return await self._configure(request, change, lambda config: config.holders, f"holder {name}")
+        return await self._share(request, change, "holders", lambda config: config.holders, f"holder {name}")
 
     async def forget(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
 
-        async def make(_: State) -> tuple[Transaction, object]:
-            seen = await self._aggregator.tracker.ledger.read(under(records.ABSENT))
-            known = seen.decoded_under(records.ABSENT, Absence)
-            if not (gone := [key for key, absence in known.items() if absence.name == name]):
+        async def make(state: State) -> tuple[Transaction, object]:
+            every, changes = await self._every_model(request, state, under(records.ABSENT)), {}
+            for scope, seen in every.seen.items():
+                known = seen.decoded_under(records.ABSENT, Absence)
+                if gone := [key for key, absence in known.items() if absence.name == name]:
+                    changes[scope] = transactions.forget(gone)
+            if not changes:
                 raise LayerfoldError(f"no aggregator named {name!r:.80} has gone: see `layerfold status`")
-            return transactions.forget(gone), {"forgotten": name}
+            while not every_model.fits(every.as_one(changes)):  # Many had that name. These are only notes.
+                await self._aggregator.tracker.ledger.write(every.as_one(dict([changes.popitem()])))
+            return every.as_one(changes), {"forgotten": name}
 
         return json_answer(await make_change(request, make, f"aggregator {name}"))
 

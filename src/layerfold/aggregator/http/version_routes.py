@@ -1,6 +1,7 @@
 """The operators' routes that ship, keep and revert versions. Sending one twice changes nothing more."""
 
 import math
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from typing import Annotated, Any
@@ -16,16 +17,16 @@ from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError
-from layerfold.privacy import lost_rounds
-from layerfold.protocol import records
-from layerfold.protocol.messages import Release, VersionRef
+from layerfold.privacy import across_models, lost_rounds
+from layerfold.protocol import names, records
+from layerfold.protocol.messages import Manifest, Origin, Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.recipe import Precision, ReleasePrecision
-from layerfold.protocol.scores import Comparison
+from layerfold.protocol.scores import GUEST, Comparison
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Action, Audience, Shipping
-from layerfold.protocol.weights import decode_manifest
+from layerfold.protocol.weights import decode_manifest, require_alike, signing_key
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support.clock import now_s
@@ -50,6 +51,9 @@ _REVERTS_SHOWN = 6
 class _Revert(Struct, forbid_unknown_fields=True):
     version: int
     id: Annotated[str, Meta(min_length=1, max_length=64)]
+    copy: str = ""
+    """The manifest that `copies.lend` stored, if the version is another model's."""
+    without_privacy: bool = False
 
 
 class _Compare(Struct, forbid_unknown_fields=True):
@@ -57,6 +61,8 @@ class _Compare(Struct, forbid_unknown_fields=True):
     against: int
     phones: Annotated[int, Meta(ge=2, le=10_000_000)] | None = None
     precision: Precision = "average"
+    copy: str = ""
+    """The manifest of a guest, whose number is one of the two."""
 
 
 def _comparison(asked: _Compare, refs: list[VersionRef], number: int, settings: RoundSettings) -> Comparison:
@@ -173,7 +179,8 @@ class VersionRoutes:
         async def make(state: State) -> tuple[Transaction | None, object]:
             view, last = state.view, state.view.config.revert
             if last and (last.id == asked.id or last.round == view.round.number):
-                if last.target.version != asked.version:
+                copy = "" if last.target.model == view.model else last.target.manifest
+                if (last.target.version, copy) != (asked.version, asked.copy):
                     raise Refusal(
                         Reason.CONFLICT,
                         f"round {last.round} already reverts to version {last.target.version}, "
@@ -181,13 +188,53 @@ class VersionRoutes:
                     )
                 return None, {"version": last.round, "reverted_to": asked.version}
             lost_rounds.require_that_round_may_end(view.config.loss, view.config.settings.budget)
-            entry, kept = await self._archive.kept(asked.version)
-            shown = (*(last.last if last else ()), Reverted(view.round.number, asked.version, time.time()))
-            wanted = records.Revert(asked.id, view.round.number, entry.ref, shown[-_REVERTS_SHOWN:])
+            keep, noted = Keeper(self._aggregator), Reverted(view.round.number, asked.version, time.time())
+            if asked.copy:
+                target = await self._adopted(state, asked)
+                noted = replace(noted, taken_from=Origin(target.model, target.version))
+            else:
+                target = await keep(asked.version)
+            shown = (*(last.last if last else ()), noted)
+            wanted = records.Revert(asked.id, view.round.number, target, shown[-_REVERTS_SHOWN:])
             answer = {"version": wanted.round, "reverted_to": asked.version}
-            return transactions.revert(view, kept, view.config, wanted), answer
+            return transactions.revert(view, keep.guards, view.config, wanted), answer
 
         return json_answer(await make_change(request, make, "revert"))
+
+    async def _copy(self, name: str, rounds: range) -> tuple[Manifest, bytes]:
+        """Its files last until the round that they are named for is published."""
+        parsed = names.parse(name)
+        if not (isinstance(parsed, names.VersionFileName) and parsed.kind == "manifest"):
+            raise LayerfoldError(f"{name!r:.100} is not the name of a manifest")
+        if parsed.version not in rounds:
+            raise Refusal(Reason.CONFLICT, records.COPY_IS_LATE)
+        return decode_manifest(data := bytes(await self._aggregator.tracker.blobs.get(name))), data
+
+    async def _adopted(self, state: State, asked: _Revert) -> VersionRef:
+        view, book = state
+        copy, _ = await self._copy(asked.copy, range(book.number, book.number + 1))
+        require_alike(book.base, copy)
+        if copy.model == GUEST or copy.version != asked.version:
+            raise LayerfoldError(f"that is not a copy of another model's version {asked.version}")
+        budgets = book.settings.budget, view.config.settings.budget
+        unspared = book.settings.budget if view.round.phase == "sealed" or not book.least_phones else None
+        across_models.require_affordable(book.base, copy, budgets, asked.without_privacy, unspared)
+        return VersionRef(copy.version, asked.copy, "", copy.model or "")
+
+    async def _with_guest(
+        self, state: State, asked: _Compare, number: int, keep: Keeper
+    ) -> tuple[list[VersionRef], Origin | None]:
+        """Both sides of a comparison in that round."""
+        sides = asked.candidate, asked.against
+        if not asked.copy:
+            return [await keep(side) for side in sides], None
+        copy, data = await self._copy(asked.copy, range(number, sys.maxsize))
+        if copy.model != GUEST or copy.version not in sides:
+            raise LayerfoldError("that is not the manifest of a guest with one of those two numbers")
+        guest = VersionRef(copy.version, asked.copy, signing_key(state.view.secrets).sign(data).hex(), GUEST)
+        return [
+            guest if side == copy.version else await keep(side) for side in sides
+        ], copy.taken_from or None
 
     async def compare(self, request: web.Request) -> web.Response:
         """In the open round if it has invited nobody yet, or else in the next."""
@@ -202,13 +249,14 @@ class VersionRoutes:
             is_late = bool(book.counted or self._admission.invited(view, book, now_s()))
             is_late |= view.round.phase != "open" or book.scheme.has_terms
             settings = view.config.settings if is_late else book.settings
-            kept = [await self._archive.kept(version) for version in (asked.candidate, asked.against)]
-            wanted = _comparison(asked, [entry.ref for entry, _ in kept], book.number + is_late, settings)
+            keep, number = Keeper(self._aggregator), book.number + is_late
+            refs, guest = await self._with_guest(state, asked, number, keep)
+            wanted = replace(_comparison(asked, refs, number, settings), guest=guest)
             if (running := view.comparison) and is_late:
                 if replace(wanted, round=running.round) == running:
                     return None, running
                 raise Refusal(Reason.CONFLICT, f"round {running.round} has a comparison: wait for its end")
-            guards, last, entry = kept[0][1] | kept[1][1], view.config.comparison, None
+            guards, last, entry = keep.guards, view.config.comparison, None
             if last and last.round < book.number + is_late:
                 entry, guard = await self._archive.entry(last.candidate.version)
                 entry, guards = entry and await self._scores.filed(state, entry, last), guard | guards

@@ -10,15 +10,17 @@ from msgspec import json, structs
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.aggregator import metrics
+from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
-from layerfold.aggregator.http.answers import caller, json_answer, problem_answer
+from layerfold.aggregator.http.answers import AGGREGATOR, HOST, bearer, caller, json_answer, problem_answer
 from layerfold.aggregator.http.counts import with_counts
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
+from layerfold.aggregator.reports.overview import OtherStatuses, Overviews
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
-from layerfold.protocol import tokens
+from layerfold.protocol import model_ids, tokens
 from layerfold.protocol.operator import REACHES_HEADER, NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.storage import outage
@@ -39,11 +41,30 @@ class _NoLedger(NamedTuple):
     """The token was checked against the ledger itself. An earlier read may hold a key that is revoked now."""
 
 
+async def _for_any_model(request: web.Request, *roles: tokens.Role) -> tokens.Caller:
+    state = await request[AGGREGATOR].tracker.fresh_soon()
+    return authenticate(state, bearer(request), *roles, for_any_model=True)
+
+
 class WatchRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator, self._tracker = aggregator, aggregator.tracker
         self._reporter = Reporter(aggregator)
         self._health = SharedRead(self._tracker.blobs.health, 0.0)
+        self._overviews: Overviews | None = None
+        self._others = OtherStatuses()
+
+    def _cluster(self, request: web.Request) -> Overviews:
+        host = request.app[HOST]
+        self._overviews = self._overviews or Overviews(host.first.tracker.ledger, host.blobs)
+        return self._overviews
+
+    async def models(self, request: web.Request) -> web.Response:
+        who = await _for_any_model(request, *_ROLES, "maker", "shipper")
+        return json_answer(await self._cluster(request).rows(who))
+
+    async def overview(self, request: web.Request) -> web.Response:
+        return json_answer(await self._cluster(request).whole(await _for_any_model(request, *_ROLES)))
 
     async def status(self, request: web.Request) -> web.Response:
         found = await self._survey(request, whole_number(request.query.get("history", "50"), "history"))
@@ -61,17 +82,22 @@ class WatchRoutes:
         """This server's own for anyone, and with a token the cluster's too."""
         text = b""
         if request.headers.get("Authorization", "").startswith("Bearer "):  # Not a proxy's password.
-            status, storage = None, []
+            status, storage, others, until_s = None, [], [], now_s() + _WHOLE_S
             try:
                 found = await self._survey(request, _METRICS_HISTORY)
                 if isinstance(found, Status):
                     status, storage = found, found.storage
+                    if found.overview and "model" not in request.query:
+                        served = request.app[HOST].served
+                        scopes = (model_ids.scope_of(one.id) for one in found.overview.models)
+                        beside = [served[scope] for scope in scopes if scope and scope in served]
+                        others = await self._others.of(beside, found, _METRICS_HISTORY, until_s)
                 elif found.is_trusted:
                     storage = found.nodes
             except (Unavailable, Refusal) as error:
                 if isinstance(error, Refusal) and error.reason != Reason.UNAVAILABLE:
                     raise
-            text = generate_latest(ClusterMetrics(status, storage))
+            text = generate_latest(ClusterMetrics(status, storage, others))
         self._set_gauges()
         text += generate_latest(metrics.registry)
         return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -84,10 +110,12 @@ class WatchRoutes:
         state, until_s = None, now_s() + _WHOLE_S
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_PATIENCE_S):
-                state, _ = await caller(request, *_ROLES)
+                state, who = await caller(request, *_ROLES)
             async with asyncio.timeout_at(until_s):
                 counted = await with_counts(self._tracker, state)
-                return await self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
+                own = self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
+                status, overview = await asyncio.gather(own, self._cluster(request).unless_alone(who))
+                return structs.replace(status, overview=overview)
         nodes = await self._health()
         if not state and outage.ledger_runs(nodes):
             raise Unavailable(self._aggregator.fitness.trouble or "This aggregator cannot read the round.")

@@ -1,10 +1,12 @@
 """The status as Prometheus metrics. They name makers and their losses, so they need a token."""
 
 import math
+import statistics
 from collections.abc import Iterator, Mapping, Sequence
 
 from prometheus_client.metrics_core import GaugeMetricFamily, Metric
 
+from layerfold.protocol.model_ids import UNNAMED
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.scores import Rise, Score
 
@@ -22,10 +24,12 @@ def _by(label: str, name: str, meaning: str, values: Mapping[str, float | None])
 
 
 class ClusterMetrics:
-    """`status` is None in an outage."""
+    """`status` is None in an outage. Each model's figures have its name, unless it is alone and has none."""
 
-    def __init__(self, status: Status | None, storage: Sequence[NodeHealth]) -> None:
-        self._status, self._storage = status, storage
+    def __init__(
+        self, status: Status | None, storage: Sequence[NodeHealth], others: Sequence[Status] = ()
+    ) -> None:
+        self._status, self._storage, self._others = status, storage, others
 
     def collect(self) -> Iterator[Metric]:
         nodes = self._storage
@@ -34,7 +38,22 @@ class ClusterMetrics:
         yield _by("node", "storage_free_bytes", "Beyond the reserve.", {n.name: n.free_bytes for n in nodes})
         if self._status:
             yield from _servers(self._status)
-            yield from _learning(self._status)
+            yield from _models([self._status, *self._others])
+
+
+def _models(statuses: Sequence[Status]) -> Iterator[Metric]:
+    families, overview = dict[str, Metric](), statuses[0].overview
+    for status in statuses:
+        named = {"model": status.model} if overview or status.model != UNNAMED else {}
+        for own in _learning(status):
+            family = families.setdefault(own.name, Metric(own.name, own.documentation, own.type))
+            family.samples += (one._replace(labels=one.labels | named) for one in own.samples)
+    yield from families.values()
+    times_s = [status.disks_full_in_s for status in statuses if status.disks_full_in_s is not None]
+    full_in_s = statistics.harmonic_mean(times_s) / len(times_s) if times_s else math.inf
+    yield _gauge("disks_full_in_seconds", "Until the first disk is full, at the recent pace.", full_in_s)
+    if overview and overview.privacy:
+        yield _gauge("epsilon_across_models", "The most for one phone.", overview.privacy.epsilon)
 
 
 def _servers(status: Status) -> Iterator[Metric]:
@@ -45,16 +64,15 @@ def _servers(status: Status) -> Iterator[Metric]:
     yield _by("holder", "key_holder_ready", "1 if it answers, and would take part.", ready)
     starts = {node.name: node.recent_starts for node in status.storage}
     yield _by("node", "storage_recent_starts", "Starts in the last ten minutes.", starts)
-    full_in_s = math.inf if status.disks_full_in_s is None else status.disks_full_in_s
-    yield _gauge("disks_full_in_seconds", "Until the first disk is full, at the recent pace.", full_in_s)
     yield _by("holder", "certificate_expiry_seconds", "In Unix time.", status.certificates)
     taken_at = status.backup.taken_at if status.backup else 0
     yield _gauge("backup_time_seconds", "The Unix time of the last backup. 0 if there is none.", taken_at)
-    yield _gauge("warnings", "How many warnings this server's status has.", len(status.warnings))
 
 
 def _learning(status: Status) -> Iterator[Metric]:
     current = status.round
+    yield _gauge("warnings", "How many warnings this server's status has.", len(status.warnings))
+    yield _gauge("version", "The latest.", status.version)
     yield _gauge("paused", "1 if an operator has paused the rounds.", status.paused)
     yield _gauge("stalled", "1 if the round is unlikely to end until an operator acts.", status.stalled)
     late_s = current.elapsed_s - current.settings.deadline_s - current.settings.quorum_wait_s

@@ -28,8 +28,8 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing, Unavailable
 from layerfold.privacy import worth
 from layerfold.privacy.record import unprotected
-from layerfold.protocol import records
-from layerfold.protocol.messages import Manifest, RoundRecord
+from layerfold.protocol import model_ids, records
+from layerfold.protocol.messages import Manifest, Origin, RoundRecord
 from layerfold.protocol.operator import (
     AggregatorHealth,
     Evaluation,
@@ -62,6 +62,7 @@ class _Origin(NamedTuple):
     new_bytes: int
     record_bytes: int
     first_layer: int
+    taken_from: Origin | None
 
 
 def _members(view: View, date_s: float) -> list[AggregatorHealth]:
@@ -104,16 +105,24 @@ class Reporter:
         self._kept = Memo(self._count_kept, 1)
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
 
-    async def status(self, state: State, history_length: int, until_s: float = math.inf) -> Status:
-        """It does without the files that storage has not given by `until_s`."""
+    async def status(
+        self, state: State, history_length: int, until_s: float = math.inf, beside: Status | None = None
+    ) -> Status:
+        """It does without the files that storage has not given by `until_s`.
+
+        `beside` is another model's status, which saves asking the nodes and the key holders again.
+        """
         invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
-        nodes, (holders, of_holders) = await asyncio.gather(
-            self._tracker.blobs.health(), mask_reports.survey(self._tracker.holders, view, date_s)
-        )
+        if beside:
+            nodes, holders, of_holders = beside.storage, beside.holders, list[str]()
+        else:
+            nodes, (holders, of_holders) = await asyncio.gather(
+                self._tracker.blobs.health(), mask_reports.survey(self._tracker.holders, view, date_s)
+            )
         storage = [_with_starts(node, notes, date_s) for node in nodes]
         until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
         history, is_whole = await self._history(book.number, max(history_length, _WARNING_HISTORY), until_s)
@@ -145,6 +154,7 @@ class Reporter:
         )
         obstacle = None if is_cut_off else outage.cannot_store(storage) or diagnosis.none_ready(members)
         return Status(
+            model=model_ids.name_of(view.model),
             version=book.base.version,
             layers=layers,
             round=RoundStatus(
@@ -252,6 +262,7 @@ class Reporter:
                 evaluation=evaluation,
                 rates=[outcome.rate for outcome in record.layers] if record else [],
                 reverted_to=origin.reverted_to,
+                taken_from=origin.taken_from,
                 new_bytes=origin.new_bytes,
                 record_bytes=origin.record_bytes,
             )
@@ -265,4 +276,4 @@ class Reporter:
         if manifest.is_private and manifest.round and not manifest.round.phones and manifest.previous:
             with contextlib.suppress(Missing):  # A round with no budget left has no period of its own.
                 first_layer = first_layer or (await self._origin(manifest.previous)).first_layer
-        return _Origin(manifest.round, manifest.reverted_to, *sizes, first_layer)
+        return _Origin(manifest.round, manifest.reverted_to, *sizes, first_layer, manifest.taken_from or None)

@@ -56,7 +56,7 @@ class Notary:
     async def version(self, view: View, ref: VersionRef) -> VersionRef:
         """Phones trust only today's key, so a version from before a change of keys is signed again."""
         secrets = view.secrets
-        if not secrets.retired or ref.version > secrets.retired[-1].last_round:
+        if not secrets.retired or (ref.model == view.model and ref.version > secrets.retired[-1].last_round):
             return ref
         return replace(ref, signature=await self._signature((ref.manifest, secrets.manifest_key)))
 

@@ -37,7 +37,7 @@ export function versionAxis(history, x, top, bottom, right) {
   const labelPx = CHARACTER_PX * Math.max(0, ...history.map(({ version }) => brief(version).length)) + 16;
   const every = [1, 2, 5, 10, 25, 50].find((step) => x(step) - x(0) > labelPx) ?? 100;
   let [labelsEnd, marksEnd] = [0, 0];
-  return history.flatMap(({ version, reverted_to, mark, isGap }, i) => {
+  return history.flatMap(({ version, reverted_to, taken_from, mark, isGap }, i) => {
     const parts = [];
     const isNamed = !isGap && (version % every === 0 || history[i - 1]?.isGap);
     if (isNamed && x(i) - labelPx / 2 >= labelsEnd && x(i) + labelPx / 2 - 8 <= right) {
@@ -45,7 +45,7 @@ export function versionAxis(history, x, top, bottom, right) {
       labelsEnd = x(i) + labelPx / 2;
     }
     const jumps = i > 0 && isJump(history[i - 1].version, version);
-    const event = jumps ? "restore" : reverted_to != null ? "revert" : mark;
+    const event = jumps ? "restore" : reverted_to != null ? "revert" : taken_from && version ? "adopt" : mark;
     if (event) {
       const at = (x(i) + x(i - 1)) / 2;
       parts.push(svg("line", { class: "mark", x1: at, x2: at, y1: top, y2: bottom }));

@@ -50,10 +50,10 @@ export function drawCoverage({ layers, round, history }) {
   const bottom = top + row * layers.length;
   const y = (layer) => bottom - row * (layer + 1);
 
-  const column = (number, { by_layer, first_layer, reverted_to }, quorum, x, size, open) =>
+  const column = (number, { by_layer, first_layer, reverted_to, taken_from }, quorum, x, size, open) =>
     by_layer.map((phones, layer) => {
       const box = { x, y: y(layer), width: size - Math.min(1.5, size / 6), height: row - 1.5, rx: Math.min(2, size / 4) };
-      const unused = reverted_to != null ? "dropped by a revert" : layer < first_layer && "not trained under privacy";
+      const unused = reverted_to != null || taken_from ? "dropped by a revert" : layer < first_layer && "not trained under privacy";
       const said = unused || `${count(phones)} phones, Q = ${count(quorum)}`;
       return svg(
         "rect",

@@ -2,19 +2,22 @@
 
 import { byId, fill, prose } from "./dom.js";
 import * as makers from "./maker.js";
+import { drawModels, served } from "./models.js";
 import * as viewers from "./view.js";
 
 const POLL_MS = 2000;
 const PATIENCE_MS = 10000;
 const TOKEN = "layerfold-token";
+const MODEL = "layerfold-model";
 
 const PAGES = {
-  viewer: { ...viewers, route: "/v1/admin/status?history=50", main: document.querySelector("main") },
-  maker: { ...makers, route: "/v1/maker", main: byId("own") },
+  viewer: { ...viewers, route: "/v1/admin/status?history=50&", main: document.querySelector("main") },
+  maker: { ...makers, route: "/v1/maker?", main: byId("own") },
 };
 let page = PAGES.viewer;
+let models = [];
 let shown = null; // {status, at}
-let generation = 0; // Rises when the token changes, so that a late answer to the old one is dropped.
+let generation = 0; // Rises when the token or the model changes, so that a late answer to the old one is dropped.
 
 function show({ link, colour = "bad", trouble = "", storage = [] }) {
   const signedIn = link !== undefined;
@@ -30,6 +33,7 @@ function show({ link, colour = "bad", trouble = "", storage = [] }) {
   document.title = signedIn && link !== "live" ? `Layerfold: ${link}` : "Layerfold";
   for (const each of Object.values(PAGES)) each.main.hidden = !shown || each !== page;
   fill("versions", shown ? (trouble ? "Current version and release unknown" : page.headline(shown.status)) : "");
+  drawModels(signedIn ? models : [], sessionStorage.getItem(MODEL), trouble ? null : shown?.status.overview);
   page.main.classList.toggle("old", Boolean(trouble));
 }
 
@@ -54,14 +58,14 @@ function signIn(pasted) {
   const token = pasted.replace(/^\s*Bearer\s|\s/g, "");
   if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) return signOut("That is not a token: a token is three parts joined by dots.");
   sessionStorage.setItem(TOKEN, token);
-  [page, shown] = [isMakers(token) ? PAGES.maker : PAGES.viewer, null];
+  [page, shown, models] = [isMakers(token) ? PAGES.maker : PAGES.viewer, null, []];
   show({ link: "connecting", colour: "" });
   poll(token, ++generation);
 }
 
-async function ask(token) {
+async function ask(token, route) {
   try {
-    const response = await fetch(page.route, {
+    const response = await fetch(route, {
       headers: { Authorization: `Bearer ${token}` },
       cache: "no-store",
       signal: AbortSignal.timeout(PATIENCE_MS),
@@ -74,8 +78,15 @@ async function ask(token) {
 
 async function poll(token, mine) {
   if (mine !== generation) return;
-  const { code, body } = await ask(token);
+  const chosen = sessionStorage.getItem(MODEL);
+  const query = new URLSearchParams(chosen ? { model: chosen } : {});
+  const [listed, { code, body }] = await Promise.all([ask(token, "/v1/models"), ask(token, page.route + query)]);
   if (mine !== generation) return;
+  if (Array.isArray(listed.body)) models = listed.body;
+  if (served(models).length && !served(models).includes(chosen)) {
+    sessionStorage.setItem(MODEL, served(models)[0]); // It was deleted, or the token is for others.
+    if (chosen || code !== 200) return poll(token, mine);
+  }
   if (code === 401 || code === 403) return signOut(`The server refused the token: ${body?.message ?? code}`);
   setTimeout(poll, POLL_MS, token, mine);
   if (code === 200 && body?.round) {
@@ -102,6 +113,12 @@ byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(byId("token").value);
   event.target.reset();
+});
+byId("model").addEventListener("change", ({ target }) => {
+  sessionStorage.setItem(MODEL, target.value);
+  shown = null;
+  show({ link: "connecting", colour: "" });
+  poll(sessionStorage.getItem(TOKEN), ++generation);
 });
 byId("sign-out").addEventListener("click", () => signOut());
 addEventListener("resize", () => shown && page.draw(shown.status));

@@ -4,6 +4,9 @@ import { date, fill, html, pill, row } from "./dom.js";
 
 const MOST_ROWS = 6;
 const VERDICTS = { better: "good", worse: "bad", unclear: "warn" };
+const GUEST = "guest.0000000000000000";
+
+const origin = ({ model, version }) => `${model.split(".")[0] || "default"}:${version}`;
 
 export function shipped({ target, trial }, whose) {
   const said = [target ? `Phones use version ${target.version}.` : "No version is released to every phone."];
@@ -24,14 +27,15 @@ export function drawShipping({ shipping, held, history, comparison, reverts, pau
 
   // An older release's restore forgot the list of reverts, and kept the versions that tell of them.
   const known = [...reverts, ...history.filter((each) => each.reverted_to !== null).map((each) => ({ ...each, at: each.published_at }))];
-  const undone = new Map(known.map(({ version, reverted_to, at }) => [version, [at, "revert", `version ${version} has the weights of ${reverted_to}`]]));
+  const undone = new Map(known.map(({ version, reverted_to, taken_from, at }) => [version, [at, "revert", `version ${version} has the weights of ${taken_from ? origin(taken_from) : reverted_to}`]]));
   const newest = [...changesOf(shipping), ...undone.values()].sort((a, b) => b[0] - a[0]).slice(0, MOST_ROWS);
   fill("changes", newest.map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
 }
 
-function compared({ comparison: { candidate, against }, verdict, makers, unreadable }, paused) {
+function compared({ comparison: { candidate, against, guest }, verdict, makers, unreadable }, paused) {
   const without = unreadable ? pill("warn", "the result cannot be read") : pill("", paused ? "waits for the rounds to resume" : "phones are scoring");
   const isEmpty = verdict && !Object.keys(makers).length;
   const result = isEmpty ? pill("warn", "too few phones compared them") : verdict ? pill(VERDICTS[verdict], verdict) : without;
-  return [`Version ${candidate.version} against ${against.version}: `, result];
+  const label = (side) => (side.model === GUEST ? origin(guest) : side.version);
+  return [`Version ${label(candidate)} against ${label(against)}: `, result];
 }

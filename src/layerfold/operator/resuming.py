@@ -1,0 +1,69 @@
+"""Takes an operator's word on the lost rounds of every model that waits for it, or of one."""
+
+from collections.abc import Callable
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.operator import models, rekey, rescue
+from layerfold.privacy import choice
+from layerfold.privacy.lost_rounds import Word
+from layerfold.protocol import records
+from layerfold.protocol.privacy import Settlement
+from layerfold.storage import every_model, scopes
+from layerfold.storage.interfaces import Blobs, Ledger
+
+Paid = dict[str, Settlement | None]
+"""By each model's name."""
+_ATTEMPTS = 10
+
+
+def _has_budget(config: records.Config) -> bool:
+    loss = config.loss
+    return bool(config.settings.budget or (loss and (loss.open_budget or loss.next_budget)))
+
+
+def _words(word: Word, configs: dict[str, records.Config]) -> dict[str, Word]:
+    """If only some have a budget, `--spent` is for those, and `--without-privacy` for the others."""
+    is_mixed = len({bool(config.settings.budget) for config in configs.values()}) > 1
+    some_have = any(map(_has_budget, configs.values()))
+    return {
+        scope: word._replace(
+            epsilon=None if some_have and not _has_budget(config) else word.epsilon,
+            without_privacy=word.without_privacy and not (is_mixed and config.settings.budget),
+        )
+        for scope, config in configs.items()
+    }
+
+
+async def settle(
+    ledger: Ledger, blobs: Blobs, word: Word, name: str | None, approve: Callable[[Paid], None]
+) -> Paid:
+    """If the word will not do for one of them, or `approve` raises, nothing changes in any."""
+    named = await models.find(ledger, name)
+    for _ in range(_ATTEMPTS):
+        every = await every_model.read(ledger, records.ROUND, records.CONFIG, records.SECRETS)
+        served = every.having(records.ROUND)
+        configs = {scope: seen.required(records.CONFIG, records.Config) for scope, seen in served.items()}
+        waiting = {
+            scope: one
+            for scope, one in configs.items()
+            if name is None and one.loss and not (one.loss.settlement or choice.is_about_choice(one.loss))
+        }
+        paid, changes = Paid(), {}
+        for scope, own in _words(word, waiting or {named: configs[named]}).items():
+            its_name = every_model.name_in(served[scope])
+            try:
+                paid[its_name], changes[scope] = await rescue.settlement(
+                    *scopes.of(ledger, blobs, scope), own
+                )
+            except LayerfoldError as error:
+                if len(served) == 1 or isinstance(error, Unavailable):
+                    raise
+                raise LayerfoldError(
+                    f"nothing was resumed, because of the model {its_name}. {error}"
+                ) from None
+        if rekey.were_replaced(every):
+            raise LayerfoldError(rescue.REPLACED_KEY)
+        approve(paid)
+        if await every_model.write(ledger, every, changes):
+            return paid
+    raise Unavailable("the cluster's settings kept changing: try again")
