@@ -81,8 +81,11 @@ Receipts = Table | Sequence[Receipt] | Cohort
 
 def medians(groups: Integers, values: Reals, group_count: int, is_lower: bool = True) -> Reals:
     """Of each group's values, and 0 if it has none. Two middle ones give the lower, or their mean."""
-    found, ranked = np.zeros(group_count), values[np.lexsort((values, groups))]
-    present, counts = np.unique(groups, return_counts=True)
+    order = np.argsort(groups.astype(np.min_scalar_type(group_count)), kind="stable")  # a radix sort
+    found, ranked, sizes = np.zeros(group_count), values[order], np.bincount(groups)
+    counts = sizes[present := np.flatnonzero(sizes)]
+    for group in np.split(ranked, counts.cumsum()):
+        group.sort()
     lower, upper = (ranked[counts.cumsum() - counts + middle // 2] for middle in (counts - 1, counts))
     found[present] = lower if is_lower else (lower + upper) / 2
     return found
@@ -90,5 +93,5 @@ def medians(groups: Integers, values: Reals, group_count: int, is_lower: bool = 
 
 def tally(shape: tuple[int, ...], where: tuple[Integers, ...], values: Integers | int = 1) -> Reals:
     totals = np.zeros(shape, np.int64)
-    np.add.at(totals, where, values)
+    np.add.at(totals.ravel(), np.ravel_multi_index(where, shape), values)
     return totals.astype(np.float64)
