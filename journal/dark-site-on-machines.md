@@ -19,3 +19,4 @@ about 80 MB/s at 0.4 bytes for each one uploaded. That is near what these machin
 ## A second question
 
 The pace held, and the p99 was 13 s. Its traces showed two causes that loopback hides. Do their fixes remove that tail, and what does each gain? That takes two more rounds on the same layout.
+A third has even arrivals, as the rounds of 0.3.0 had, so that the two can be compared.

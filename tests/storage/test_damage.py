@@ -5,7 +5,6 @@ import contextlib
 import os
 import re
 import signal
-from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -214,14 +213,15 @@ async def test_ledgers_are_compared_a_page_at_a_time(monkeypatch):
     ledgers = {"own": ledger, "same": ledger, "other": ledger | {b"z": gateway.KeyValue(b"z", 1, b"2")}}
     pages = []
 
-    async def answer(admin, _, asked, *__):
+    async def answer(admin, asked, *_, **__):
         if admin.url not in ledgers:
             raise Unavailable("no answer")
-        found = [one for key, one in ledgers[admin.url].items() if asked.key <= key < asked.range_end]
+        found = [one for key, one in ledgers[admin.url].items() if asked.start <= key.decode() < asked.end]
         pages.append(found := found[: asked.limit or None])
-        return SimpleNamespace(header=gateway.Header(7), kvs=found)
+        return 7, found
 
-    monkeypatch.setattr(EtcdAdmin, "_call", answer)
+    monkeypatch.setattr(EtcdAdmin, "page", answer)
+    monkeypatch.setattr(EtcdAdmin, "ping", lambda _: asyncio.sleep(0))
     own, *others = (EtcdAdmin(None, url) for url in ("own", "same", "other", "silent"))
     mine, (same, other, silent) = await inspection.copies(own, others)
     assert (len(mine.hashes), same, silent) == (len(keys), mine, None)

@@ -9,6 +9,7 @@ from layerfold.storage import gateway, protobuf
 from layerfold.storage.client.peers import Rejected
 from layerfold.storage.client.talk import NO_MESSAGE, Grpc, Request
 from layerfold.storage.interfaces import Span, Transaction, under
+from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.support.heard import NotHttp
 from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig
@@ -91,3 +92,16 @@ def test_a_ping_is_answered_and_a_farewell_ends_the_connections_use():
 def test_bytes_that_are_no_answer_are_refused(data):
     with pytest.raises(protobuf.Unreadable):
         protobuf.decode(data)
+
+
+async def test_pages_that_members_give_alike_are_read_once_and_any_other_is_read_anew(tmp_path):
+    async with Rig(tmp_path, 3, ledger="etcd") as rig:
+        old, new = [await rig.ledger.write(Transaction("test", {}, {"a": value})) for value in (b"1", b"2")]
+        urls = [(await node.info()).ledger_url for node in rig.nodes]
+        one, other, _ = (EtcdAdmin(rig.peers, url) for url in urls)
+        decode = protobuf.page_decoder()
+        _, [first] = await one.page(under("a"), old, decode=decode)
+        assert (await other.page(under("a"), old, decode=decode))[1][0] is first
+        _, [later] = await other.page(under("a"), new, decode=decode)
+        assert (first.value[:1], later.value[:1], later.mod_revision) == (b"1", b"2", new)
+        assert await other.page(under("a"), new + 10**6, decode=decode) == (0, [])

@@ -1,6 +1,7 @@
 """The ledger's one call in etcd's own encoding. The numbers are those of its `rpc.proto` and `kv.proto`."""
 
 import functools
+from collections.abc import Callable
 
 from layerfold.storage import gateway
 
@@ -9,6 +10,8 @@ _NUMBER, _BYTES = 0, 2
 """The only wire types that etcd's messages have."""
 _BY_MOD_REVISION = 2
 _SMALL_BYTES = 4096
+
+Decoder = Callable[[bytes], gateway.Reply]
 
 
 class Unreadable(ValueError):
@@ -25,12 +28,27 @@ def encode(request: gateway.Request) -> bytes:
     return b"".join(parts)
 
 
-def decode(data: bytes) -> gateway.Reply:
+def _records(ranged: bytes) -> list[gateway.KeyValue]:
+    items = _Message(ranged).parts(2)
+    return [_small_record(item) if len(item) <= _SMALL_BYTES else _record(item) for item in items]
+
+
+def page_decoder() -> Decoder:
+    """For one who asks several members for each page. Bytes that are the same again give the same objects."""
+    last = functools.lru_cache(1)(lambda rest: list(map(_record, _Message(rest).parts(2))))
+
+    def without_the_header(ranged: bytes) -> list[gateway.KeyValue]:
+        has_one = len(ranged) > 1 and ranged[0] == 1 << 3 | _BYTES and ranged[1] < 128
+        return last(ranged[2 + ranged[1] :] if has_one else ranged)
+
+    return functools.partial(decode, records=without_the_header)
+
+
+def decode(data: bytes, records: Callable[[bytes], list[gateway.KeyValue]] = _records) -> gateway.Reply:
     reply, found = _Message(data), []
     for result in reply.parts(3):
         for ranged in _Message(result).parts(1):
-            for item in _Message(ranged).parts(2):
-                found.append(_small_record(item) if len(item) <= _SMALL_BYTES else _record(item))
+            found += records(ranged)
     if not (revision := _Message(reply.part(1)).numbers.get(3)):
         raise Unreadable("etcd's answer has no revision")
     results = [gateway.Result(gateway.Found(found))]

@@ -156,10 +156,16 @@ class Peers:
         decode: Callable[[bytes], T] = functools.partial(msgspec.json.decode, type=reply, strict=False)
         return await self._exchange(url, data, decode, timeout_s, headers)
 
-    async def transact(self, etcd_url: str, request: gateway.Request, timeout_s: float) -> gateway.Reply:
+    async def transact(
+        self,
+        etcd_url: str,
+        request: gateway.Request,
+        timeout_s: float,
+        decode: protobuf.Decoder = protobuf.decode,
+    ) -> gateway.Reply:
         """By gRPC, which costs etcd far less than its gateway. A refusal does not say why."""
         url, data = etcd_url + protobuf.TXN, protobuf.encode(request)
-        return await self._exchange(url, data, protobuf.decode, timeout_s, {"hasleader": "true"})
+        return await self._exchange(url, data, decode, timeout_s, {"hasleader": "true"})
 
     async def _exchange(
         self,

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.storage import gateway, listing, scopes, transactions
+from layerfold.storage import gateway, listing, protobuf, scopes, transactions
 from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
 from layerfold.storage.client.peers import Down, Peers, Rejected
 from layerfold.storage.interfaces import Snapshot, Span, under
@@ -134,10 +134,18 @@ class EtcdAdmin:
         return (await self._read(records.STORAGE)).required(records.STORAGE, records.StorageMap).voters
 
     async def page(
-        self, span: Span, revision: int = 0, timeout_s: float = PAGE_TIMEOUT_S
+        self,
+        span: Span,
+        revision: int = 0,
+        timeout_s: float = PAGE_TIMEOUT_S,
+        decode: protobuf.Decoder = protobuf.decode,
     ) -> tuple[int, list[gateway.KeyValue]]:
         """At a revision, by default the newest. Return that revision, or 0 if this member lacks it."""
         asked = replace(gateway.range_of(span), revision=revision)
+        with contextlib.suppress(Rejected):  # The gateway is far slower, but gives a reason.
+            request = gateway.Request([], [gateway.Operation(asked)])
+            reply = await self._peers.transact(self.url, request, timeout_s, decode)
+            return revision or reply.header.revision, reply.found
         try:
             found = await self._call(_RANGE, asked, _Found, timeout_s)
         except Rejected as error:

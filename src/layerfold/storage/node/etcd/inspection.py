@@ -10,8 +10,9 @@ from typing import NamedTuple
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.names import FIRST_SCOPE
-from layerfold.storage import messages, paging
+from layerfold.storage import messages, paging, protobuf
 from layerfold.storage.client.peers import Peers
+from layerfold.storage.gateway import KeyValue
 from layerfold.storage.interfaces import Span, under
 from layerfold.storage.messages import NodeInfo
 from layerfold.storage.node.etcd import comparison, folder
@@ -108,21 +109,23 @@ def _is_original(info: NodeInfo) -> bool:
 async def copies(own: EtcdAdmin, witnesses: Sequence[EtcdAdmin]) -> tuple[Copy, list[Copy | None]]:
     """None for a witness that fails. Each page has its own revision, since etcd keeps old ones for 30 s."""
     mine, theirs = list[Copy](), {witness: list[Copy]() for witness in witnesses}
+    decode = protobuf.page_decoder()
 
-    async def read(witness: EtcdAdmin, span: Span, revision: int) -> None:
+    async def read(witness: EtcdAdmin, span: Span, revision: int, found: list[KeyValue]) -> None:
         try:
             if not theirs[witness]:
                 await witness.ping()  # A member that is still starting accepts calls, and holds them.
-            theirs[witness].append(Copy.of(*await witness.page(span, revision)))
+            page = await witness.page(span, revision, decode=decode)
+            theirs[witness].append(mine[-1] if page == (revision, found) else Copy.of(*page))
         except Unavailable:
             del theirs[witness]
 
     await own.ping()
     left = deque(paging.parts_of(FIRST_SCOPE))
     while left:
-        revision, found = await own.page(span := left.popleft())
+        revision, found = await own.page(span := left.popleft(), decode=decode)
         mine.append(Copy.of(revision, found))
-        await asyncio.gather(*(read(witness, span, revision) for witness in list(theirs)))
+        await asyncio.gather(*(read(witness, span, revision, found) for witness in list(theirs)))
         if len(found) >= span.limit:
             keys = [one.key.decode(errors="replace") for one in found]
             left.extendleft(reversed(paging.rest_of(span, min(keys), max(keys))))
