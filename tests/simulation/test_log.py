@@ -20,6 +20,7 @@ from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
 from layerfold.trust.seal import SealKey
 from tests.kit.scenes import wipe_a_holder
+from tests.kit.seeds import hunt
 from tests.simulation.storm import run_seed
 from tests.simulation.world import SEAL_KEY, counted, simulate, simulated, why_late
 
@@ -170,8 +171,7 @@ def test_a_replay_skips_what_a_stored_sum_holds_and_a_double_one_is_refused(stor
 
 def test_the_storms_catch_a_double_replay_too():
     with mock.patch.object(backlog, "is_owed", lambda *_: True), pytest.raises(AssertionError):
-        for seed in range(300):
-            run_seed(seed)
+        hunt(run_seed, recorded=3, among=300)
 
 
 @simulated

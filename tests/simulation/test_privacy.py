@@ -33,6 +33,7 @@ from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import under
 from layerfold.trust.seal import SealKey
 from tests.kit.scenes import BUDGET
+from tests.kit.seeds import hunt
 from tests.simulation import world as worlds
 from tests.simulation.peers import PeerLink
 from tests.simulation.storm import run_seed
@@ -68,8 +69,7 @@ def test_no_storm_adds_noise_twice_or_forgets_a_turn():
 )
 def test_the_history_finds_a_planted_leak(owner, name, bug):
     with mock.patch.object(owner, name, bug(getattr(owner, name))), pytest.raises(AssertionError):
-        for seed in range(12):
-            run_seed(seed, private=True)
+        hunt(lambda seed: run_seed(seed, private=True), recorded=0, among=12)
 
 
 def in_the_clear(values, log_chance):

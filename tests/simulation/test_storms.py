@@ -6,8 +6,19 @@ import pytest
 
 from layerfold.protocol import records
 from layerfold.storage.coding import rule
+from tests.kit.seeds import hunt
 from tests.simulation.storm import LINK_FAULTS, EndingStorm, run_seed
 from tests.simulation.world import simulate
+
+# Each with the seed that finds it.
+GUARDS = {
+    ("claim", records.CLAIMS): 0,
+    ("commit", records.ROUND): 26,
+    ("commit", records.SEQUENCE): 23,
+    ("commit", records.STORAGE): 2,
+    ("close", records.ROUND): 4,
+}
+JUDGES = {"is_durable": 0, "does_its_part": 0}
 
 
 @pytest.mark.parametrize("first", [0, 15])
@@ -31,29 +42,17 @@ def test_a_seed_repeats_exactly():
     assert run_seed(1) == run_seed(1) != run_seed(2)
 
 
-@pytest.mark.parametrize(
-    "guard",
-    [
-        ("claim", records.CLAIMS),
-        ("commit", records.ROUND),
-        ("commit", records.SEQUENCE),
-        ("commit", records.STORAGE),
-        ("close", records.ROUND),
-    ],
-    ids=" ".join,
-)
+@pytest.mark.parametrize("guard", GUARDS, ids=" ".join)
 def test_a_missing_guard_is_found(guard):
     with pytest.raises(AssertionError):
-        for seed in range(300):
-            run_seed(seed, guard)
+        hunt(lambda seed: run_seed(seed, guard), GUARDS[guard], among=300)
 
 
-@pytest.mark.parametrize("judge", ["is_durable", "does_its_part"])
+@pytest.mark.parametrize("judge", JUDGES)
 def test_a_piece_too_few_is_found(judge, monkeypatch):
     real = getattr(rule, judge)
     monkeypatch.setattr(
         rule, judge, lambda *counts_and_k: real(*counts_and_k[:-1], max(1, counts_and_k[-1] - 1))
     )
     with pytest.raises(AssertionError, match="not on a majority"):
-        for seed in range(30):
-            run_seed(seed)
+        hunt(run_seed, JUDGES[judge], among=30)
