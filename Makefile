@@ -4,7 +4,7 @@ TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ON
 FUZZ_RUNS ?= 300
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64
+.PHONY: setup demo test test-quick test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -21,6 +21,13 @@ demo: setup
 test: setup $(if $(wildcard build/phone),phone)
 	.venv/bin/python -m compileall -q src
 	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal
+
+test-quick: setup
+	.venv/bin/python -m compileall -q src
+	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal $$(tests/tiers.sh quick)
+
+test-newest-python: setup
+	scripts/test-newest-python.sh --numprocesses 4 --dist worksteal $$(tests/tiers.sh servers)
 
 # Between them these use every dependency.
 test-floors: setup

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the given tests on the newest Python, with the package installed as on a server: without its extras.
-# With no tests, it only installs. Needs micromamba.
+# Needs micromamba.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 version=3.15
@@ -12,5 +12,5 @@ prefix=$PWD/.tools/python-$version
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 tar -c --exclude '*.so' --exclude '*.egg-info' --exclude __pycache__ pyproject.toml README.md src | tar -x -C "$copy"
-"$prefix/bin/pip" install --quiet "$copy" hypothesis pytest pytest-asyncio pytest-timeout pytest-xdist
-(($# == 0)) || PATH=$prefix/bin:$PATH "$prefix/bin/pytest" -q "$@"
+"$prefix/bin/pip" install --quiet --root-user-action ignore "$copy" hypothesis pytest pytest-asyncio pytest-timeout pytest-xdist
+PATH=$prefix/bin:$PATH "$prefix/bin/pytest" -q "$@"
