@@ -74,7 +74,7 @@ async def test_a_ticket_is_good_in_its_own_model_alone_and_ends_with_it(fleet):
         assert (await de.deliver(Upload(text, upload.body))).reason == "bad_ticket"
     await de.check_version(1, await de.count([upload, *await de.cohort(*LAYERS[1:], prefix="q")]))
 
-    await models.delete(fleet.storage.ledger, model_ids.scope_of(de.model))
+    await models.delete(fleet.storage.ledger, fleet.storage.blobs, model_ids.scope_of(de.model))
 
     async def is_forgotten():
         return (await de.put(upload)).reason == "no_longer_known"
