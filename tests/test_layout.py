@@ -2,6 +2,7 @@
 
 import ast
 import graphlib
+import re
 from collections import defaultdict
 from pathlib import Path
 
@@ -29,6 +30,24 @@ def imports(depth):
 def test_the_packages_form_no_circle():
     order = list(graphlib.TopologicalSorter(imports(1)).static_order())
     assert order.index("protocol") < order.index("aggregator") < order.index("cli")
+
+
+def test_nor_do_the_folders_of_one_package():
+    folders = {".".join(path.parts[-3:-1]) for path in SOURCE.glob("*/*/*.py")}
+    used = {own: used & folders for own, used in imports(2).items() if own in folders}
+    order = list(graphlib.TopologicalSorter(used).static_order())
+    assert (
+        order.index("aggregator.state") < order.index("aggregator.closing") < order.index("aggregator.http")
+    )
+
+
+def test_the_map_names_every_package_and_only_what_exists():
+    text = (SOURCE.parents[1] / "docs/architecture.md").read_text()
+    named = set(re.findall(r"`([\w/]+(?:/|\.py|\.[ch]))`", text))
+    assert {f"{path.parent.name}/" for path in SOURCE.glob("*/*.py")} <= named
+    assert not [
+        name for name in named if not (any(SOURCE.rglob(name)) or (SOURCE.parents[1] / name).exists())
+    ]
 
 
 def test_nothing_imports_a_test_file():

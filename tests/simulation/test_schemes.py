@@ -10,7 +10,7 @@ import pytest
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.schemes.opening import Schemes
-from layerfold.aggregator.schemes.scheme import Guest
+from layerfold.aggregator.state.scheme import Guest
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings

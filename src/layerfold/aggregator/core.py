@@ -24,6 +24,7 @@ from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.patience import Patience
 from layerfold.aggregator.peers.exchange import Exchange, Transport
 from layerfold.aggregator.presence import Presence
+from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.incarnation import Incarnation
@@ -34,6 +35,7 @@ from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.orphans import Orphans
 from layerfold.aggregator.uploads.path import Uploads
 from layerfold.errors import LayerfoldError, Unavailable, public_words
+from layerfold.holder.client import Holders
 from layerfold.migrations import old_verdicts
 from layerfold.protocol import records
 from layerfold.protocol.names import Bytes
@@ -79,7 +81,11 @@ class Aggregator:
         self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
         budget = memory.Budget(settings, beside.tracker.budget if beside else None)
-        self.tracker: Tracker = Tracker(self._ledger, blobs, settings, process, seal_key, budget)
+        holders = Holders(settings.cluster_tls)
+        self.schemes = Schemes(blobs, seal_key, self._ledger, holders)
+        self.tracker: Tracker = Tracker(
+            self._ledger, blobs, settings, process, seal_key, budget, holders, self.schemes.open
+        )
         self.fitness, self._reported = Fitness(), "starting"
         self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)

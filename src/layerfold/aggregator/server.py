@@ -224,7 +224,7 @@ class _Outfitter:
         door, uploads, models = self._door, aggregator.uploads, self.phones.models
         uploads.hear_all, uploads.least_for_a_thread_bytes = door.hear_uploads, 128 << 10
         aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
-        aggregator.tracker.schemes.turn_files.disk = self.scratch
+        aggregator.schemes.turn_files.disk = self.scratch
         room = self._most_files, self.phones.first.bodies.spools if scope else None
         bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, *room)
         own = models[scope] = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))

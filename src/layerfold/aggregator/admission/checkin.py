@@ -17,9 +17,9 @@ from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission, Need
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY
-from layerfold.aggregator.schemes.scheme import Guest
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
+from layerfold.aggregator.state.scheme import Guest
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.turn_counts import TurnCounts

@@ -15,8 +15,8 @@ from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.shares import LostShare, Salvaged, Shares
 from layerfold.aggregator.peers.messages import Tagged
-from layerfold.aggregator.schemes.scheme import Released
 from layerfold.aggregator.state.durable import top_up
+from layerfold.aggregator.state.scheme import Released
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable

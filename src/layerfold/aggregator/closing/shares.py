@@ -20,9 +20,9 @@ from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
 from layerfold.aggregator.counting.layer_sums import Sums, opened
 from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
-from layerfold.aggregator.schemes.scheme import LayerTotal
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
+from layerfold.aggregator.state.scheme import LayerTotal
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Lost, Unavailable

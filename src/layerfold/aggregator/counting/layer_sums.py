@@ -8,8 +8,8 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.peers.messages import Tagged, room_for
-from layerfold.aggregator.schemes.scheme import AnyScheme, LayerSum
 from layerfold.aggregator.state.incarnation import Incarnation
+from layerfold.aggregator.state.scheme import AnyScheme, LayerSum
 from layerfold.aggregator.state.workers import compute_each
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled

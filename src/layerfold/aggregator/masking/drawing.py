@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from layerfold.aggregator.closing.failures import Awaiting
-from layerfold.aggregator.schemes.scheme import Start
+from layerfold.aggregator.state.scheme import Start
 from layerfold.aggregator.state.view import View
 from layerfold.holder import client
 from layerfold.holder.messages import Greeting

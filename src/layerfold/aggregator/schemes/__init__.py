@@ -1,1 +1,1 @@
-"""The kinds of round. `scheme.py` is what the rest of an aggregator knows of them."""
+"""The kinds of round. `state/scheme.py` is what the rest of an aggregator knows of them."""

@@ -6,9 +6,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.schemes.scheme import Guest, Scheme, Sealed, TotalT
 from layerfold.aggregator.schemes.turn_files import TurnFiles
 from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.scheme import Guest, Scheme, Sealed, TotalT
 from layerfold.aggregator.state.view import View
 from layerfold.learning.optimiser import Step
 from layerfold.learning.state import LearningState

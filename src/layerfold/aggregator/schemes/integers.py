@@ -1,6 +1,6 @@
 """The fold of the kinds whose updates an aggregator can read: one exact sum of integers for each layer."""
 
-from layerfold.aggregator.schemes.scheme import Scheme
+from layerfold.aggregator.state.scheme import Scheme
 from layerfold.learning.sums import RunningSum
 from layerfold.learning.total import Total
 

@@ -13,9 +13,9 @@ from layerfold.aggregator.masking import cells, drawing, lessons, roster, unmask
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.quorum import Quorums
-from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.commits import Commit
 from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.scheme import Compute, Guest, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
 from layerfold.holder.client import Holders

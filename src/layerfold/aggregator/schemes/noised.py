@@ -18,10 +18,10 @@ from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.noises import Noises
 from layerfold.aggregator.schemes.budgeted import BudgetedScheme
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
-from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Scheme, Sealed, Start
 from layerfold.aggregator.schemes.turn_files import TurnFiles
 from layerfold.aggregator.state.commits import Commit
 from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.scheme import Compute, Guest, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost
 from layerfold.learning.fixed_point import Scaled

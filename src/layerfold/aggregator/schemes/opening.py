@@ -7,8 +7,8 @@ from layerfold.aggregator.schemes.masked import MaskedScheme, Services
 from layerfold.aggregator.schemes.noised import NoisedScheme
 from layerfold.aggregator.schemes.plain import PlainScheme
 from layerfold.aggregator.schemes.private import PrivateScheme
-from layerfold.aggregator.schemes.scheme import AnyScheme, Start
 from layerfold.aggregator.schemes.turn_files import TurnFiles
+from layerfold.aggregator.state.scheme import AnyScheme, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.holder.client import Holders

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.schemes.integers import IntegerScheme
-from layerfold.aggregator.schemes.scheme import Compute, Guest, Released, Sealed
 from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.scheme import Compute, Guest, Released, Sealed
 from layerfold.learning import fixed_point, grid, optimiser, scoring
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState

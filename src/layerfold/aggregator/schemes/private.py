@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.schemes.budgeted import BudgetedScheme
 from layerfold.aggregator.schemes.integers import IntegerScheme
-from layerfold.aggregator.schemes.scheme import Compute, Released, Sealed, Start
 from layerfold.aggregator.schemes.turn_files import TurnFiles
 from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.scheme import Compute, Released, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.total import Total

@@ -5,11 +5,11 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.schemes.scheme import AnyScheme, BodyFormat, Sealed
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.commits import Commit, Receipts
 from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
 from layerfold.aggregator.state.round_clock import RoundClock
+from layerfold.aggregator.state.scheme import AnyScheme, BodyFormat, Sealed
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Round

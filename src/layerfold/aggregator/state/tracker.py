@@ -9,17 +9,17 @@ import contextlib
 import copy
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from layerfold.aggregator import memory
-from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
+from layerfold.aggregator.state.scheme import AnyScheme
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder.client import Holders
@@ -83,15 +83,13 @@ class Tracker:
         process: str,
         key: SealKey,
         budget: memory.Budget,
+        holders: Holders,
+        open_scheme: Callable[[View], Awaitable[AnyScheme]],
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
         self.budget = budget
-        self.holders = Holders(settings.cluster_tls)
-        self._pooling, self._fingerprint, self.schemes = (
-            Pooling(process),
-            key.fingerprint,
-            Schemes(blobs, key, ledger, self.holders),
-        )
+        self.holders, self._open_scheme = holders, open_scheme
+        self._pooling, self._fingerprint = Pooling(process), key.fingerprint
         self.my_id = ""
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
@@ -364,7 +362,7 @@ class Tracker:
         return view
 
     async def _open(self, view: View) -> Book:
-        return Book(view.round, await self.schemes.open(view), now_s(), view.round_age_s)
+        return Book(view.round, await self._open_scheme(view), now_s(), view.round_age_s)
 
     async def _catch_up(self, book: Book, view: View, at_hand: Mapping[str, Entry]) -> bool:
         """False if the round was published meanwhile, which deletes its commits."""
