@@ -1,13 +1,17 @@
 """Real aggregators that serve several models at one address."""
 
 import asyncio
+import json
 import random
+import sys
+from asyncio.subprocess import PIPE
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator.admission.link import Link
+from layerfold.aggregator.rhythm import Rhythm
 from layerfold.operator import models
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.protocol import model_ids, receipts, records, tickets
@@ -160,3 +164,31 @@ def through_a_full_link(knows_models):
 def test_a_full_link_has_room_for_a_modest_model_however_hard_another_pushes():
     fair, blind = through_a_full_link(True), through_a_full_link(False)
     assert fair["modest"] > 250 > 3 * blind["modest"] and fair.total() > 0.95 * blind.total()
+
+
+def test_models_commit_at_the_same_moments_unless_one_is_in_a_hurry():
+    first, rng = Rhythm(1.5), random.Random(0)
+    first.play(True)
+    assert first.commit_at_s(10.0, 1.5, 20.0) == 11.5 and first.poll_in_s(1.5, 10.0) == 1.5
+    (other := Rhythm(1.5, first)).play(True)
+    moments = set()
+    for rhythm in [first, other] * 500:
+        since_s = (last_s := rng.uniform(0, 100)) + rng.uniform(-0.5, 3)
+        at_s = rhythm.commit_at_s(last_s, 1.5, since_s)
+        assert max(since_s, last_s) <= at_s <= max(since_s, last_s + 1.5 / 4) + 1.5
+        assert rhythm.commit_at_s(last_s, 0.0, since_s) == last_s
+        assert 0 < rhythm.poll_in_s(1.5, since_s) <= 1.5
+        moments.add(round(at_s % 1.5, 4))
+    assert max(moments) - min(moments) < 1e-3
+
+
+async def test_a_bench_of_paced_models_verifies_every_total_though_an_aggregator_dies():
+    words = "bench --models 3 --phones 90 --speed 50 --processes 1 --aggregators 2 --storage-nodes 1 --json"
+    # Paced, so that the models share their commits. They invite far more than they need, and so end soon.
+    words += " --set invite_s=60 --set deadline_s=300 --set return_rate=0.1 --set quorum_wait_s=0"
+    bench = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "layerfold", *words.split(), stdout=PIPE
+    )
+    result = json.loads((await bench.communicate())[0])
+    assert result["verified"] and result["acknowledged"] >= 90 and result["kill"]["victim"] == "aggregator"
+    assert len({one["parameters"] for one in result["by_model"].values()}) == 3

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import memory, polling, reach
+from layerfold.aggregator import polling, reach
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
@@ -29,7 +29,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.tracker import State, Tracker, is_paced
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.orphans import Orphans
@@ -80,11 +80,10 @@ class Aggregator:
         self._ledger = MonotonicLedger(ledger)
         self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
         process = secrets.token_hex(4)
-        budget = memory.Budget(settings, beside.tracker.budget if beside else None)
-        holders = Holders(settings.cluster_tls)
+        holders, its = Holders(settings.cluster_tls), beside.tracker if beside else None
         self.schemes = Schemes(blobs, seal_key, self._ledger, holders)
         self.tracker: Tracker = Tracker(
-            self._ledger, blobs, settings, process, seal_key, budget, holders, self.schemes.open
+            self._ledger, blobs, settings, process, seal_key, holders, self.schemes.open, its
         )
         self.fitness, self._reported = Fitness(), "starting"
         self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
@@ -145,6 +144,7 @@ class Aggregator:
     def give_way(self) -> None:
         """To the server's other models, once this one is served no more."""
         self.tracker.budget.give_back()
+        self.tracker.rhythm.play(False)
         self.entrance.room.leave()
         self.load.of_every_model.remove(self.load)
 
@@ -263,9 +263,7 @@ class Aggregator:
                     spacing_s = max(spacing_s, self.settings.poll_s)
                 self.tracker.spacing_s = spacing_s
                 self._doze_if_idle(state)
-                spacing_s = min(self.tracker.spacing_s, self._presence.next_look_s)
-                if self.tracker.is_dozing and len(self.load.of_every_model) > 1:  # They then share a call.
-                    spacing_s = min(spacing_s, until_tick_s(self.tracker.spacing_s))
+                spacing_s = min(self._in_step_s(state), self._presence.next_look_s)
                 if self.tracker.is_catching_up(state.view):
                     spacing_s = 0.0
             except Unavailable as error:
@@ -273,6 +271,14 @@ class Aggregator:
                 self.tracker.rouse()
                 spacing_s = self.settings.poll_s
         me.retire(GONE_BACK)
+
+    def _in_step_s(self, state: State) -> float:
+        """The time until the next poll, or less if the server's other models can then share the call."""
+        tracker = self.tracker
+        tracker.rhythm.play(is_paced(state.book) and not tracker.is_dozing)
+        if tracker.is_dozing and len(self.load.of_every_model) > 1:
+            return until_tick_s(tracker.spacing_s)
+        return tracker.rhythm.poll_in_s(tracker.spacing_s, now_s())
 
     def _doze_if_idle(self, state: State) -> None:
         if self.entrance.open or not polling.may_doze(self.settings, state, now_s()):

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from msgspec.structs import replace
@@ -15,11 +15,12 @@ from layerfold.aggregator.peers.lines import Lines
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import model_ids, records
-from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.protocol.names import FIRST_SCOPE, Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.tokens import Caller
 from layerfold.storage import scopes, transactions
 from layerfold.storage.client.joint_calls import JointCalls
+from layerfold.storage.client.joint_puts import JointPuts
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.support import logs
 from layerfold.support.sharing import Memo, SharedRead, wait_for_event
@@ -37,6 +38,7 @@ class Host:
     ) -> None:
         self.settings, self.ledger, self.blobs = settings, ledger, blobs
         self._calls, self._lines, self._key = JointCalls(ledger, settings.poll_s), Lines(peers), key
+        self._puts = JointPuts(blobs)
         self.served: dict[str, Aggregator] = {}
         """By scope."""
         self.first = self.served[FIRST_SCOPE] = self._new(FIRST_SCOPE)
@@ -85,9 +87,15 @@ class Host:
             await asyncio.gather(*tasks, return_exceptions=True)
 
     def _new(self, scope: str) -> Aggregator:
-        ledger, blobs = scopes.of(self._calls.ledger_for(scope), self.blobs, scope)
+        def put(some: Mapping[str, Bytes], storage: records.StorageMap) -> Awaitable[None]:
+            return (self._puts if aggregator.tracker.rhythm.has_company else self.blobs).put(some, storage)
+
+        ledger = scopes.ledger_of(self._calls.ledger_for(scope), scope)
+        blobs = scopes.ScopedBlobs(self.blobs, scope, put)
         beside = self.served.get(FIRST_SCOPE)
-        aggregator = Aggregator(self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside)
+        aggregator: Aggregator = Aggregator(
+            self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside
+        )
         aggregator.tracker.on_read = partial(self._notice, scope)
         aggregator.desk.before_inviting = self._note_allowed
         return aggregator

@@ -30,6 +30,7 @@ from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
 from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.peers.sockets import Sockets
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state import workers
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -269,6 +270,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     serving.resolve_names_apart()
     await runner.setup()
     _collect_less()
+    workers.least_for_a_thread_bytes = 1 << 20
     assert runner.server
     quick = QuickRoutes(host, outfitter.phones, runner.server)
     _listen(door, settings.listen, quick, is_plain=False)

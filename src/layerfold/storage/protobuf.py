@@ -60,7 +60,7 @@ def _record(data: bytes) -> gateway.KeyValue:
     return gateway.KeyValue(item.part(1), item.numbers.get(3, 0), item.part(5))
 
 
-_small_record = functools.lru_cache(256)(_record)
+_small_record = functools.lru_cache(1024)(_record)
 """Every confirmation has the same records again, and the next poll has most of them."""
 
 

@@ -1,12 +1,13 @@
 """Gives one model the ledger and the blobs as if it were the cluster's only one."""
 
 import dataclasses
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 
 from layerfold.protocol import names, records
 from layerfold.protocol.operator import NodeHealth
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Span, Transaction, under
 
+Put = Callable[[Mapping[str, names.Bytes], records.StorageMap], Awaitable[None]]
 _SHARED = [under(key) if key.endswith("/") else Span(key, key + "\0") for key in records.SHARED]
 _SHARED_FOLDERS = tuple(key for key in records.SHARED if key.endswith("/"))
 _IN_SPANS = [span for span in _SHARED if span.start != records.MODELS]
@@ -39,7 +40,7 @@ def narrowed(seen: Snapshot, scope: str) -> Snapshot:
 
 
 def of(ledger: Ledger, blobs: Blobs, scope: str) -> tuple[Ledger, Blobs]:
-    return ledger_of(ledger, scope), _ScopedBlobs(blobs, scope) if scope else blobs
+    return ledger_of(ledger, scope), ScopedBlobs(blobs, scope) if scope else blobs
 
 
 def ledger_of(ledger: Ledger, scope: str) -> Ledger:
@@ -80,15 +81,17 @@ def _shared_in(key: str | Span) -> Iterator[Span]:
         yield from (span for span in overlaps if span.start < span.end)
 
 
-class _ScopedBlobs:
-    def __init__(self, blobs: Blobs, scope: str) -> None:
-        self._blobs, self._scope = blobs, scope
+class ScopedBlobs:
+    def __init__(self, blobs: Blobs, scope: str, put: Put | None = None) -> None:
+        self._blobs, self._scope, self._put = blobs, scope, put
 
     def use(self, storage: records.StorageMap) -> None:
         self._blobs.use(storage)
 
     async def put(self, blobs: Mapping[str, names.Bytes], storage: records.StorageMap) -> None:
-        await self._blobs.put(dict(zip(self._stored(blobs), blobs.values(), strict=True)), storage)
+        await (self._put or self._blobs.put)(
+            dict(zip(self._stored(blobs), blobs.values(), strict=True)), storage
+        )
 
     async def short_of_copies(self, own: Collection[str], storage: records.StorageMap) -> list[str]:
         short = await self._blobs.short_of_copies(self._stored(own), storage)

@@ -103,7 +103,7 @@ class Admission:
     ) -> None:
         self.process, self._window_s, self._load = process, window_s, load
         self._supervisor, self._places = supervisor or Supervisor(fatal=(Exception,)), 0
-        self._draw, self._returns = Draw(), Returns(window_s)
+        self._draw, self._returns = Draw(), Returns(window_s, load.appointments)
         self._round: _Round | None = None
         self._limit: Limit | None = None
         self._limited_s = self._window_began_s = self._catches_up_s = -math.inf

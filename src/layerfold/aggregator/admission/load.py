@@ -8,6 +8,7 @@ import contextlib
 import math
 from collections import Counter, deque
 
+from layerfold.aggregator.admission.appointments import Appointments
 from layerfold.aggregator.admission.commits import Commits
 from layerfold.aggregator.admission.headroom import Headroom
 from layerfold.aggregator.admission.link import Link
@@ -50,6 +51,9 @@ class Load:
         self.downloads: Link = beside.downloads if beside else Link()
         self.uploads: Link = beside.uploads if beside else Link()
         self.headroom: Headroom = beside.headroom if beside else Headroom()
+        self.appointments: tuple[Appointments, Appointments]
+        """Each model has its own marks for a phone, so one table serves them all."""
+        self.appointments = beside.appointments if beside else (Appointments(), Appointments())
         self.of_every_model: list[Load] = beside.of_every_model if beside else []
         self.of_every_model.append(self)
         self.commits, self._pace, self._transfer_s = Commits(settings.commit_interval_s), Pace(), 0.0

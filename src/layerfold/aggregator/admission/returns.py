@@ -20,12 +20,12 @@ _RUSH = 500
 
 
 class Returns:
-    def __init__(self, window_s: float) -> None:
+    def __init__(self, window_s: float, books: tuple[Appointments, Appointments]) -> None:
         self._window_s, self._last_round_s = window_s, math.inf
         self._census, self.fleet, self.recall = Census(), FleetSize(), Recall()
         self.away, self._away_before = Counter[str](), Counter[str]()
         """This server's census, as this window and the last began."""
-        self._claimed, self._proven = Appointments(), Appointments()
+        self._claimed, self._proven = books
         """Anyone can claim a name, so only a time that was told to a genuine token is held against it."""
         self.takes_anyone = True
         """Even a phone that comes before its time, since those that keep theirs could not fill the round."""

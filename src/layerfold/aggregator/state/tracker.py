@@ -15,6 +15,7 @@ from typing import NamedTuple
 import msgspec
 
 from layerfold.aggregator import memory
+from layerfold.aggregator.rhythm import Rhythm
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
@@ -82,12 +83,13 @@ class Tracker:
         settings: AggregatorSettings,
         process: str,
         key: SealKey,
-        budget: memory.Budget,
         holders: Holders,
         open_scheme: Callable[[View], Awaitable[AnyScheme]],
+        beside: "Tracker | None",
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self.budget = budget
+        self.budget: memory.Budget = memory.Budget(settings, beside.budget if beside else None)
+        self.rhythm: Rhythm = Rhythm(settings.commit_interval_s, beside.rhythm if beside else None)
         self.holders, self._open_scheme = holders, open_scheme
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
         self.my_id = ""

@@ -22,6 +22,8 @@ _BYTES_A_THREAD = 96 << 20
 
 _pool = Pool(64, "work")
 """Far more than are used at once, so that threads which overran leave room for the next incarnation's."""
+least_for_a_thread_bytes = 0
+"""Fewer are passed over on the loop, in less time than a visit to a real thread would take it."""
 
 
 async def compute(me: Incarnation, size_bytes: int, work: Callable[[*Ts], T], *arguments: *Ts) -> T:
@@ -42,6 +44,8 @@ async def compute_each(me: Incarnation, sizes_bytes: Mapping[K, int], work: Call
                 return done
             done[key] = work(key)
 
+    if total_bytes < least_for_a_thread_bytes:
+        return drain()
     threads = min(CORES, len(jobs), 1 + total_bytes // _BYTES_A_THREAD)
     draining = (_within(me, total_bytes / _SLOWEST_PASSED_BYTES, drain) for _ in range(threads))
     results = {key: result for done in await asyncio.gather(*draining) for key, result in done.items()}
