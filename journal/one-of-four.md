@@ -18,7 +18,7 @@ So beside two such members a third may start with any log, whatever the fourth i
 | Turn on `start_without_silent_s` | It has [a case that loses a commit](start-without-silent.md). |
 | Pass over one silent node whenever the list is even | Dropped on paper. The list is not etcd's: a silent newcomer may have no vote, and then the voters are three. After a full stop no member runs to say. Six would also have to stop their stale candidates. |
 | The same way in for three | The model loses a commit after 4,264 states. |
-| **Four voters by etcd's own list, beside two that ran on** | Safe and live, with one freeze and one disk that forgets: 25,645 states with one restart, and 562,838 with two, in one term. |
+| **Four voters by etcd's own list, beside two that ran on** | Safe and live, with one freeze and one disk that forgets: 25,645 states with one restart, and 562,838 with two, in one term. With two terms, two entries and one restart, 1,345,542. |
 
 ## What "four" must mean
 

@@ -12,6 +12,6 @@ The rule excused a list of reasons for having no log, and this one was not on it
 The same holds where half of the logs are left, and so there is no rescue.
 
 **Test.** `test_a_second_rescue_does_not_wait_for_a_log_that_was_given_up_for_the_first` in `tests/storage/test_rescuing.py`.
-`tests/storage/model_rescuing.py` runs the real step from every mix of emptied, absent, earlier and later disks, in every order: 164, 902 and 1,008 states for three, four and five nodes. The old rule stalls in it.
+`tests/storage/model_rescuing.py` runs the real step from every mix of emptied, absent, earlier and later disks, in every order: 170, 857 and 1,198 states for three, four and five nodes. The old rule stalls in it.
 
 **Cost.** A node whose `etcd` folder alone was moved away is no longer waited for after `declare-lost` of others.

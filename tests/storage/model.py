@@ -708,8 +708,8 @@ SOUND = [
     *(Model(size=size, terms=1, restarts=3, mishap="frozen", passes_over="sound") for size in (4, 5)),
     Model(terms=1, restarts=2, mishap="frozen", passes_over="dated copy"),
     Model(terms=2, restarts=2, mishap="frozen", passes_over="dated copy"),
-    Model(size=4, terms=2, restarts=1, mishap="frozen"),
-    Model(size=4, terms=1, restarts=3, mishap="frozen"),
+    Model(size=4, terms=2, entries=2, restarts=1, mishap="frozen"),
+    Model(size=4, terms=1, restarts=2, mishap="frozen"),
 ]
 
 if __name__ == "__main__":

@@ -35,6 +35,11 @@ def awaiting_a_log_that_was_given_up(reports, lost, not_awaited=startup._not_awa
     return not_awaited({name: replace(one, formed=False) for name, one in reports.items()}, lost)
 
 
+def guides_of_any_history(_, others):
+    running = [info for info in others.values() if info.running and not info.learner]
+    return [info for info in running if not any(info.follows < one.follows for one in running)]
+
+
 PLANTS = {
     "deaf to new names": [
         patch.object(hearing, "ask", ask_as_0_4_0),
@@ -48,6 +53,7 @@ PLANTS = {
     "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda _: False)],
     "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
     "no log, no disk": [patch.object(startup, "_not_awaited", awaiting_a_log_that_was_given_up)],
+    "any history": [patch.object(joining._Start, "_possible_guides", guides_of_any_history)],
     "four wait for all": [patch.object(four, "witnesses", lambda *_: [])],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],

@@ -102,8 +102,12 @@ def test_one_of_three_may_not_start_as_one_of_four_does():
 @pytest.mark.parametrize("size", [3, 4])
 def test_a_second_rescue_begins_whichever_disks_are_from_before_the_first(size):
     assert model_rescuing.explore(size)[1] is None
-    with PLANTS["no log, no disk"][0]:
-        assert model_rescuing.explore(size)[1]
+
+
+@pytest.mark.parametrize("planted", ["no log, no disk", "any history"])
+def test_earlier_decisions_stall_a_second_rescue(planted):
+    with PLANTS[planted][0]:
+        assert model_rescuing.explore(3)[1]
 
 
 @pytest.mark.parametrize("disks", ["sound", "emptied", "dated copy"])

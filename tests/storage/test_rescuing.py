@@ -302,6 +302,34 @@ async def test_a_second_rescue_does_not_wait_for_a_log_that_was_given_up_for_the
         assert await value_at(old, "x") == b"after the first"
 
 
+async def test_a_second_rescue_is_joined_though_a_member_of_the_first_has_come_back(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 3) as rig:
+        emptied, ran_on, old = rig.nodes
+        old.kill()
+        emptied.wipe()
+        emptied.start()
+        await go_on_without(rig, [emptied, old], [emptied, ran_on])
+        ran_on.signal(signal.SIGSTOP)
+        emptied.wipe()
+        old.start()
+        with monkeypatch.context() as slow:
+            slow.setattr(joining._Start, "_join_anew", held := Mock(side_effect=Unavailable("held")))
+
+            async def is_marked():
+                await membership.declare_lost(rig.cluster, [emptied.name, ran_on.name])
+                return held.called
+
+            async with one_node_in_this_process(rig, emptied):
+                for condition in (emptied.info, old.info, is_marked):
+                    await until(condition)
+        ran_on.signal(signal.SIGCONT)
+        await until(ran_on.info)
+        emptied.start()
+        await go_on_without(rig, [emptied, ran_on], rig.nodes)
+        assert len({read_memory(node.data).follows for node in (emptied, old)}) == 1
+        await until(lambda: read_memory(ran_on.data).follows == read_memory(old.data).follows)
+
+
 @pytest.mark.parametrize("is_tried_first", [False, True])
 async def test_a_ledger_that_was_full_is_rescued_under_a_higher_quota(tmp_path, is_tried_first):
     async with Rig(tmp_path, 3, etcd_quota_mb=16) as rig:

@@ -114,10 +114,7 @@ class _Start:
 
     def _by_barrier(self, others: Survey) -> Next | None:
         """None if the others have no quorum."""
-        size = len(self._me.voters)
-        running = [info for info in others.values() if info.running and not info.learner]
-        # A member that was cut off through a rescue may still run.
-        running = [info for info in running if not any(info.follows < one.follows for one in running)]
+        size, running = len(self._me.voters), self._possible_guides(others)
         formed = [info for info in running if info.formed]
         is_rescue = all(info.in_rescue for info in running)
         # etcd may not list this node, or may list a learner.
@@ -138,6 +135,14 @@ class _Start:
         # Said first, or nodes that take the second way in would leave this one out of their count.
         self._announce("starting")
         return Next(Passing(self._wait, others, guide, is_rescue))
+
+    def _possible_guides(self, others: Survey) -> list[NodeInfo]:
+        """A member that was cut off through a rescue may still run, even in a history that this missed."""
+        running = [info for info in others.values() if info.running and not info.learner]
+        if self._decision(others).action == "join":
+            rescued = {info.follows for info in running if info.in_rescue}
+            running = [info for info in running if info.follows in rescued] or running
+        return [info for info in running if not any(info.follows < one.follows for one in running)]
 
     def pass_the_barrier(self, state: Passing) -> Next:
         turn, guide = self._turn, state.guide

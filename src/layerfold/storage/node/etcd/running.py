@@ -118,7 +118,7 @@ class _Watch:
             self._require_the_lists()
         if self._founding_failed(others):
             raise _MustStop("another founder restarted", same_life=True)
-        voting = [i for i in others.values() if i.running and not (i.follows < memory.follows or i.learner)]
+        voting = [i for i in others.values() if i.running and i.follows >= memory.follows and not i.learner]
         closed = turn.do(Hands.closed_peer_ports, others)
         if len(voting) + 1 < majority(len(me.voters)) and not memory.in_rescue:
             turn.say(hearing.no_majority(me, [me.name, *(info.name for info in voting)]))
