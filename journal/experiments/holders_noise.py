@@ -7,8 +7,10 @@ masked once. `real_text.py --long --only private` is the same run with the serve
 
 import json
 import math
+import random
 import sys
 from collections import Counter
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -99,7 +101,17 @@ if __name__ == "__main__":
     given = {name: json.loads(value) for name, value in (each.split("=") for each in sys.argv[1:])}
     fields = suite.NARROW | suite.RUNS["private"] | {name: given[name] for name in given.keys() - OWN}
     training = Noised(msgspec.convert(fields, Run), OWN | given)
-    gain = round(training.train().gain(), 4)
+    with mock.patch("os.urandom", random.Random(training.run.seed).randbytes):
+        gain = round(training.train().gain(), 4)
     print(
-        json.dumps(given | {"gain": gain, "used_bits": training.bits, "fates": training.fates}, default=int)
+        json.dumps(
+            given
+            | {
+                "gain": gain,
+                "used_bits": training.bits,
+                "fates": training.fates,
+                "rates": [round(one.rate, 4) for one in training.server.state.paces.values()],
+            },
+            default=int,
+        )
     )
