@@ -27,7 +27,7 @@ Both are computational: they rest on ring-LWE, HPKE, Ed25519, AES and BLAKE3.
 ## The proof
 
 **1. Under one set of terms, the adversary learns at most one sum that has the phone's layer, and it has M's noise.** The phone accepts only terms whose holders it pins. Four shares say nothing of a key, so any sum needs an honest holder's share.
-That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms. That envelope is sealed to the same offers as the phone's.
+That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms, with a pinned identity or with the key in its offer, which the phone has checked. That envelope is sealed to the same offers as the phone's.
 The noise's name cannot come twice either, so it is in no second bucket. A ciphertext outside the plan has a key that is never opened, and is as good as random. Those inside it can be simulated from their sum, as in any masked round.
 Two honest keys in a sum is the case that the lattice was sized for. The cut to the top bits is a public step. So the view follows from `x + round((z - floor(λ z_before)) / G)`, modulo the modulus.
 
@@ -87,4 +87,6 @@ A bucket that is too small is dropped, but its noise is opened alone, so that it
 
 - **The noise was taken back in another rotation.** Each round's terms gave new signs to the rotation, and the noise is added after it. So `-λ z_before` landed on other weights than `z_before` had, and doubled the noise where it should have cancelled it.
   Every test passed, since the checker made the same mistake. The narrow study gained 0.180 in place of 0.439. Under a budget the signs are now fixed. The prototype had modelled only the noise's size.
+- **Only a holder's identity vouched for its noise.** Replace a lost holder in mid-round, restart the others, and they refused the noise, which lost that maker's acknowledged updates. The *life* in an offer is now a public key that signs too.
+  One case is left: a holder that restarts between its offer and its noise, and is then replaced within that round, while five others restart. Keeping its old key pinned until the publish avoids that.
 - **I first counted the floors once for a period.** An operator can put each turn on a chain of its own.

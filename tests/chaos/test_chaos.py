@@ -70,8 +70,9 @@ async def test_the_checker_catches_a_planted_bug(bug, tmp_path):
     assert not report.passed
 
 
-def test_four_of_nine_holders_wiped_in_a_close_lose_nothing():
-    status, report = chaos("--masked", "--fault", "wipe_four_*ing_holders", "--seconds", 8, *PATIENT)
+@pytest.mark.parametrize("more", [(), ("--private",)], ids=["no budget", "a budget"])
+def test_four_of_nine_holders_wiped_in_a_close_lose_nothing(more):
+    status, report = chaos("--masked", *more, "--fault", "wipe_four_*ing_holders", "--seconds", 8, *PATIENT)
     assert (status, report["violations"], report["stall"]) == (0, 0, None), report
     assert report["faults_fired"] > 0 and report["layers_stepped"] > 0
 

@@ -4,10 +4,11 @@ import asyncio
 
 import msgspec
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.aggregator.reports.status import Reporter
-from layerfold.protocol import records
+from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, Compare
 from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
 from layerfold.storage import garbage
@@ -90,6 +91,21 @@ async def test_a_holder_that_restarts_loses_no_update_and_takes_nothing_back(wor
     assert (
         world.opened_noise(3, 2, "acme")[1] is None and takes_back(world, 3, "bolt") and takes_back(world, 4)
     )
+
+
+@simulated
+async def test_a_holder_that_is_replaced_with_its_identity_costs_its_maker_no_update(world):
+    await world.start()
+    await fill(world, 2, name="early")
+    pins = world.pins | {"acme": (tokens.public_hex(identity := Ed25519PrivateKey.generate()),)}
+    for name, holder in world.holders.items():
+        trust = holder.trust._replace(settings=replace(holder.trust.settings, holders=pins))
+        holder.start(trust._replace(identities=[identity]) if name == "acme" else trust, name == "acme")
+    world.configure(
+        holders={name: replace(seat, keys=pins[name]) for name, seat in world.config.holders.items()}
+    )
+    await fill(world, 2)
+    assert fates(await world.published(1)) == (True, 4, [])
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -73,8 +73,6 @@ def chaos(
             "--cluster goes with none of --seeds, --fault, --plant, --private, --masked, --storage-nodes, "
             "--models"
         )
-    if masked and private:
-        raise LayerfoldError("--masked does not go with --private")
     if init and not cluster:
         raise LayerfoldError("--init needs --cluster")
     if check:

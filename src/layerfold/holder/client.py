@@ -124,10 +124,10 @@ class Holders:
             del found[name]
         return found
 
-    def tell(self, round: Round, envelope: Bytes) -> None:
+    def tell(self, round: Round, envelope: Bytes, to_all: bool = False) -> None:
         """Once it is committed. It waits for nothing, and spares the close the work."""
         head = Head(round, envelope)
-        for name in first_asked(round) & self._links.keys():
+        for name in self._links.keys() & (round.positions if to_all else first_asked(round)):
             self._links[name].tell(round, head.part(envelope, round.positions[name]))
 
     def flush(self) -> None:

@@ -156,7 +156,7 @@ class Holder:
 
         def work() -> bytes:
             try:
-                return self._draws.of(self._read(request), self.trust.identities).envelope
+                return self._draws.of(self._read(request), [self._voter.key, *self.trust.identities]).envelope
             except ValueError:
                 raise Refusal(Reason.BAD_REQUEST, "nothing can be sealed to one of the offers") from None
 

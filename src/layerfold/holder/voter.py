@@ -3,6 +3,9 @@
 import secrets
 from typing import Protocol
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
 
 _MOST_IN_A_LIFE = 100_000
@@ -21,8 +24,14 @@ class Voter:
         self._begin_life()
 
     def _begin_life(self) -> None:
-        self.life = secrets.token_hex(32)
+        self._secret = secrets.token_bytes(32)
+        self.life = tokens.public_hex(self.key)
         self._plans: dict[bytes, bytes] = {}
+
+    @property
+    def key(self) -> Ed25519PrivateKey:
+        """A life is named by a public key, so that the holder can sign as the one that made an offer."""
+        return Ed25519PrivateKey.from_private_bytes(self._secret)
 
     def commit(self, terms: bytes, plan: bytes, life_in_terms: str) -> bool:
         """Comes before any vote or share for the plan. Returns whether such a vote is unbroken."""

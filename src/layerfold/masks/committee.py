@@ -47,7 +47,7 @@ class Offer(Struct, frozen=True):
     holder: Name
     box_key: Hex32
     life: Hex32
-    """Drawn at each start, and never stored."""
+    """A public key that is drawn at each start, and never stored."""
     date_s: Annotated[int, Meta(ge=0, le=2**53)]
     signatures: Signatures = ()
 

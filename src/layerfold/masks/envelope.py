@@ -35,7 +35,7 @@ MARK_BYTES = 16
 NOISE = "noise:"
 """A holder's name in its maker's bucket, and the start of its voucher. No phone's name has a colon."""
 
-_HOLDERS_VOUCHER = re.compile(NOISE + r"(\S+) ([0-9a-f]{64})((?: [0-9a-f]{128}){1,4})")
+_HOLDERS_VOUCHER = re.compile(NOISE + r"(\S+) ([0-9a-f]{64})((?: [0-9a-f]{128}){1,5})")
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 MAGIC, _START = b"LFM1", struct.Struct("<4s32sBIHH")
 _HASH_BYTES, _SIGNATURE_BYTES, _SEALING_BYTES = 32, 64, 48
@@ -53,7 +53,7 @@ def _noise_statement(round: Round, maker: str, public: str) -> bytes:
 
 
 def of_holder(round: Round, maker: str, identities: Iterable[Ed25519PrivateKey]) -> Sender:
-    """Each of its identities vouches for a fresh key, so that pins can move in any order."""
+    """Each of its keys vouches for a fresh one, so that pins can move in any order."""
     public = tokens.public_hex(key := Ed25519PrivateKey.generate())
     signatures = (each.sign(_noise_statement(round, maker, public)).hex() for each in identities)
     return Sender(" ".join([NOISE + maker, public, *signatures]), key)
@@ -62,7 +62,12 @@ def of_holder(round: Round, maker: str, identities: Iterable[Ed25519PrivateKey])
 def _holder_in(voucher: bytes, round: Round, holders: committee.Pins) -> vouchers.Vouched:
     if found := _HOLDERS_VOUCHER.fullmatch(voucher.decode("latin-1")):
         maker, public, signatures = found[1], found[2], map(bytes.fromhex, found[3].split())
-        if committee.is_signed(_noise_statement(round, maker, public), signatures, holders.get(maker, ())):
+        # Every phone has checked the offer. So its key still counts once the holder's identity is replaced.
+        keys = [
+            *(offer.life for offer in round.terms.holders if offer.holder == maker),
+            *holders.get(maker, ()),
+        ]
+        if committee.is_signed(_noise_statement(round, maker, public), signatures, keys):
             return vouchers.Vouched(maker, NOISE, public, "")
     raise Refusal(Reason.BAD_TOKEN, "the noise is not signed by a key of its maker's holder")
 

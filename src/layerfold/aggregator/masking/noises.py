@@ -83,7 +83,7 @@ class Noises:
         blobs = [await put(msgspec.msgpack.encode([envelope])), *layers.values()]
         record = msgspec.json.encode(Stored(head.mark, layers))
         if await self._ledger.write(transactions.noise(view, view.leader, view.terms, maker, record, blobs)):
-            self._holders.tell(round, envelope)
+            self._holders.tell(round, envelope, to_all=True)  # while they still pin the key that signed it
 
     async def codes(self, maker: str, layer: int, is_ended: bool) -> names.Bytes | None:
         """None if they are lost, and an operator has ended the round."""

@@ -48,11 +48,17 @@ class Masker(NamedTuple):
         """`key` is the maker's."""
         round, own = self.round, Ed25519PrivateKey.generate()
         voucher = vouchers.sign(key, maker, phone, own.public_key())
-        sender = envelope.Sender(voucher, own, profile.device_class, rng.randint(30, 60))
+        sender = envelope.Sender(
+            voucher, own, profile.device_class, 1 if round.terms.budget else rng.randint(30, 60)
+        )
         contents, secrets = {SCORES: body.of_score((rng.uniform(1, 9), 0, 0))}, {}
+        if round.terms.budget:
+            contents[SCORES] = body.Content([0] * round.row_words(SCORES))
         for at, delta in deltas.items():
             frame, seed = self.frames[at], rng.randbytes(32)
-            made = contents[at] = body.of_delta(round, maker, sender, at, frame, delta)._replace(seed=seed)
+            made = contents[at] = body.of_delta(round, maker, sender, at, frame, delta, len(deltas))._replace(
+                seed=seed
+            )
             assert made.plain is not None
             codes, alone = memoryview(bytearray(round.code_bytes(at))), np.empty(len(made.plain), np.float32)
             frame.unmask(alone, codes, secret := frame.mask(codes, made.plain, seed))

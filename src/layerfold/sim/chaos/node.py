@@ -27,7 +27,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import switches
-from layerfold.sim.chaos.record import OF_DELETED, Given, Swept
+from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Swept
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
@@ -160,9 +160,10 @@ class Wrapper:
 
     def wrap_holder(self) -> None:
         from layerfold.holder.core import Holder
+        from layerfold.holder.noise import Draws
         from layerfold.sim.chaos.planted import vote_for_anything
 
-        real_vote, real_release = Holder.vote, Holder.release
+        real_vote, real_release, real_draw = Holder.vote, Holder.release, Draws.of
         vote_for_anything(self._switches)
 
         async def wait(call: str) -> None:
@@ -182,7 +183,15 @@ class Wrapper:
                     self._note("given", Given(name, *asked, roll.maker, roll.phones, roll.marks, share))
             return answer
 
+        def draw(draws: Draws, round: Any, *more: Any) -> Any:
+            made = real_draw(draws, round, *more)
+            self._note(
+                "drawn", Drawn(draws._maker, round.digest.hex(), made.mark, made._secret, made._before)
+            )
+            return made
+
         patch.multiple(Holder, vote=vote, release=release).start()
+        patch.object(Draws, "of", draw).start()
 
     def _wrap_peers(self) -> None:
         from layerfold.aggregator.closing.closer import Closer

@@ -22,7 +22,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.holder.voter import Voter
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed
-from layerfold.masks.envelope import split_marks
+from layerfold.masks.envelope import NOISE, split_marks
 from layerfold.masks.plan import Cell, Member, Plan
 from layerfold.protocol import records, tickets
 from layerfold.sim.chaos.switches import ASK_TWICE
@@ -96,12 +96,14 @@ def _ask_for_a_second_plan(is_on: Switch) -> None:
     async def open_twice(self: Keys, slot: int, *more: Any) -> Any:
         found, round = await real_open(self, slot, *more), self._round
         bucket = max(self.plan.buckets[slot], key=lambda one: (not one.flaw, one.size))
-        if bucket.flaw or bucket.size <= round.terms.least_phones or slot >= 0:
+        if bucket.flaw or len(bucket.weights) <= round.terms.least_phones or slot >= 0:
             return found
         if is_on(ASK_TWICE) is not None or is_on(SECOND_PLAN):
-            members = list(map(Member, bucket.roll.phones, split_marks(bucket.roll.marks), bucket.weights))
+            marks = dict(zip(bucket.roll.phones, split_marks(bucket.roll.marks), strict=True))
+            noises = {bucket.maker: marks.pop(NOISE)} if NOISE in marks else {}
+            members = list(map(Member, marks, marks.values(), bucket.weights))
             second = copy.copy(self)
-            second.plan = Plan(round, [Cell(slot, bucket.maker, "", members[1:])])
+            second.plan = Plan(round, [Cell(slot, bucket.maker, "", members[1:])], noises)
             with contextlib.suppress(LayerfoldError):
                 second._votes = await self._holders.certify(round, second.plan.digest, 2.0)
                 await second._shares(slot, False, None)

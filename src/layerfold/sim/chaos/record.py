@@ -69,6 +69,16 @@ class Given(Struct, frozen=True):
     share: bytes
 
 
+class Drawn(Struct, frozen=True):
+    """A holder's noise for one set of terms, noted in the same way."""
+
+    holder: str
+    terms: str
+    mark: bytes
+    secret: bytes
+    before: bytes | None
+
+
 class Swept(Struct, frozen=True):
     """Each storage node notes these in a file of its own, before it deletes."""
 
@@ -153,6 +163,9 @@ class Record:
 
     def given(self) -> list[Given]:
         return self._noted("*.given", Given)
+
+    def draws(self) -> list[Drawn]:
+        return self._noted("*.drawn", Drawn)
 
     def swept(self) -> list[Swept]:
         return self._noted("*.swept", Swept)

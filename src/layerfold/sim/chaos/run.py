@@ -142,9 +142,9 @@ async def _make_zombies(stage: Stage) -> None:
 
 async def _go_through(disaster: str, stage: Stage, plan: Plan, directory: Path) -> None:
     """It loses rounds, so only the record that begins after it is judged. The holders' notes span both."""
-    cluster, settings = stage.cluster, model.settings(plan.seed, masked=True)
+    cluster, settings = stage.cluster, model.settings(plan.seed, plan.private, masked=True)
     urls = [node.url for node in stage.aggregators]
-    given = urls, cluster.maker_keys, settings, plan.seed, plan.stall_s, cluster.ssl_context
+    given = urls, cluster.maker_keys, settings, plan.seed, plan.stall_s, cluster.ssl_context, stage.seal_key
     await stage.start([node for node in stage.storage if not node.running])
     await stage.ready(stage.storage)
     with stage.switches.on(switches.ASK_TWICE):

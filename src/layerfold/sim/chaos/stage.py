@@ -64,6 +64,10 @@ class Stage:
     backups: dict[str, Path] = field(default_factory=dict)
 
     @property
+    def seal_key(self) -> str:
+        return _seal_key(self.cluster, model.settings(self.plan.seed, self.plan.private))
+
+    @property
     def network(self) -> Network:
         assert self.hosts.network
         return self.hosts.network

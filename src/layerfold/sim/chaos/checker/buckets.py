@@ -56,9 +56,21 @@ class Buckets:
             marks = {(slot, mark) for roll in rolls for mark in _each(roll.marks)}
             if len(set(phones)) < len(phones) or not opened.isdisjoint(marks):
                 yield Violation("privacy", f"{name} has a phone in two opened buckets")
-            if any(len(roll.phones) < least for roll in rolls):
+            if any(self._is_too_small(roll, least) for roll in rolls):
                 yield Violation("privacy", f"{name} opened too small a bucket")
             opened |= marks
+
+    def _is_too_small(self, roll: Given, least: int) -> bool:
+        return len(roll.phones) < least
+
+    def _unopened(
+        self, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
+    ) -> Iterator[str]:
+        assert after.round
+        outcome = after.round.layers[index]
+        yield from _misjudged(outcome, sent, self._given[digest, index], self._terms(digest))
+        if len(sent) - sum(one.phones for one in outcome.dropped or ()) >= after.round.quorum:
+            yield "opened nothing, though Q phones are in no dropped bucket"
 
     def with_keys(self, receipts: Sequence[Receipt], layer: int) -> int:
         """The phones of a round whose buckets holders opened. Only then can one turn out to be garbage."""
@@ -109,9 +121,7 @@ class Buckets:
                 for problem in self._layer(before, after, index, phones, digest):
                     yield Violation("counted_once", f"{name} {problem}")
             elif phones and after.reverted_to is None:
-                for problem in _unopened(
-                    outcome, phones, self._given[digest, index], terms, after.round.quorum
-                ):
+                for problem in self._unopened(after, index, phones, digest):
                     yield Violation("counted_once", f"{name} {problem}")
 
     def _layer(
@@ -167,18 +177,6 @@ def _members(marks: bytes, sent: Mapping[bytes, _Sent]) -> list[_Sent]:
 
 def _opened(bucket: Sequence[_Sent]) -> Doubles:
     return np.asarray((sum(one.alone for one in bucket) + _MODULUS // 2) % _MODULUS - _MODULUS // 2)
-
-
-def _unopened(
-    outcome: LayerOutcome,
-    sent: Mapping[bytes, _Sent],
-    given: Mapping[bytes, list[Given]],
-    terms: Any,
-    quorum: int,
-) -> Iterator[str]:
-    yield from _misjudged(outcome, sent, given, terms)
-    if len(sent) - sum(one.phones for one in outcome.dropped or ()) >= quorum:
-        yield "opened nothing, though Q phones are in no dropped bucket"
 
 
 def _misjudged(

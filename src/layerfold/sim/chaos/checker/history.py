@@ -51,7 +51,8 @@ class History:
         self.start = start = next(event for event in events if isinstance(event, Start))
         self.end = next((event for event in events if isinstance(event, End)), None)
         self.updates = {event.digest: event for event in events if isinstance(event, Update)}
-        self.privacy = Privacy(bytes.fromhex(start.seal_key)) if start.seal_key else None
+        self.is_masked = start.settings.get("masks", "off") != "off"
+        self.privacy = Privacy(bytes.fromhex(start.seal_key), self.is_masked) if start.seal_key else None
         self._digests: dict[tuple[int, str, str], list[str]] = defaultdict(list)
         for digest, update in self.updates.items():
             self._digests[update.round, update.maker, update.phone].append(digest)
@@ -90,7 +91,7 @@ class History:
         return [receipt for answers in lists for receipt in answers[-1].said] if all(lists) else None
 
     def _as_answered(self, stored: Receipt) -> Receipt:
-        if self.privacy is None:
+        if self.privacy is None or self.is_masked:
             return stored
         if stored.digest != stored.blinded:
             raise ValueError("a private round lists the digest of an update")

@@ -46,8 +46,8 @@ def _capped(strip: Doubles) -> Doubles:
 class Privacy:
     """Give it rounds in order."""
 
-    def __init__(self, seal_key: bytes) -> None:
-        self._key = seal_key
+    def __init__(self, seal_key: bytes, is_masked: bool = False) -> None:
+        self._key, self.is_masked = seal_key, is_masked
         self._last_turns: dict[tuple[int, str, str], int] = {}
         self._noise_ids: set[str] = set()
         self._momenta: dict[tuple[int, int], Doubles] = {}
@@ -87,16 +87,18 @@ class Privacy:
 
     def explains(self, after: Manifest, index: int, old: Floats, new: Floats, total: Total) -> bool:
         """Take the step at the stated rate, and say whether it leads from `old` to `new`."""
+        return is_step(old, new, self.step(after, index, total.whole()))
+
+    def step(self, after: Manifest, index: int, total: Doubles) -> Doubles:
         assert after.round and after.privacy and after.privacy.period
         held = after.privacy.period.first_version, index
-        momentum = 0.1 * total.whole() / math.sqrt(VARIANCE)
+        momentum = 0.1 * total / math.sqrt(VARIANCE)
         if after.layers[index].steps > 1:
             momentum += 0.9 * self._momenta.get(held, 0)
         self._momenta[held] = momentum
-        step = after.round.layers[index].rate * np.concatenate(
+        return after.round.layers[index].rate * np.concatenate(
             [by_strip(_capped, each).ravel() for each in matrices(after.layout.layers[index], momentum)]
         )
-        return is_step(old, new, step)
 
     def problems(
         self, before: Manifest, after: Manifest, budget: Mapping[str, Any], receipts: Sequence[Receipt]
@@ -109,7 +111,7 @@ class Privacy:
             yield "states less than was spent before"
         if spent.epsilon < least_epsilon(spent.rho, spent.delta) or spent.delta != budget["delta"]:
             yield f"states an epsilon of {spent.epsilon}, which its rho does not give"
-        yield from self.leaks(before, receipts)
+        yield from () if self.is_masked else self.leaks(before, receipts)
         if spent.period:
             yield from self._account(earlier, spent, spent.period, budget)
             yield from self._turns(spent, spent.period, receipts)

@@ -11,6 +11,7 @@ from layerfold.sim.chaos.checker import arithmetic
 from layerfold.sim.chaos.checker.arithmetic import Total
 from layerfold.sim.chaos.checker.buckets import Buckets
 from layerfold.sim.chaos.checker.history import History, Violation, describe
+from layerfold.sim.chaos.checker.noised import NoisedBuckets
 from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
 
 
@@ -20,7 +21,9 @@ class Audit:
         self._manifests = manifests
         self._settings = history.start.settings
         self._optimisers: dict[int, Optimiser] = {}
-        self._buckets = Buckets(history) if self._settings.get("masks", "off") != "off" else None
+        self._buckets = (
+            (NoisedBuckets if history.privacy else Buckets)(history) if history.is_masked else None
+        )
         self.recomputed: set[int] = set()
         self.tally: Counter[str] = Counter()
 
@@ -58,13 +61,14 @@ class Audit:
         if outcome is None:
             return
         if privacy := self._history.privacy:
-            counted = [(each, self._body(after.layout, each.digest).layers) for each in set(receipts)]
-            totals = privacy.totals(before, after, counted, self._settings["quorum"])
             for problem in privacy.problems(before, after, self._settings["privacy"], receipts):
                 yield Violation("privacy", f"{name} {problem}")
-        elif self._buckets:
+        if self._buckets:
             yield from self._buckets.violations(before, after, receipts)
             totals = [Total(0, layer.toward_quorum) for layer in outcome.layers]
+        elif privacy:
+            counted = [(each, self._body(after.layout, each.digest).layers) for each in set(receipts)]
+            totals = privacy.totals(before, after, counted, self._settings["quorum"])
         else:
             totals = [Total(layer.size) for layer in after.layout.layers]
             for receipt in set(receipts):
@@ -157,7 +161,7 @@ class Audit:
             yield Violation("versions_only_rise", f"{name} has no 6-bit file that is close to its weights")
         if privacy := self._history.privacy:
             self.tally["stepped"] += 1
-            if not privacy.explains(after, index, start, weights, total):
+            if not (self._buckets or privacy.explains(after, index, start, weights, total)):
                 yield Violation("privacy", f"{name} is not the step that its noised total gives")
             return
         last, average = (

@@ -28,7 +28,7 @@ async def _coming_back(stage: Stage) -> AsyncIterator[Cluster]:
     await asyncio.gather(*(node.start() for node in stage.storage))
     async with operating(stage) as cluster:
         yield cluster
-        word = Word(stage.load.reader.seen_version + 1, without_privacy=True)
+        word = Word(stage.load.reader.seen_version + 1, without_privacy=not stage.seal_key)
         await rescue.settle(cluster.ledger, cluster.blobs, word)
     await stage.start(stage.aggregators)
     await stage.ready(stage.storage + stage.aggregators)

@@ -1,0 +1,105 @@
+"""Masked rounds under a budget: each step has every maker's noise once, and no draw is taken back twice."""
+
+import functools
+import math
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+from blake3 import blake3
+
+from layerfold.privacy import gaussian  # The second sampler would take seconds a round. `--private` uses it.
+from layerfold.protocol.messages import Manifest, Receipt
+from layerfold.sim.chaos.checker import arithmetic
+from layerfold.sim.chaos.checker.buckets import (
+    _MODULUS,
+    _PADDED,
+    Buckets,
+    Doubles,
+    _each,
+    _members,
+    _opened,
+    _packed,
+    _Sent,
+    _unrotated,
+)
+from layerfold.sim.chaos.checker.history import History, Violation
+from layerfold.sim.chaos.record import Given
+
+_NOISE = "noise:"
+
+
+@functools.lru_cache(256)
+def _drawn(secret: bytes, layer: int) -> Doubles:
+    return gaussian.draw(blake3(f"noise {layer} 0".encode(), key=secret).digest(), _PADDED).astype(np.float64)
+
+
+class NoisedBuckets(Buckets):
+    def __init__(self, history: History) -> None:
+        super().__init__(history)
+        self._draws = {one.mark: one for one in history.record.draws()}
+        self._judged: set[int] = set()
+
+    def violations(
+        self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
+    ) -> Iterator[Violation]:
+        self._judged.add(after.version)
+        return super().violations(before, after, receipts)
+
+    def _is_too_small(self, roll: Given, least: int) -> bool:
+        return 0 < len(set(roll.phones) - {_NOISE}) < least
+
+    def leaks(self) -> Iterator[Violation]:
+        yield from super().leaks()
+        taken = Counter(one.before for one in self._draws.values() if one.before)
+        if max(taken.values(), default=0) > 1:
+            yield Violation("privacy", "a holder took one draw of its noise back twice")
+        if len({one.secret for one in self._draws.values()}) < len(self._draws):
+            yield Violation("privacy", "two envelopes have the same noise")
+        for (digest, slot), buckets in self._given.items():
+            for marks, (roll, *_) in buckets.items():
+                own = [self._draws[mark] for mark in _each(marks) if mark in self._draws]
+                if [(one.holder, one.terms) for one in own] != [(roll.maker, digest)]:
+                    yield Violation("privacy", f"slot {slot} of {digest} opened without {roll.maker}'s noise")
+
+    def _unopened(
+        self, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
+    ) -> Iterator[str]:
+        assert after.round
+        outcome, least = after.round.layers[index], self._terms(digest)["least_phones"]
+        counts = Counter(one.maker for one in sent.values())
+        small = [(maker, "too_small", phones) for maker, phones in sorted(counts.items()) if phones < least]
+        kept = len(sent) - sum(phones for *_, phones in small)
+        stated = [(one.maker, one.why, one.phones) for one in outcome.dropped or ()]
+        if len(sent) >= after.round.quorum and (outcome.opened, stated) != (kept, small):
+            yield f"opened {outcome.opened} and dropped {stated}, and only {small} had a flaw"
+
+    def _layer(
+        self, before: Manifest, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
+    ) -> Iterator[str]:
+        assert after.round and self._history.privacy
+        yield from self._unopened(after, index, sent, digest)
+        terms, outcome, given = self._terms(digest), after.round.layers[index], self._given[digest, index]
+        kept = [one for marks in given for one in _members(marks, sent)]
+        if outcome.total_hash != blake3(_packed(sum(one.codes for one in kept), terms["bits"])).hexdigest():
+            yield "is not the sum of the codes in its opened buckets"
+        if not outcome.applied or terms["budget"]["schedule"]["first_version"] not in self._judged:
+            return  # In the second case its momentum dates from before the record.
+        total, decay = np.zeros(_PADDED), terms["budget"]["schedule"]["decay"] / 1024
+        grain = next(iter(terms["makers"].values()))[index]["grain"]
+        for marks in given:
+            total += grain * _opened(_members(marks, sent))
+            for draw in filter(None, map(self._draws.get, _each(marks))):
+                total += _drawn(draw.secret, index) - (
+                    decay * _drawn(draw.before, index) if draw.before else 0
+                )
+        layer, read = after.layout.layers[index], self._history.record.read
+        total = _unrotated(total, "00" * 32, index)[: layer.size] / math.sqrt(len(given))
+        old, new = (
+            arithmetic.read_weights(layer, read(one.layers[index].float32.name)) for one in (before, after)
+        )
+        error = np.abs(old + self._history.privacy.step(after, index, total) - new) - np.spacing(np.abs(new))
+        # Only the cut of the noise's own codes is unknown. Momentum keeps under a quarter of its deviation.
+        cut = grain * _MODULUS / 2 ** terms["bits"] / math.sqrt(12 * gaussian.VARIANCE)
+        if np.linalg.norm(error.clip(0)) > outcome.rate * cut / 4 * (math.sqrt(layer.size) + 6):
+            yield "is not the step that its phones and each maker's noise give"
