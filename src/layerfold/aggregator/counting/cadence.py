@@ -8,7 +8,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 
 _WAIT_IN_INTERVALS = 4 / 3
 """A phone waits for the next commit to start, and then to end. With the usual interval, this is 2 s."""
-_LEAST_FOLDING_S = 0.25
+_LEAST_FOLDING_S, _LEAST_JOINT_FOLDING_S = 0.25, 0.75
 _LONGEST_UNCLAIMED_S = 3.0
 """A phone soon asks another server for its receipt, and sends its body again unless that finds a claim."""
 
@@ -21,9 +21,9 @@ def interval_s(settings: AggregatorSettings, waiting: int, last_s: float, is_pac
     return min(chosen_s, _WAIT_IN_INTERVALS * usual_s - last_s) if is_paced else chosen_s
 
 
-def folding_s(last_s: float) -> float:
+def folding_s(last_s: float, beside_other_models: bool = False) -> float:
     """How long a commit waits for updates that are being claimed and folded, which else wait a whole one."""
-    return max(_LEAST_FOLDING_S, last_s / 2)
+    return max(_LEAST_JOINT_FOLDING_S if beside_other_models else _LEAST_FOLDING_S, last_s / 2)
 
 
 def unclaimed_s(settings: AggregatorSettings, last_s: float) -> float:

@@ -20,8 +20,8 @@ from layerfold.support.sharing import spawn, until_tick_s
 _JOINED = "read", "beat", "claim", "commit"
 """A joint call has the last of these labels that is in it."""
 _MOST_BYTES = 256 << 10
-_WAIT_IN_POLLS, _LEAST_WAIT_S = 0.25, 0.002
-_BUSY_CALLS, _BUSY_WAITS = 16, 8
+_WAIT_IN_POLLS, _LEAST_WAIT_S = 0.1, 0.002
+_BUSY_CALLS, _BUSY_WAITS = 16, 40
 """With so many calls in so many waits, one that waits is likely to get company."""
 _ALONE_IN_POLLS = 6
 """After a guard of its own failed. A model whose guards keep failing would hold up the others."""
