@@ -39,6 +39,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A round of 200,000 phones](large-round.md)
 - [50,000 phones with a site dark, on half the servers](dark-site-on-machines.md)
 - [A scope for each model](model-scopes.md)
+- [Serving several models](several-models.md)
 - [Operating several models: shared keys, experiments and one privacy account](operating-several-models.md)
 
 ## Admission

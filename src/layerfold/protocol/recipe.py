@@ -9,7 +9,11 @@ Wire = Literal["float32", "bfloat16", "int4", "factored"]
 """`factored` is `int4` with a factor for each column."""
 TrainingPrecision = Literal["float32", "bfloat16", "int6"]
 ReleasePrecision = Literal["average", "int8"]
-"""For use, and not to train from. `int8` is the average in 8 bits."""
+"""For use, and not to train from. `int8` is the average in 8 bits, at about a quarter of the bytes.
+
+It is not the default, since it rounds the weights that were judged. Choose it once a comparison in that
+precision shows no loss: journal/release-in-8-bits.md.
+"""
 Precision = Literal[TrainingPrecision, ReleasePrecision]
 """Which of a layer's files."""
 

@@ -136,7 +136,7 @@ class Wrapper:
         real_turn, real_sweep, real_delete = Shelf.turn, Keeper._sweep_deleted, Disk.delete_files
 
         async def turn(shelf: Shelf, *arguments: Any) -> bool:
-            earlier = sweep.set(shelf._scope)
+            earlier = sweep.set(shelf.scope)
             try:
                 return await real_turn(shelf, *arguments)
             finally:

@@ -87,6 +87,8 @@ class Disk:
         self._room_lock = threading.Lock()
         self._pinned: dict[str, int] = {}
         """A descriptor of each folder that `prepare` made sure of, so that no other can get its inode."""
+        self._files_of_sums: dict[str, list[str]] = {}
+        """As this process wrote them. With many models, listing them for each deletion is too dear."""
         self.set_aside: set[str] = set()
         """Blobs that failed their last check. Each stays until a sound copy replaces it, or it is garbage.
 
@@ -148,6 +150,8 @@ class Disk:
             for temporary, folder, (name, _) in zip(temporaries, folders, sizes, strict=True):
                 os.rename(temporary, f"{folder}/{name}")
                 self.set_aside.discard(name)
+                if folder == self._sums:
+                    self._files_of_sums.setdefault(pieces.blob_of(name), []).append(name)
         except BaseException:
             for temporary in temporaries:
                 _remove(temporary)
@@ -229,7 +233,9 @@ class Disk:
         return name.endswith(hasher.hexdigest())
 
     def delete(self, blobs: Collection[str]) -> None:
-        self.delete_files(self.stored(blobs))
+        """A piece that an earlier process wrote may be left for the sweep."""
+        known = {blob: files for blob in blobs if (files := self._files_of_sums.get(blob))}
+        self.delete_files(set(self.stored(set(blobs) - known.keys())).union(*known.values()))
 
     def delete_files(self, stored: Iterable[str]) -> None:
         """One who is still reading a sum may get other bytes, which the hash in its name gives away."""
@@ -247,6 +253,7 @@ class Disk:
                 if error.errno not in (errno.ENOENT, *_DAMAGE):
                     raise
             self.set_aside.discard(name)
+            self._files_of_sums.pop(pieces.blob_of(name), None)
         self.drop_old_spares()
 
     def drop_old_spares(self) -> None:
@@ -260,6 +267,11 @@ class Disk:
     def names(self, folder: Folder | None) -> set[str]:
         """With None, every model's sums."""
         return {name for name in _listing(self._folder(folder)) if pieces.parse_blob(name)}
+
+    def sums_of(self, scope: str) -> set[str]:
+        mark = f"_{scope}"
+        own = (name for name in _listing(self._sums) if (mark in name) == bool(scope))
+        return set(filter(pieces.parse_blob, own))
 
     def folders(self) -> list[Folder]:
         found = map(_FOLDER.fullmatch, os.listdir(self.root))

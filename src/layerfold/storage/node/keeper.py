@@ -142,12 +142,12 @@ class Keeper:
     async def _give_turn(self, shelf: Shelf, snapshot: Snapshot, is_fresh: bool) -> bool:
         shelf.due_at, sums = 0.0, None
         if shelf.are_sums_due(snapshot):
-            sums = await asyncio.to_thread(self._disk.names, None)
+            sums = await asyncio.to_thread(self._disk.sums_of, shelf.scope)
         if sums is not None or not is_fresh:
             snapshot = await shelf.ledger.read(*NEWS, *(() if sums is None else garbage.SUM_KEYS))
         self._follow(snapshot)
         shelf.refill.retired = list(roles.last_retired(snapshot).values())
-        return await shelf.turn(snapshot, sums)
+        return await shelf.turn(snapshot, sums, len(self._shelves))
 
     async def _hand_out_doubts(self) -> None:
         """To the shelves that they concern. Whatever belongs to a deleted model goes."""

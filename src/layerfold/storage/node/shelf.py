@@ -1,6 +1,7 @@
 """Makes one model's files on a node's disk match the ledger. `keeper.py` gives each model its turns."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Collection
@@ -23,7 +24,7 @@ NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED, record
 SWEEP_S = 30.0
 """Writers delete what they replace, and a publication ends the rest, so this is for what a crash leaves."""
 SWEPT_KEYS_PER_S = 2000
-"""All nodes' sweeps together read about this many at most. With many aggregators they are put off."""
+"""All nodes' sweeps together read about this many at most. With more keys they are put off."""
 CENSUS_S = 2.0
 REREAD_S = 600.0
 REREAD_S_PER_VERSION = 0.02
@@ -43,7 +44,7 @@ class Shelf:
     """Its snapshots are by the model's own keys, and its files by the names that nodes know."""
 
     def __init__(self, scope: str, state: NodeState, ledger: Ledger, blobs: BlobClient) -> None:
-        self._scope, self._state, self._disk, self._blobs = scope, state, state.disk, blobs
+        self.scope, self._state, self._disk, self._blobs = scope, state, state.disk, blobs
         self.ledger, self.refill = scopes.ledger_of(ledger, scope), Refill(state, blobs)
         self.catalogue = Catalogue(state.data.path / "catalogue.sqlite", scope)
         self._renewal = Renewal(state.settings.name)
@@ -72,7 +73,7 @@ class Shelf:
 
     def doubt(self, folders: Collection[Folder]) -> None:
         """Compare everything again. `folders` are all that the disk has."""
-        on_disk = {folder.version for folder in folders if folder.scope == self._scope}
+        on_disk = {folder.version for folder in folders if folder.scope == self.scope}
         self.catalogue.changed |= self.catalogue.numbers() | on_disk
         self.due_at = self._sums_at = 0.0
 
@@ -82,10 +83,10 @@ class Shelf:
         has_work = bool(self._renewal.owed or self._disk.set_aside)
         return has_changed or has_work or time.monotonic() >= self._sums_at
 
-    async def turn(self, snapshot: Snapshot, sums: set[str] | None) -> bool:
+    async def turn(self, snapshot: Snapshot, sums: set[str] | None, models: int) -> bool:
         """Return whether there is more to do at once.
 
-        If sums are due, `sums` has the disk's, as listed before a `snapshot` that has `garbage.SUM_KEYS`.
+        If sums are due, `sums` has its own, as listed before a `snapshot` that has `garbage.SUM_KEYS`.
         """
         self.due_at, self._news = 0.0, news_in(snapshot)  # Until a turn has ended well, with nothing left.
         pruned_revision, progress = snapshot.revision_of(records.PRUNED), set[str]()
@@ -94,7 +95,7 @@ class Shelf:
         if records.ROUND in snapshot.entries:
             await self._read_entries(snapshot.revision_of(records.ROUND), pruned_revision)
         if sums is not None:
-            progress |= await self._match_sums(self._stored(names.within(self._scope, sums)), snapshot)
+            progress |= await self._match_sums(sums, snapshot, models)
             self._want_unlisted(self._stored(garbage.unlisted_kit(snapshot)))
         if records.ROUND in snapshot.entries:
             progress |= await self._match_versions()
@@ -104,18 +105,18 @@ class Shelf:
         return bool(progress) and self.has_work
 
     def _stored(self, own: Collection[str]) -> set[str]:
-        return {names.scoped(name, self._scope) for name in own}
+        return {names.scoped(name, self.scope) for name in own}
 
     def _want_unlisted(self, files: set[str]) -> None:
         self._wanted -= self._unlisted - files
         self.catalogue.changed.update(map(garbage.number_in, self._unlisted - files))
         self._unlisted = files
         for name in files:
-            held = self._disk.names(Folder(garbage.number_in(name), self._scope))
+            held = self._disk.names(Folder(garbage.number_in(name), self.scope))
             self._wanted |= {name} - (held - self._disk.set_aside)
 
-    async def _match_sums(self, sums: set[str], snapshot: Snapshot) -> set[str]:
-        if dead := garbage.garbage_sums(names.within(self._scope, map(pieces.blob_of, sums)), snapshot):
+    async def _match_sums(self, sums: set[str], snapshot: Snapshot, models: int) -> set[str]:
+        if dead := garbage.garbage_sums(names.within(self.scope, map(pieces.blob_of, sums)), snapshot):
             # A stale read could lack an incarnation that has just joined, so a second one must agree.
             dead = garbage.garbage_sums(dead, await self.ledger.read(*garbage.SUM_KEYS))
             await asyncio.to_thread(sweep, self._state, _files_of(self._stored(dead), sums))
@@ -127,8 +128,8 @@ class Shelf:
             self._epoch, self._latest_at_epoch = epoch, self.catalogue.latest
         stored = await self._renew(live, await asyncio.to_thread(self._state.vanished, live, sums), snapshot)
         self._sums_seen = epoch, garbage.published(snapshot)
-        cost_s = len(snapshot.entries) * len(self._state.nodes) / SWEPT_KEYS_PER_S
-        self._sums_at = time.monotonic() + max(SWEEP_S, cost_s * random.uniform(0.5, 1.5))
+        cost_s = len(snapshot.entries) * len(self._state.nodes) * models / SWEPT_KEYS_PER_S
+        self._sums_at = time.monotonic() + max(SWEEP_S * math.sqrt(models), cost_s * random.uniform(0.5, 1.5))
         return stored
 
     async def _renew(self, live: set[str], vanished: set[str], snapshot: Snapshot) -> set[str]:
@@ -170,7 +171,7 @@ class Shelf:
             newest_first = sorted(self._wanted, key=garbage.number_in, reverse=True)
             marked = (catalogue.entry(garbage.number_in(n)) for n in self._wanted if "-published" in n)
             made = (garbage.marker(entry.ref) for entry in marked if entry)
-            markers = {names.scoped(name, self._scope): data for name, data in made}
+            markers = {names.scoped(name, self.scope): data for name, data in made}
             stored |= await self.refill.copy(newest_first, markers, hurries=not self._state.synced_epoch)
             self._wanted -= stored
         return stored
@@ -193,14 +194,14 @@ class Shelf:
         numbers = {number for number in catalogue.changed if number <= catalogue.latest}
         self._wanted = {name for name in self._wanted if garbage.number_in(name) not in numbers}
         for number in numbers:
-            needed, held = catalogue.needed(number), self._disk.names(Folder(number, self._scope))
+            needed, held = catalogue.needed(number), self._disk.names(Folder(number, self.scope))
             self._wanted |= needed - (held - self._disk.set_aside)
             self._drop_pieces_of_whole(held)
             needless = {name for name in held if pieces.blob_of(name) not in needed}
             if catalogue.can_sweep(number):
                 sweep(self._state, needless)
                 if not needed:
-                    self._disk.prune(Folder(number, self._scope))
+                    self._disk.prune(Folder(number, self.scope))
             if catalogue.can_sweep(number) or not needless:
                 catalogue.changed.discard(number)
 
@@ -226,8 +227,8 @@ class Shelf:
         owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
         owed |= files & self._unlisted
         if not files - lost:
-            state.whole_through[self._scope] = catalogue.latest
-        whole_through = state.whole_through.get(self._scope, -1)
+            state.whole_through[self.scope] = catalogue.latest
+        whole_through = state.whole_through.get(self.scope, -1)
         had = self._renewal.damaged | {name for name in files if garbage.number_in(name) <= whole_through}
         self.missing, self.owed, self.mending = len(files) + len(sums), len(owed), len(had - lost)
         if not owed - lost:

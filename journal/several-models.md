@@ -1,0 +1,62 @@
+# Serving several models
+
+## The problem
+
+[Scopes](model-scopes.md) gave each model its own keys and blobs, and an aggregator could serve one. The aim was 32 models of 500 to 40,000 phones behind one address, at 1.3 times the cost of one round of as many phones,
+with an idle model under 0.2% of a core, and with no model able to delay another.
+
+## The shape
+
+| Option | Verdict |
+|---|---|
+| A process for each model, behind a router | 130 MB and a set of threads each, and every upload would cross a second socket. |
+| One incarnation for a server, with a round for each model inside it | One beat and one fence for all. But a commit in doubt retires the incarnation, so one model's trouble would cost every model a replay. Every guard and both model checks would change. |
+| Each small model on one or two servers, and the others forward to them | The only option that removes the cost below at its root. It needs a second hop with its own promises about arrived bodies, a check-in that ranks models which live elsewhere, and moving models when a server dies. Not built. |
+| **The same aggregator once for each model, on every server, sharing what can be shared** | Chosen. Nothing about a round changed, so the five promises hold for each model by the old arguments and the old tests. |
+
+We had planned to leave idle models without an aggregator until a request came, with a shared read to find rounds that must close unasked. That was not needed: models that [doze](idle-cluster.md) on the same tick share one call.
+
+The list of models moved under `live/`, where the first model's polls bring its revision along. A cluster of one model makes no call for it, and none of its calls is ever held back.
+
+## What a model costs
+
+A pair of a model and a server polls every 1.5 s, and claims and commits if it has even one update. So the cost follows the pairs, and not the phones.
+These runs had 4 aggregators, 3 storage nodes, TLS and 95 updates a second, on four cores of a busy machine. Its speed drifted by a quarter, so each is also given over what the load generator used in the same 20 s. One run each, and each row adds to the one above.
+
+| | Cores | Over the generator | A server's ledger calls, and its writes to nodes, a second |
+|---|---|---|---|
+| One model | 0.51 | 0.74 | |
+| 32 models, with calls joined if they come within 125 ms | 1.59 | 2.26 | 11 for 34, and 35 |
+| All commit and poll on one beat | 1.76 | 2.15 | 8 for 37, and 37 |
+| Their small writes share a request | 1.50 | 1.87 | 8 for 37, and 9 |
+| Folds under 1 MB stay on the loop | 1.54 | 1.80 | |
+
+**Joint calls.** We expected to need etcd's nested transactions, and to teach them to the second opinion and to SQLite. One flat transaction with everyone's guards is enough. If it fails, nothing has landed and each is sent again alone,
+which every caller already has to expect of a failover. A model whose own guard failed then goes alone for 3 s, so a flood of duplicates in one model does not keep failing the others' calls.
+
+**A wrong guess.** We had computed that ledger calls were nearly all of a pair's cost, so that joining them would meet the aim. With four fifths of them gone, the loop's time is flat: for one server in 10 s, 370 ms went to asking
+and confirming the ledger, 410 to beats and reading views, 350 to claims, folds and commits, and 150 to timers. Phones' own requests also took twice as long as with one model, 760 ms against 400, which we put down to cold caches and to ranking a third of the check-ins.
+On a storage node, a log still costs its file, its `fsync` and its rename. A claim that does not also read would save about a tenth, by that profile, but the poll that it stands for would then race with the commit. We did not try it.
+
+**Found by reading, before it showed.** A node listed all its sums and logs for each deletion and for each model's sweep. 128 quiet pairs keep up to 256 logs each. It now remembers the files that it wrote.
+
+**Memory.** Each model had its own two tables of appointments, 16 MB in huge pages. One pair of tables for all took a server from 690 MB to 290.
+
+## Which model needs a phone most
+
+| Measure | Verdict |
+|---|---|
+| The most places left | The largest model always wins, and a small language never gets its bilingual phones. |
+| The furthest behind its schedule | Every round is on schedule until it is too late. |
+| **The lottery's chance** | It is the share of its check-ins that a model must take to fill its places. A model that loses phones to another raises its chance by itself, so they balance. |
+
+Only one model answers. Asking each in turn, and giving the soonest time, fails: each holds a phone to the time that it named, so the phone would be early at all the others, and barred there for good.
+If no model has a place, the one with the shortest waits names the time.
+
+## One model beside a flooded one
+
+Links are measured as before, and a full one still takes a model that holds less than an even part. In a model of a link that moves 1,200 files, a model that asks for 300 gets over 250 of them beside a flood, and under 85 without that rule.
+Our first rule, "under the mean of what is open", has no bound: of two flooded models one is always under it.
+
+Memory goes in proportion to each model's least need. An even split would starve one large model beside 31 tiny ones. Models reserve it in the order in which they join, so one that does not fit stays out and the process stays within `memory_gb`.
+After a restart that order may differ.
