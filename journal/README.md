@@ -157,6 +157,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Local clusters that leave nothing behind](local-cluster-processes.md)
 - [Commands that ask first, trials, and what phones may read](safe-shipping.md)
 - [A Helm chart, tested without a pod](helm-chart.md)
+- [A first cluster in eleven commands](first-cluster.md)
 
 ## Cost
 
@@ -184,6 +185,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 ## Checking
 
 - [Simulating the commit path](simulation.md)
+- [Tiers of tests, and a generated reference](tiers-and-reference.md)
 - [Building the chaos tool](chaos-instrument.md)
 - [What chaos found](chaos-findings.md)
 - [Auditing the paths that only some traffic takes](audit-variants.md)

@@ -59,3 +59,5 @@ Each of four planted faults failed its test: no `publishNotReadyAddresses`, a gu
 Not met on plain hosts. For three storage nodes and two aggregators the manual has 2 commands for certificates, 7 on each storage host, 6 on each aggregator, and 7 for the model and a maker:
 42, or 52 with a clone and a copy for each host. One script run over `ssh` for each host would make it 14. We did not write it, since it could not be run under systemd here.
 On Kubernetes it is 2 for the image, 4 up to the operator's shell, 2 copies, the same 7, and 1 to turn that pod off: 16.
+
+[`layerfold install`](first-cluster.md) later met it.
