@@ -1,5 +1,8 @@
 """Which files an aggregator sends when its memory for them is short."""
 
+import gc
+import weakref
+
 import pytest
 
 from layerfold.aggregator import memory
@@ -49,6 +52,19 @@ def test_current_files_alone_do_not_keep_an_older_version_out():
         await cache.get(files[5].name)
         for older in files[2:4]:
             assert len((await cache.get(older.name))[0].data) == older.size_bytes
+
+    simulate(main)
+
+
+def test_only_so_many_older_files_are_kept_however_small_they_are(monkeypatch):
+    monkeypatch.setattr(memory, "OLDER_FILES_BYTES", 1 << 20)
+    monkeypatch.setattr(file_cache, "_MOST_OLDER", 2)
+
+    async def main(world):
+        cache, files = await six_versions(world)
+        kept = [weakref.ref((await cache.get(files[number].name))[0]) for number in (5, 0, 2, 3)]
+        gc.collect()
+        assert [bool(file()) for file in kept] == [True, False, True, True]
 
     simulate(main)
 

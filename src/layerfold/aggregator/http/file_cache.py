@@ -4,6 +4,7 @@ import asyncio
 import math
 import weakref
 from collections import OrderedDict
+from collections.abc import Container
 from typing import NamedTuple
 
 from layerfold.aggregator import memory
@@ -19,6 +20,8 @@ from layerfold.support.tasks import each
 
 _FETCHES_AT_ONCE = 4
 _MAX_FETCHING = 1024
+_MOST_OLDER = 64
+"""Files, however small. Every fetch looks through those that are kept."""
 KEPT_S = 120.0
 
 
@@ -96,7 +99,7 @@ class FileCache:
 
     def may_stay(self, name: str) -> bool:
         """Whether a slow download may go on holding its files."""
-        if self._is_current(name):
+        if self._is_current(name, self._current()):
             return name in room(self._tracker).training or not self._is_crowded()
         return not self._is_over_budget()
 
@@ -120,9 +123,9 @@ class FileCache:
             current[kit.name] = kit.size_bytes
         return current | files_of(state.book.base)
 
-    def _is_current(self, name: str) -> bool:
+    def _is_current(self, name: str, current: Container[str]) -> bool:
         bundle = names.parse_bundle(name)
-        return self._tracker.state is None or (bundle.manifest if bundle else name) in self._current()
+        return self._tracker.state is None or (bundle.manifest if bundle else name) in current
 
     def _others_bytes(self, training: set[str]) -> int:
         current, held = self._current(), set(self._alive).union(*self._coming.values())
@@ -182,16 +185,16 @@ class FileCache:
         size_bytes = sum(current.get(part, 0) for part in set(self._coming[name]) - training)
         if size_bytes > most_bytes and names.parse_bundle(name):
             raise not_found()  # Phones then ask for each layer.
-        for old in list(self._recent):
-            if not self._is_over_budget():
+        older = [one for one in self._recent if not self._is_current(one, current)]
+        for count, old in zip(range(len(older), 0, -1), older, strict=True):
+            if count < _MOST_OLDER and not self._is_over_budget():
                 break
-            if not self._is_current(old):
-                del self._recent[old]
+            del self._recent[old]
         for other in [one for one in self._recent if one not in training]:
             if not self._is_crowded():
                 break
             del self._recent[other]
-        if (size_bytes or not self._is_current(name)) and not self.may_stay(name):
+        if (size_bytes or not self._is_current(name, current)) and not self.may_stay(name):
             raise Refusal(Reason.OVERLOADED, "this server has no room for that file now", 5)
 
     async def _fetch_once(self, name: str) -> File:
