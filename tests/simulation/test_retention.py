@@ -1,6 +1,7 @@
 """What is kept of old versions, and how long the disks last."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -65,3 +66,10 @@ def test_the_forecast_follows_the_fullest_disk_and_the_retention():
     thin = Retention(versions=100, thin=True)
     kept, later = (len(within(list(range(rounds)), thin)) for rounds in (400, 400 + 6000))
     assert days_left(thin, kept, room=later - kept) == pytest.approx(6000 / 144, rel=0.1)
+
+
+def test_a_busy_rounds_room_is_that_of_pieces_cut_while_a_site_is_dark():
+    """Nine nodes then cut a blob in two."""
+    no_layers = SimpleNamespace(layers=())
+    whole = forecast.working_bytes(no_layers, 1000, 10, nodes=1)
+    assert [whole // forecast.working_bytes(no_layers, 1000, 10, nodes) for nodes in (2, 3, 9)] == [1, 1, 2]

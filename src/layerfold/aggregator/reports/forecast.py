@@ -10,6 +10,7 @@ from layerfold.aggregator.counting.backlog import LOG_OVER_SUMS
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import NodeHealth, VersionSummary
 from layerfold.protocol.settings import Retention
+from layerfold.storage.coding.rule import choose_k
 from layerfold.storage.garbage import number_in
 from layerfold.storage.messages import majority
 
@@ -34,7 +35,8 @@ def working_bytes(base: Manifest, sums_bytes: int, aggregators: int, nodes: int)
     """What a round may hold on a node for a while: its logs and sums, and a version, in pieces and whole."""
     version_bytes = sum(file.size_bytes for layer in base.layers for file in layer.stored())
     in_pieces_bytes = version_bytes + aggregators * (1 + LOG_OVER_SUMS) * sums_bytes
-    return version_bytes + in_pieces_bytes // majority(nodes)
+    with_a_site_dark = choose_k(max(majority(nodes), 2 * nodes // 3), nodes)
+    return version_bytes + in_pieces_bytes // with_a_site_dark
 
 
 def _versions_after(rounds: float, retention: Retention) -> float:
