@@ -95,7 +95,21 @@ The door and the commits' timing by themselves, in the model, with sums under bo
   In the second such round with float32 bodies, phones wait 68 s at the door, for 3, because the last round's limit is forgotten sooner.
 - On a half-full link the p99 is about 2 s, where early commits gave 0.9.
 - The ceiling is taken to be 0.45 of the running sums in every kind of round. Float32 commits pass that, and the door then finds out a commit or two later. Masked rounds were not measured.
-- With half the storage needed and no sums, the first round's p99 in virtual time was 5.3 s in one seed of seven. Its test asks for 5, on one seed.
+
+## When time grows and bytes do not
+
+Rule 1 took a full commit for proof that a larger one takes no longer. That is false when the time is each update's own, as on a busy processor. Two tests of 0.4.0 play just that, on a model so small that every commit is full.
+Their commits swung between 1 and 15 s, with a p99 of 22.5 s against limits of 5 and 8. For a while their mock hid the fullness. It is now as it was, and the door looks for itself:
+**it rations once a full commit has four times the updates of one that was nearly as cheap for each.** That ends with a commit that is 1.4 times cheaper, one that is not full, or flat times.
+
+| Tried, with half the storage needed | First round's p99 by seed, s |
+|---|---|
+| The median slope of time over updates, between recent full commits | 12, 16, 16, 16, 14. Two servers queue on one link, so small commits are often slow too. |
+| The cheapest of the last 32 | 6.5, 12.8, 13.8, 15.5, 6.8, 4.9. Rationing pushed the evidence out of the window. |
+| **The cheapest, kept until it is refuted** | 3.9, **19.7**, 4.1, 3.4, 5.4, 4.3, 5.0 |
+
+Second rounds had 3.4 to 5.9 s. The tests use the first seed. The second is a miss, which we did not trace. Commits that turn slow at any size, to 2 or 4 s or once to 7, fill the round in the same time as before.
+If all turn to 7 s, 378 of 600 are counted, with the rule and without it.
 
 ## It is not smaller
 
