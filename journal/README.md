@@ -122,6 +122,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A trainer that fits in a phone](phone-trainer.md)
 - [One protocol in two languages, and a turn that survives a kill](phone-protocol.md)
 - [Where a kit lives, and what a phone may report](kits-and-reports.md)
+- [One phone, several models](models-on-phones.md)
 - [A second client, from the protocol alone](second-client.md)
 
 ## Privacy and trust

@@ -72,4 +72,7 @@ The ratios to the `Trainer` are higher than [before](phone-trainer.md), up to 0.
 
 ## Still open
 
-A CDN that trickles weights without end holds either client until it is cancelled. Only silence has a limit there, since a slow link looks the same.
+A CDN that trickled weights held either client until it was cancelled. Downloads now have [a least rate](bugs/a-trickle-held-a-phone.md).
+
+Two differences were mended later. At storm 1083, Python's cache kept bytes that had failed their hash, and resumed from them once: both now forget them, and 2,500 storms agree.
+And only Java sent an upload's start again after two failed look-ups. Both machines now ask the server that holds the start a second time if the link breaks at once.

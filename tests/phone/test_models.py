@@ -4,13 +4,17 @@ import asyncio
 import json
 from pathlib import Path
 
+import pytest
 from aiohttp import web
 
-from layerfold.protocol import model_ids, tickets
+from layerfold.client import Client
+from layerfold.client.comparing import compare
+from layerfold.protocol import model_ids, tensors, tickets, tokens
+from layerfold.protocol.messages import Profile
 from tests.client.front_end import front_end
-from tests.kit.apps import by_both_hosts, endorse, model, publish_kit
+from tests.kit.apps import TEXTS, by_both_hosts, endorse, loss_of, model, publish_kit
 from tests.kit.native import needs_library
-from tests.trust.callers import published
+from tests.trust.callers import layerfold, published
 
 pytestmark = needs_library
 DE, FR = {"model": "de", "budget": 1}, {"model": "fr", "budget": 3}
@@ -93,3 +97,25 @@ async def test_a_mistake_in_the_models_is_named(phone_in):
         assert (await phone.turn(models=[{"model": name} for name in names])).status == "bad_argument"
     assert (await phone.release(model="../de")).status == "bad_argument"
     assert {(await phone.release(model="de")).reason, (await phone.turn(models=[DE])).reason} == {"not_found"}
+
+
+async def test_both_clients_score_another_models_version_in_a_comparison(phone_in):
+    (cluster, phone), bodies = await phone_in(sealed_files=True), []
+    await phone.check_round(await phone.turn())
+    await added(cluster, "de")
+    await layerfold("compare", "default:1", "--against=0", "--name=de", "--config", cluster.config_path)
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="python")
+    async with Client(cluster.urls, token) as client:
+        invitation = await client.invitation(Profile(2), ["de"])
+        losses = await compare(client, invitation, lambda model: loss_of(model.tensors, TEXTS[:2]))
+
+    async def note(request, forward):
+        bodies.append(await request.read())
+        return await forward()
+
+    batches = [[text[:13]] for text in TEXTS[:2]]
+    async with front_end(cluster.urls[0], note) as url:
+        done = await phone.turn(urls=[url], models=[DE], texts=[], batches=batches, held_out=batches)
+    told = tensors.view(max(bodies, key=len)).metadata
+    assert done.status == "ok" and losses[1] < losses[0]
+    assert {n: float(told[f"score.{n}"][:9]) for n in (0, 1)} == pytest.approx(losses, abs=1e-4)
