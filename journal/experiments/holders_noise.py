@@ -10,6 +10,7 @@ import math
 import random
 import sys
 from collections import Counter
+from functools import partial
 from unittest import mock
 
 import msgspec
@@ -24,9 +25,9 @@ from layerfold.protocol.masking import LEAST_PHONES
 from layerfold.sim.phones.population import MAKERS
 from tests.kit.masked import Parties
 
-OWN = {"bits": 0, "restarts": 0.0, "alone": 1}
+OWN = {"bits": 0, "restarts": 0.0, "alone": 1, "faint": 1}
 """`bits` in place of the product's. A holder's chance of a restart in a round. Whether a small bucket's noise
-is still opened."""
+is still opened, and whether the step allows for a faint signal."""
 
 
 class Noised(Private):
@@ -76,6 +77,7 @@ class Noised(Private):
                         weights[own, index] = trained.weights[:, index] * bool(phones)
         for index, count in noises.items():
             totals[index] /= math.sqrt(count)
+        self.server.private.step = partial(self.server.private.step, is_faint=self.own["faint"])
         self.server.private.noise = lambda key, noise_id, index: np.zeros(len(totals[index]))
         return trained._replace(total=whole, weights=weights, norms=weights, agreements=0 * weights)
 

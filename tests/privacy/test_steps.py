@@ -11,13 +11,13 @@ LAYER = Layer("l", (TensorSpec("w", (40, 100)), TensorSpec("b", (40,))))
 PERIOD = accounting.plan(Budget(epsilon=8, rounds=200), None, Layout((LAYER,)), 1)
 
 
-def train(pull, places=range(200)):
-    rng, weights, state, pace = np.random.default_rng(0), np.zeros(LAYER.size, np.float32), {}, None
+def train(pull, places=range(200), is_faint=False, seed=0):
+    rng, weights, state, pace = np.random.default_rng(seed), np.zeros(LAYER.size, np.float32), {}, None
     noise = rng.standard_normal((200, LAYER.size), np.float32)
     noise[1:] -= noise[:-1] * np.float32(PERIOD.decay / 1024)
     for place in places:
         weights, state, _, pace = steps.step(
-            PERIOD, place, LAYER, weights, pull(weights) + noise[place], state, pace
+            PERIOD, place, LAYER, weights, pull(weights) + noise[place], state, pace, is_faint
         )
     return weights, pace
 
@@ -30,14 +30,15 @@ def test_the_rate_is_found_for_any_scale_of_weights(scale):
 
 
 @pytest.mark.parametrize("scale", [1e-5, 2e-5])
-def test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start(scale):
+@pytest.mark.parametrize("is_faint", [False, True])
+def test_the_first_steps_do_not_take_a_very_steep_layer_above_its_start(scale, is_faint):
     best, distances = np.random.default_rng(1).normal(0, scale, LAYER.size).astype(np.float32), []
 
     def pull(weights):
         distances.append(np.linalg.norm(best - weights))
-        return (best - weights) / scale
+        return (best - weights) / scale / (3 if is_faint else 1)
 
-    train(pull)
+    train(pull, is_faint=is_faint)
     assert max(distances[1:]) < distances[0]
 
 
@@ -46,3 +47,13 @@ def test_noise_alone_does_not_raise_the_rate(places):
     """Also for a layer that often misses its quorum, whose noise is then not taken back."""
     _, pace = train(np.zeros_like, places)
     assert steps.FIRST_RATE / 20 < pace.rate < 20 * steps.FIRST_RATE
+
+
+def test_chance_does_not_hold_back_the_search_of_a_faint_layer():
+    pull = np.random.default_rng(99).normal(0, 0.15, LAYER.size).astype(np.float32)
+
+    def lowest(is_faint):
+        return min(train(lambda _: pull, range(12), is_faint, seed)[1].rate for seed in range(10))
+
+    assert lowest(True) == pytest.approx(steps.FIRST_RATE * np.exp(11 * steps.MOST_RISE))
+    assert lowest(False) < lowest(True) / 3

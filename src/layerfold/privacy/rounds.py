@@ -121,10 +121,14 @@ class PrivateRound:
         total.add(SumPart(self.noise(key, noise_id, layer).data.cast("B"), "<i8", 0))
         return total.digest(), total.mean(0, _DEVIATION)
 
-    def step(self, layer: int, weights: Floats, noised: Floats, state: Mapping[str, Floats]) -> Step:
+    def step(
+        self, layer: int, weights: Floats, noised: Floats, state: Mapping[str, Floats], is_faint: bool = False
+    ) -> Step:
         assert self.period
         shape = self._base.layout.layers[layer]
-        return steps.step(self.period, self.place, shape, weights, noised, state, self._paces.get(layer))
+        return steps.step(
+            self.period, self.place, shape, weights, noised, state, self._paces.get(layer), is_faint
+        )
 
     def noised_sums(
         self, key: SealKey, sums: NDArray[np.int64], bound: int, label: str

@@ -23,6 +23,9 @@ FIRST_RATE, GAIN = 1.5e-5, 1.25
 """Feedback sees an overshoot only after it, so the search starts below what any measured layer can bear."""
 MOST_RISE = 0.3
 """Of the rate's log, in a round. Momentum takes several rounds to turn, and a faster rise outruns it."""
+_DOUBTED_STEPS, _CHANCE = 12, 5.0
+"""In its first steps, a faint layer's rate rises unless the feedback is against that by three deviations of
+its noise, which are so many lengths of the trace. The search never makes up for an early fall by chance."""
 SEARCH_ROUNDS = 40
 BOOSTS = {"block": 5.0, "head": 2.0}
 """Feedback finds the best rate for the next few rounds. A period ends by fading, so it can bear more."""
@@ -37,8 +40,12 @@ def step(
     noised: Floats,
     state: Mapping[str, Floats],
     pace: Pace | None,
+    is_faint: bool = False,
 ) -> Step:
-    """A layer with no `pace` has not stepped in this period, so its state is another optimiser's."""
+    """A layer with no `pace` has not stepped in this period, so its state is another optimiser's.
+
+    A total `is_faint` if every maker has added its own noise: `journal/holders-noise.md`.
+    """
     zeros, state, pace = np.zeros_like(noised), state if pace else {}, pace or Pace(FIRST_RATE)
     momentum = MOMENTUM * state.get("private_momentum", zeros) + _FRESH * noised
     direction, kept = momentum.copy(), {"private_momentum": momentum}
@@ -51,7 +58,12 @@ def step(
             agreement = product(noised, state["private_trace"])
             if state["private_place"] == place - 1:  # This total takes back noise that the trace holds.
                 agreement += period.decay / DECAY_ONE * _FRESH * layer.size
-            pace = _after(pace, agreement, 1 - pace.steps / search)
+            is_in_doubt = (
+                is_faint
+                and pace.steps <= _DOUBTED_STEPS
+                and agreement > -_CHANCE * _length(state["private_trace"])
+            )
+            pace = _after(pace, agreement, 1 - pace.steps / search, is_in_doubt)
         kept["private_trace"] = TRACE_DECAY * state.get("private_trace", zeros) + direction
         kept["private_place"] = np.array([place], np.float32)
     boost = BOOSTS[layer.kind] ** min(1, max(0, 2 * (pace.steps / search - 1)))
@@ -61,10 +73,14 @@ def step(
     return Step(direction, kept, rate, replace(pace, steps=pace.steps + 1))
 
 
-def _after(pace: Pace, agreement: float, left: float) -> Pace:
+def _length(values: Floats) -> float:
+    return math.sqrt(product(values, values))
+
+
+def _after(pace: Pace, agreement: float, left: float, is_in_doubt: bool) -> Pace:
     square = SQUARE_DECAY * pace.square + (1 - SQUARE_DECAY) * agreement**2
     vote = min(1.0, agreement / math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))) if square else 0.0
-    rise = min(MOST_RISE, vote * GAIN * math.sqrt(left / pace.steps))
+    rise = min(MOST_RISE, (1.0 if is_in_doubt else vote) * GAIN * math.sqrt(left / pace.steps))
     return Pace(pace.rate * math.exp(rise), square, pace.steps)
 
 

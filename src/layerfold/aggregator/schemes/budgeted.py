@@ -59,7 +59,7 @@ class BudgetedScheme(Scheme[TotalT]):
         self, final: Final, layer: int, weights: Floats, mean: Floats, state: Mapping[str, Floats]
     ) -> Step:
         self.require_learning()
-        return self.round.step(layer, weights, mean, state)
+        return self.round.step(layer, weights, mean, state, is_faint=bool(self.settings.masking))
 
     def advance(self, receipts: Table) -> LearningState:
         self.require_learning()
