@@ -83,6 +83,39 @@ A bucket that is too small is dropped, but its noise is opened alone, so that it
 
 **Steps and bits use no private figure.** The range allows for the largest maker's phones all agreeing on one layer. The cut's error is never taken back, so the bits are the fewest that keep it below `(1 - λ) σ`, the part of the noise that is not taken back either.
 
+## What it costs
+
+`experiments/holders_noise.py` runs the narrow study at ε = 8 for 300 rounds, with the product's draws, masks and step. Each maker's phones are added as floats, and masked once. The aim was 88% of the gain with the servers' noise.
+Each figure is one run, in nats. No wider model was run.
+
+| | 5,000 phones | 1,600, near the least goal |
+|---|---|---|
+| The servers' noise, without masks | 0.484, 0.484, 0.484 | 0.437 |
+| Makers' noise, and the same step | Six runs from 0.438 to 0.439, and **0.399, 0.400, 0.401** | |
+| The rate falls no faster than it rises, while a vote is within chance | 0.428, 0.429, on two of those three | 0.320, 0.325 |
+| **In the first 12 steps it rises, while a vote is within chance** | **0.437, 0.438, 0.438, 0.439, 0.440: 90% to 91%** | **0.378, 0.378: 86%** |
+| That, if each holder restarts in one round of a hundred | 0.435 | |
+| That, with nothing taken back | 0.229 | |
+| That at 8 bits, in place of the 14 that these small layers get | 0.158 | |
+
+The three bad runs missed the aim, at 83%. In the two that I traced, the head ended its search at a third of its usual rate. That is what one early vote that falls by chance would do: the search rises as fast as it may for most of its length, so it never makes up a step.
+The fix applies only with masks. A layer with no signal at all then ends about 36 times above its first rate.
+
+For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a round's noise, which is 11.3 MB. The rest of this table is computed, for a default period.
+
+| Phones a round | 5,000 | 50,000 | 200,000 |
+|---|---|---|---|
+| Bits | 12 | 15 | 16, and the rule would want more |
+| The share of an update's length that is left after paying for rounding | 98.7% | 96.7% | 87.7% |
+
+## The checks
+
+| Check | Result |
+|---|---|
+| The phone's account against `dp-accounting` 0.7.0, which composed each round's shift from the terms' own numbers, for three patterns of turns | Ours is higher by under 0.01%: 7.9998 against 7.9994. Its exact accountant gives 7.56. |
+| The integers that a phone masks, for four shapes, six scales and three grains | Never above L |
+| 44 simulated storms, and 4 runs of `chaos --masked --private`, each with a rescue and a restore. Both work each step out again from the holders' secrets. | No violation |
+
 ## What I got wrong
 
 - **The noise was taken back in another rotation.** Each round's terms gave new signs to the rotation, and the noise is added after it. So `-λ z_before` landed on other weights than `z_before` had, and doubled the noise where it should have cancelled it.
