@@ -19,7 +19,7 @@ Python 3.15 broke nothing. It warned that a 64-bit seed was being cut to 32 bits
 
 Four tests searched for a storm that shows a planted bug. Of their twelve cases, seven are found by seed 0, and the others by 2, 3, 4, 23 and 26. The last two took 37 and 70 s.
 Running only the recorded seed would fail after most changes to the servers, which reshuffle every storm. So it is tried first, the search follows, and a warning names the new seed.
-The seeds and the verdicts are as before, in 12 storms where there were 70.
+The seeds and the verdicts are as before, in 12 storms where there were 70. Forty minutes of other changes then outdated three of those five records, so the search has to stay.
 
 ## The reference
 

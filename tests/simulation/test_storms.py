@@ -14,8 +14,8 @@ from tests.simulation.world import simulate
 GUARDS = {
     ("claim", records.CLAIMS): 0,
     ("commit", records.ROUND): 26,
-    ("commit", records.SEQUENCE): 23,
-    ("commit", records.STORAGE): 2,
+    ("commit", records.SEQUENCE): 24,
+    ("commit", records.STORAGE): 3,
     ("close", records.ROUND): 4,
 }
 JUDGES = {"is_durable": 0, "does_its_part": 0}
