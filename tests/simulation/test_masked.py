@@ -254,6 +254,21 @@ async def test_keys_are_given_up_only_once_their_seats_are_gone_and_the_round_is
 
 
 @simulated
+async def test_a_dead_servers_cells_are_fetched_before_the_close(world):
+    first, second = await world.start(goal=40)
+    await fill(world, 30)
+    second.crash()
+    blobs, fetched = first.core.tracker.blobs, []
+    get = blobs.get
+    blobs.get = lambda name: fetched.append((name, world.history.round.phase)) or get(name)
+    for at in range(10):
+        await counted(first, world.update(f"last{at}", (0, 1)))
+        await asyncio.sleep(3)
+    assert fates(await world.published(1)) == (True, 40, [])
+    assert {phase for name, phase in fetched if name.startswith("sum")} == {"open"}
+
+
+@simulated
 async def test_a_lost_sum_costs_only_its_bucket_once_the_round_is_ended(world):
     first, second = await world.start(goal=99, makers=("acme", "bolt"))
     for at in range(3):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.closing import holdings, plan, revert, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import Finaliser
+from layerfold.aggregator.closing.leftovers import Leftovers
 from layerfold.aggregator.closing.listing import Lister
 from layerfold.aggregator.closing.publish import publish
 from layerfold.aggregator.closing.reduce import Reducer
@@ -84,6 +85,7 @@ class Closer:
         self._is_storing_replays = False
         self._reducer: Reducer | None = None
         self._bases: Bases | None = None
+        self._leftovers = Leftovers(tracker, me, key)
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
         self._progress, self._sealed = _Stopwatch(), _Stopwatch()
@@ -97,6 +99,7 @@ class Closer:
         leads = view.leader == self._me.id
         if self._bases and self._bases.base is not book.base:
             self._bases.close()
+            self._leftovers.forget()
             self._bases = None
         if view.reducers:
             self._fetch_bases(state)
@@ -140,7 +143,12 @@ class Closer:
         shares = plan.assignments(book, view.reducers)
         if not self._bases:
             self._bases = Bases(self._tracker.blobs, book.base, self._tracker.memory(book).parts.ahead_bytes)
-        self._bases.expect([i for i, owner in shares.items() if owner == self._me.id and book.by_layer[i]])
+        mine = [i for i, owner in shares.items() if owner == self._me.id and book.by_layer[i]]
+        self._bases.expect(mine)
+        if view.round.phase == "sealed":
+            self._leftovers.stop()
+        elif book.scheme.has_terms:
+            self._leftovers.expect(book, sorted(view.sequences.keys() - view.members.keys()), mine)
         return self._bases
 
     async def _move(self, state: State, label: transactions.Move, to: records.Round) -> bool:
@@ -165,7 +173,9 @@ class Closer:
                 seal = self._key.for_round(state.book.number).salted(state.book.seal_salt)
                 own = self._own_sums(state)
                 reaching = self._exchange, self.replayer, seal, self._settings
-                self._shares = Shares(self._tracker, self._me, state, counted, own, *reaching)
+                self._shares = Shares(
+                    self._tracker, self._me, state, counted, own, self._leftovers.parts, *reaching
+                )
                 self._is_storing_replays = False
             return self._shares
 

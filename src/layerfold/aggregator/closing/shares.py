@@ -70,13 +70,14 @@ class Shares:
         state: State,
         counted: Mapping[str, Sequence[Count]],
         own: Sums | None,
+        fetched: dict[str, SumPart],
         exchange: Exchange,
         replayer: Replayer,
         seal: Seal,
         settings: AggregatorSettings,
     ) -> None:
         self._tracker, self._me, self._own, self._seal = tracker, me, own, seal
-        self._exchange, self._replayer = exchange, replayer
+        self._exchange, self._replayer, self._fetched = exchange, replayer, fetched
         self.book, self.counted, self._reducers = state.book, counted, state.view.round.reducers
         self._sizes = sizes = [layer.size for layer in self.book.base.layout.layers]
         self._patience_s = rules.patience_s(max(sizes), settings.flush_s)
@@ -357,5 +358,7 @@ class Shares:
         return sum(counts, Count()), lost[min(lost)] if lost else None
 
     async def _open(self, part: records.Part) -> SumPart:
+        if part.name in self._fetched:
+            return self._fetched.pop(part.name)
         data = await self._tracker.blobs.get(part.name)
         return await self.compute(opened, part, data, self._seal, self.book.base.layout)
