@@ -50,7 +50,11 @@ If that round ends during the copying, the command copies again. No node repairs
 
 Our first guess was to give a compared copy the round's own number. But a phone of 0.4.0 notes every manifest that it reads as seen, and would then refuse the model's real latest version.
 So the copy is version 0, or 1 if the other side is 0, of a model that does not exist. One case is left: against version 0 in round 1, such a phone waits for version 1 before it checks in again.
+Phones of 0.4.0 then compared such a copy against a real cluster, and still took its latest version.
 The price is that a verdict on a guest is not filed with either version, so `release` cannot quote it. `adopt` quotes it in its question.
+
+The first `adopt` reused `revert`, which takes only the layers, because one model's frozen tensors never change. Between two models of one layout it published one's layers on the other's embeddings.
+Every test had passed, since each experiment began from its parent. Reading the code again found it, and both commands now take the frozen file too.
 
 ## One privacy account
 
@@ -73,3 +77,30 @@ After a loss nobody knows how wide a token has been, so every model counts from 
 
 Nodes keep a scope that the ledger does not know, but nothing told the operator. Rebuilding the model would mean inventing its settings, its ticket key and its releases.
 So the rescue lists it as lost, under the name in its manifests, and `init --from` reads it from the disks. Its receipts are no longer known, and its whole budget counts as spent.
+
+## Metrics without waking a model
+
+A scrape builds each other model's status from its last poll, and keeps it for up to a minute while nothing in it changes. We scraped both aggregators of a cluster of 32 idle models and three storage nodes every 15 s,
+for a minute each way, twice in turn. The machine was busy, so the figures are rough.
+
+| Scrape | Cores, all servers | Slowest answer | Models still dozing |
+|---|---|---|---|
+| None | 0.053, and 0.076 with the first model still awake | | 32 and 31 |
+| The first model | 0.086 and 0.071 | 0.15 s | 31 |
+| All 32 | 0.099 and 0.111 | 0.36 s | 31 |
+
+A model that a server cannot read at all has no status, and so would have raised no alert. It is reported as stalled.
+
+## Two real models
+
+`benchmarks/two_models.py` has 20 phones of two makers offer distilgpt2, on Python's manual, and pythia-70m, masked, on Python's library. There are two aggregators, three key holders and one storage node, with TLS.
+We ran it once, in 13 minutes on two cores. Production's rate is set low on purpose, so that the experiment has something to beat. It shows the path, and says little about learning.
+
+| Model | Rounds | Held-out loss |
+|---|---|---|
+| `prose`, at a rate of 0.2 | 3 | 3.4257 to 3.4223 |
+| `bolder`, from `prose:1`, at a rate of 1 | 2 | to 3.4183 |
+| `code`, masked | 3 | 2.4889 to 2.4656 |
+
+The phones of `prose` found `bolder:2` better than version 3 by 0.0058 ± 0.0014 and 0.0065 ± 0.0013. `init --from` took 3.0 s, `compare` 1.5 s and `adopt` 4.5 s.
+After the experiment was deleted, one maker's phone downloaded its weights to the bit, and the other maker's, which held, was still given version 0.

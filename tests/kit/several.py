@@ -50,3 +50,17 @@ async def play(cluster, model, **options):
 
 def contents(manifest):
     return [[file.name.rpartition(".")[2] for file in layer.weights()] for layer in manifest.layers]
+
+
+async def overview(cli):
+    """With its figures of privacy, which a server leaves out while storage is slow."""
+    async with asyncio.timeout(120):
+        while not (found := await cli.json("models"))["privacy"]:
+            pass
+    return found
+
+
+async def metrics_have(cluster, *lines):
+    async with asyncio.timeout(120):
+        while not all(map((await cluster.operator._call("GET", "/metrics")).decode().__contains__, lines)):
+            await asyncio.sleep(0.2)

@@ -1,6 +1,7 @@
 """An experiment begins from a version, is compared with it, and gives its weights and their cost back."""
 
 import dataclasses
+import glob  # Unlike a Path's, it passes over a folder that is swept under it.
 
 import pytest
 
@@ -9,7 +10,7 @@ from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.messages import Origin, VersionRef
 from layerfold.storage import connect, transactions
-from tests.kit.several import contents, phone, play, private
+from tests.kit.several import contents, overview, phone, play, private
 from tests.storage.rig import until
 
 
@@ -43,10 +44,10 @@ async def test_a_winner_is_compared_adopted_and_outlives_its_experiment(cli, sta
 
     await cli.text("models", "delete", "trial", "--yes")
     blobs = cluster.storage[0].data_dir / "blobs"
-    await until(lambda: not any(blobs.glob(f"*{model_ids.scope_of(trial)}/*")))
+    await until(lambda: not glob.glob(f"*{model_ids.scope_of(trial)}/*", root_dir=blobs))
     await play(cluster, "default")
     assert not (await cluster.operator.manifest()).taken_from
-    await until(lambda: len(list(blobs.glob("v*/*-manifest.*"))) == 5)
+    await until(lambda: len(glob.glob("v*/*-manifest.*", root_dir=blobs)) == 5)
     async with phone(cluster) as client:
         assert (await client.download(await client.version(3))).tensors
 
@@ -104,7 +105,7 @@ async def test_shared_rounds_count_once_and_no_budget_comes_back(
         return (await cluster.operator_of(name).manifest()).privacy.rho
 
     async def has_spent(worst, in_all):
-        found = (await cli.json("status"))["overview"]["privacy"]
+        found = (await overview(cli))["privacy"]
         return [found["epsilon"], found["epsilon_in_all"]] == pytest.approx(
             [epsilon_of(one, 1e-7) for one in (worst, in_all)]
         )
@@ -136,4 +137,21 @@ async def test_shared_rounds_count_once_and_no_budget_comes_back(
     assert "--without-privacy" in await cli.error("adopt", "bare:1", "--name=default", "--yes")
     number = (await cli.json("adopt", "bare:1", "--name=default", "--yes", "--without-privacy"))["version"]
     assert (await cli.json("status"))["unprotected"] == [[number, number]]
-    assert "without privacy of: bare, default" in await cli.text("status")
+
+    async def status_names_both():
+        return "without privacy of: bare, default" in await cli.text("status")
+
+    await until(status_names_both)
+
+
+async def test_frozen_tensors_come_and_go_with_their_layers(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster())
+    theirs = {name: tensor + 1 for name, tensor in tiny_checkpoint.tensors.items()}
+    await cluster.add_model("other", dataclasses.replace(tiny_checkpoint, tensors=theirs), tiny_settings)
+    for command, wanted in ((("adopt", "other:0"), theirs), (("revert", 0), tiny_checkpoint.tensors)):
+        await cli.text(*command, "--name=default", "--yes")
+        async with phone(cluster) as client:
+            found = (await client.download(await client.latest())).tensors
+        assert all((found[name] == tensor).all() for name, tensor in wanted.items())

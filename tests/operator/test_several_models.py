@@ -17,7 +17,7 @@ from layerfold.protocol import keyring, model_ids, records, tokens
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect, every_model, scopes, transactions
 from layerfold.storage.interfaces import Transaction, under
-from tests.kit.several import contents, phone, play, private
+from tests.kit.several import contents, metrics_have, overview, phone, play, private
 from tests.storage.rig import until
 from tests.trust.callers import call
 
@@ -78,13 +78,12 @@ async def test_a_change_reaches_only_the_model_that_it_names(cli, start_cluster,
     await cli.text("pause")
     await cli.text("resume", "--name=de")
     assert await states(cli) == {"en": "paused", "de": "training"}
-    text = (await cluster.operator._call("GET", "/metrics")).decode()
-    assert 'cluster_paused{model="en"} 1' in text and 'cluster_version{model="de"} 1' in text
+    await metrics_have(cluster, 'cluster_paused{model="en"} 1', 'cluster_version{model="de"} 1')
     await cli.text("resume", "--all")
 
     assert "RELEASED" in await cli.error("models", "delete", "de")
     assert "first model" in await cli.error("models", "delete", "en", "--yes")
-    await cli.text("models", "delete", "de", "--yes")
+    await cli.text("models", "delete", "--name=de", "--yes")
     assert await states(cli) == {"en": "training"}
     await cli.text("pin", 0)
 
@@ -221,14 +220,14 @@ async def test_a_restore_keeps_ids_receipts_and_what_deleted_models_spent(
     await old.add_model("gone", tiny_checkpoint, private(tiny_settings))
     await play(old, "gone")
     await cli.text("models", "delete", "gone", "--yes")
-    before = await cli.json("models")
+    before = await overview(cli)
     await cli.text("backup", "safe")
     await asyncio.gather(*(node.kill() for node in old.nodes))
 
     cli.use(new := await start_cluster(checkpoint=None))
     await cli.text("restore", earlier)
     await new.ready()
-    after = await cli.json("models")
+    after = await overview(cli)
     assert [one["id"] for one in after["models"]] == ["", de.model]
     assert after["privacy"]["epsilon"] == before["privacy"]["epsilon"] > after["models"][1]["epsilon"]
     await cli.text("keys", "replace", "root.pem")
@@ -271,7 +270,7 @@ async def test_a_rescued_ledger_that_predates_a_model_names_it_and_keeps_its_wei
     await cluster.aggregators[0].start()
     await cluster.ready()
     assert await states(cli) == {"default": "waiting", "de": "waiting", "late": "lost"}
-    assert (await cli.json("models"))["privacy"]["epsilon"] == pytest.approx(4)
+    assert (await overview(cli))["privacy"]["epsilon"] == pytest.approx(4)
     assert "resume" in await cli.error("init", "--from=late:latest", "--name=late")
     await cli.text("resume", "--last-version=1", "--without-privacy")
     await play(cluster, "de")
@@ -280,7 +279,8 @@ async def test_a_rescued_ledger_that_predates_a_model_names_it_and_keeps_its_wei
     assert contents(again) == contents(trained) and again.privacy.epsilon == pytest.approx(4)
     assert f"late.{scope}" in await cli.error("models", "delete", "late", "--yes")
     await cli.text("models", "delete", f"late.{scope}", "--yes")
-    assert set((await states(cli)).values()) == {"training"}
+    assert (await cli.json("status", "--name=late"))["stalled"], "it keeps its budget, which is spent"
+    assert await states(cli) == {"default": "training", "de": "training", "late": "stalled"}
 
 
 async def test_an_aggregator_is_forgotten_in_every_model(cli, start_cluster, tiny_checkpoint, tiny_settings):
@@ -294,3 +294,15 @@ async def test_an_aggregator_is_forgotten_in_every_model(cli, start_cluster, tin
     assert (await cli.json("status", "--name=de"))["absent"]
     await cli.text("nodes", "forget", "gone")
     assert await of_each(cluster, records.ABSENT + "gone", dict) == [None, None]
+
+
+async def test_a_model_that_cannot_be_read_shows_as_stalled_beside_the_others(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    cluster = await start_cluster()
+    await cluster.aggregators[0].stop()
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    next(cluster.storage[0].data_dir.glob("blobs/v0_*/*-manifest*")).unlink()
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    await metrics_have(cluster, 'stalled{model="de"} 1', 'stalled{model="default"} 0')

@@ -30,9 +30,7 @@ from tests.simulation.world import KEY, counted, simulated
 
 
 def request_to(server, headers, **more):
-    request = make_mocked_request(
-        "GET", "/", headers, app={HOST: SimpleNamespace(first=server.core, blobs=server.link)}, **more
-    )
+    request = make_mocked_request("GET", "/", headers, app={HOST: SimpleNamespace(first=server.core)}, **more)
     request[AGGREGATOR] = server.core
     return request
 

@@ -103,7 +103,7 @@ def init(
     source: Checkpoint | copies.Source
     if parent is not None:
         source = with_cluster(config, lambda cluster, _: copies.find(cluster, parent))
-        if source.config and source.config.settings.masking and "masks" not in round_settings(None, pairs):
+        if source.config.settings.masking and "masks" not in round_settings(None, pairs):
             given = {key: value for key, value in given.items() if (key, value) != ("masks", "off")}
         given = merged(_settings_of(source), given)
     settings = worth.with_delta(convert(given, RoundSettings, "the round settings"), given)
@@ -189,8 +189,7 @@ def _settings_of(source: "Source") -> dict[str, Any]:
 
     from layerfold.privacy import choice
 
-    if (config := source.config) is None:
-        return {}
+    config = source.config
     values: dict[str, Any] = msgspec.to_builtins(config.settings)
     is_unchosen = config.privacy_choice == "none" or choice.is_awaited(config)
     return without_saved_off(values, None) if is_unchosen else values

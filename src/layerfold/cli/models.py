@@ -54,7 +54,10 @@ def list_models(config: ConfigOption = None, as_json: JsonOption = False) -> Non
 
 
 def delete(
-    name: Annotated[str, typer.Argument(help="Its name, or its id.")],
+    model: Annotated[str | None, typer.Argument(help="Its name, or its id.")] = None,
+    named: Annotated[
+        str | None, typer.Option("--name", metavar="MODEL", help="The same, as an option.")
+    ] = None,
     yes: YesOption = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
@@ -62,6 +65,9 @@ def delete(
     """Delete a model for good, with its versions and receipts. What it spent of privacy stays counted."""
     from layerfold.operator import catalogue, models
     from layerfold.protocol import channels, records
+
+    if not (name := model or named) or (model and named):
+        raise LayerfoldError("name one model to delete")
 
     async def look(ledger: "Ledger", _: object) -> tuple[str, str]:
         from layerfold.storage.scopes import ledger_of

@@ -13,10 +13,12 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import catalogue, models
 from layerfold.privacy import accounting, across_models, record
 from layerfold.protocol import model_ids, names, records
+from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, Origin
-from layerfold.protocol.privacy import Spending
+from layerfold.protocol.privacy import BudgetSettings, Spending
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import GUEST
+from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, require_alike
 from layerfold.storage import Cluster, salvage, scopes
 from layerfold.storage.interfaces import Blobs
@@ -29,8 +31,7 @@ _LAYERS_AT_ONCE = 4
 
 class Source(NamedTuple):
     manifest: Manifest
-    config: records.Config | None
-    """None if a rescue found the model only on the disks."""
+    config: records.Config
 
     @property
     def origin(self) -> Origin:
@@ -115,7 +116,18 @@ async def find(cluster: Cluster, text: str) -> Source:
     else:
         raise LayerfoldError(f"the disks show no such version of the lost model {name}")
     manifest = decode_manifest(await blobs.get(ref.manifest))
-    return Source(manifest, seen.decoded(records.CONFIG, records.Config))
+    return Source(manifest, seen.decoded(records.CONFIG, records.Config) or _config_shown_by(manifest))
+
+
+def _config_shown_by(manifest: Manifest) -> records.Config:
+    """Of a model that only the disks know. Its budget and its masks must not go off unasked."""
+    period = manifest.privacy.period if manifest.privacy else None
+    was_masked = manifest.round and manifest.round.layers[0].opened is not UNSET
+    settings = RoundSettings(
+        privacy=BudgetSettings(**asdict(period.budget)) if period else "off",
+        masks=MaskSettings() if was_masked else "off",
+    )
+    return records.Config(settings=settings, privacy_choice="none")
 
 
 async def lend(

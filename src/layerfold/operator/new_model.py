@@ -53,7 +53,7 @@ async def load(
             )
         ref = await add_model(ledger, blobs, name, source, config)
         own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
-        if isinstance(source, Source) and source.config and (kit := source.config.kit):
+        if isinstance(source, Source) and (kit := source.config.kit):
             with contextlib.suppress(Missing):
                 await kits.publish(
                     own_ledger, own_blobs, bytes(await source.read(blobs, kit.name)), kit.window

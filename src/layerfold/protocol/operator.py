@@ -179,7 +179,7 @@ class OverallPrivacy(Struct, frozen=True, kw_only=True):
 class ModelRow(Struct, frozen=True):
     name: str
     id: str
-    state: Literal["training", "paused", "waiting", "unfinished", "lost"]
+    state: Literal["training", "stalled", "paused", "waiting", "unfinished", "lost"]
     """It waits for a privacy choice, or for a word on lost rounds. The last two have nothing below."""
     version: int | None = None
     published_at: float | None = None

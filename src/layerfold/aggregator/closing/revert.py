@@ -60,6 +60,7 @@ def reverted(trained: Manifest, older: Manifest) -> Manifest:
     return replace(
         trained,
         layers=tuple(replace(layer, state=None, steps=0) for layer in older.layers),
+        frozen=older.frozen,
         learning=older.learning,
         round=replace(record, layers=outcomes),
     )

@@ -55,8 +55,7 @@ class WatchRoutes:
         self._others = OtherStatuses()
 
     def _cluster(self, request: web.Request) -> Overviews:
-        host = request.app[HOST]
-        self._overviews = self._overviews or Overviews(host.first.tracker.ledger, host.blobs)
+        self._overviews = self._overviews or Overviews(request.app[HOST])
         return self._overviews
 
     async def models(self, request: web.Request) -> web.Response:
@@ -82,7 +81,7 @@ class WatchRoutes:
         """This server's own for anyone, and with a token the cluster's too."""
         text = b""
         if request.headers.get("Authorization", "").startswith("Bearer "):  # Not a proxy's password.
-            status, storage, others, until_s = None, [], [], now_s() + _WHOLE_S
+            status, storage, others, until_s = None, [], None, now_s() + _WHOLE_S
             try:
                 found = await self._survey(request, _METRICS_HISTORY)
                 if isinstance(found, Status):

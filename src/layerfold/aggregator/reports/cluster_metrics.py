@@ -10,6 +10,8 @@ from layerfold.protocol.model_ids import UNNAMED
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.scores import Rise, Score
 
+_STALLED = "layerfold_cluster_stalled"
+
 
 def _gauge(name: str, meaning: str, value: float) -> Metric:
     return GaugeMetricFamily(f"layerfold_cluster_{name}", meaning, value)
@@ -27,7 +29,7 @@ class ClusterMetrics:
     """`status` is None in an outage. Each model's figures have its name, unless it is alone and has none."""
 
     def __init__(
-        self, status: Status | None, storage: Sequence[NodeHealth], others: Sequence[Status] = ()
+        self, status: Status | None, storage: Sequence[NodeHealth], others: Sequence[Status] | None = None
     ) -> None:
         self._status, self._storage, self._others = status, storage, others
 
@@ -38,16 +40,19 @@ class ClusterMetrics:
         yield _by("node", "storage_free_bytes", "Beyond the reserve.", {n.name: n.free_bytes for n in nodes})
         if self._status:
             yield from _servers(self._status)
-            yield from _models([self._status, *self._others])
+            yield from _models([self._status, *(self._others or ())], self._others is not None)
 
 
-def _models(statuses: Sequence[Status]) -> Iterator[Metric]:
+def _models(statuses: Sequence[Status], are_all_wanted: bool) -> Iterator[Metric]:
     families, overview = dict[str, Metric](), statuses[0].overview
     for status in statuses:
         named = {"model": status.model} if overview or status.model != UNNAMED else {}
         for own in _learning(status):
             family = families.setdefault(own.name, Metric(own.name, own.documentation, own.type))
             family.samples += (one._replace(labels=one.labels | named) for one in own.samples)
+    served = {one.name for one in overview.models if one.version is not None} if overview else set()
+    for unreadable in sorted(served - {status.model for status in statuses}) if are_all_wanted else ():
+        families[_STALLED].add_sample(_STALLED, {"model": unreadable}, 1)
     yield from families.values()
     times_s = [status.disks_full_in_s for status in statuses if status.disks_full_in_s is not None]
     full_in_s = statistics.harmonic_mean(times_s) / len(times_s) if times_s else math.inf

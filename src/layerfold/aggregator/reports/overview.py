@@ -7,6 +7,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.host import Host
+from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.privacy import across_models
@@ -19,26 +21,28 @@ from layerfold.protocol.tokens import MAKERS_ROLES, Caller
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import every_model
 from layerfold.storage.every_model import EveryModel
-from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
+from layerfold.storage.interfaces import Snapshot
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
 
-_FILES_S = 1.5
+_FILES_S, _ASKED_FOR_S = 1.5, 8.0
+"""How long manifests are waited for: beside a status, and when the overview is all that was asked for."""
 _UNCHANGED_S = 60.0
 _AT_ONCE = 8
 
 
-def _row(seen: Snapshot, who: Caller) -> ModelRow:
+def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
     opened, config = every_model.open_round(seen), seen.required(records.CONFIG, records.Config)
     shipping, budget = seen.decoded(records.RELEASE, Shipping) or Shipping(), opened.settings.budget
     if who.role in MAKERS_ROLES:
         channels = seen.decoded(records.CHANNELS, dict[str, Channel]) or {}
         shipping = channels.get(who.maker, Channel()).in_force(shipping, who.maker)
+    is_stalled = own and (state := own.tracker.state) and diagnosis.is_stalled(*state, now_s())
     return ModelRow(
         model_ids.name_of(opened.base.model),
         opened.base.model,
-        "waiting" if config.loss else "paused" if config.paused else "training",
+        "waiting" if config.loss else "paused" if config.paused else "stalled" if is_stalled else "training",
         opened.base.version,
         opened.opened_at,
         shipping.target.version if shipping.target else None,
@@ -47,9 +51,9 @@ def _row(seen: Snapshot, who: Caller) -> ModelRow:
     )
 
 
-def _rows(every: EveryModel, who: Caller) -> list[ModelRow]:
+def _rows(every: EveryModel, who: Caller, host: Host) -> list[ModelRow]:
     listed, served = every.listed, every.having(records.ROUND)
-    rows = [_row(seen, who) for seen in served.values()]
+    rows = [_row(seen, who, host.served.get(scope)) for scope, seen in served.items()]
     rows += [
         ModelRow(name, model_ids.of(name, its), "unfinished")
         for name, its in listed.scopes.items()
@@ -60,26 +64,25 @@ def _rows(every: EveryModel, who: Caller) -> list[ModelRow]:
 
 
 class Overviews:
-    def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
-        """Both are the whole cluster's."""
-        self._ledger, self._blobs = ledger, blobs
+    def __init__(self, host: Host) -> None:
+        self._host, self._ledger = host, host.first.tracker.ledger
         self._account = Memo(self._read_account, 2 * records.MOST_MODELS)
 
     async def rows(self, who: Caller) -> list[ModelRow]:
-        return _rows(await self._read(), who)
+        return _rows(await self._read(), who, self._host)
 
     async def whole(self, who: Caller) -> Overview:
-        return await self._whole(await self._read(), who)
+        return await self._whole(await self._read(), who, _ASKED_FOR_S)
 
     async def unless_alone(self, who: Caller) -> Overview | None:
         every = await self._read()
-        return None if every.listed == records.Models() else await self._whole(every, who)
+        return None if every.listed == records.Models() else await self._whole(every, who, _FILES_S)
 
-    async def _whole(self, every: EveryModel, who: Caller) -> Overview:
+    async def _whole(self, every: EveryModel, who: Caller, patience_s: float) -> Overview:
         bases = (every_model.open_round(seen).base for seen in every.having(records.ROUND).values())
         wanted = {ref.model: names.scoped(ref.manifest, model_ids.scope_of(ref.model)) for ref in bases}
         with contextlib.suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(_FILES_S):
+            async with asyncio.timeout(patience_s):
                 found = dict(
                     zip(wanted, await asyncio.gather(*map(self._account, wanted.values())), strict=True)
                 )
@@ -87,10 +90,10 @@ class Overviews:
             known = across_models.merged(every.listed, *(account for _, account in found.values()))
             delta = min((own.delta for own, _ in found.values() if own), default=DEFAULT_DELTA)
             return Overview(
-                [replace(row, epsilon=spent.get(row.id)) for row in _rows(every, who)],
+                [replace(row, epsilon=spent.get(row.id)) for row in _rows(every, who, self._host)],
                 None if who.models else across_models.overall(known, delta),
             )
-        return Overview(_rows(every, who), None)
+        return Overview(_rows(every, who, self._host), None)
 
     async def _read(self) -> EveryModel:
         return await every_model.read(
@@ -98,7 +101,7 @@ class Overviews:
         )
 
     async def _read_account(self, name: str) -> tuple[Spending | None, records.Models]:
-        manifest = decode_manifest(await self._blobs.get(name))
+        manifest = decode_manifest(await self._host.blobs.get(name))
         return manifest.privacy, across_models.account(manifest)
 
 

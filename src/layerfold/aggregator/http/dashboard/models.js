@@ -2,7 +2,7 @@
 
 import { byId, date, fill, heading, html, pill, row } from "./dom.js";
 
-const COLOURS = { training: "good", lost: "bad" };
+const COLOURS = { training: "good", stalled: "bad", lost: "bad" };
 const epsilon = (value) => Math.ceil(100 * value) / 100;
 
 export const served = (models) => models.filter(({ version }) => version !== null).map(({ name }) => name);
