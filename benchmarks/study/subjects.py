@@ -28,7 +28,12 @@ HUB = {
 FLOAT32_ONLY = {"pythia-70m"}
 """Its attention logits are too large for bfloat16."""
 PRETRAINING_WORKERS = 14
-SHAPES = {"standin": standin.Shape(), "small": standin.Shape(width=64, blocks=6, heads=2)}
+SHAPES = {
+    "standin": standin.Shape(),
+    "small": standin.Shape(width=64, blocks=6, heads=2),
+    "quarter": standin.Shape(width=64, words=narrow.WORDS, heads=2),
+}
+"""The last has the stand-in's proportions and pre-training, with a sixteenth of its weights."""
 
 
 @dataclass(frozen=True)
@@ -86,7 +91,7 @@ def of_causal_model(module: torch.nn.Module, dtype: torch.dtype) -> Subject:
 
 
 def _vocabulary(model: str) -> str:
-    return "standin" if model in SHAPES else model
+    return {"small": "standin", "quarter": "narrow"}.get(model, model)
 
 
 def _encode(model: str, text: str) -> np.ndarray:
@@ -108,5 +113,7 @@ def _pretrain(model: str, shape: standin.Shape, path: Path) -> None:
     if model == "narrow":
         module = narrow.pretrained(shape, draw)
     else:
-        module = standin_pretrain.pretrained(shape, draw, min(PRETRAINING_WORKERS, os.cpu_count()))
+        module = standin_pretrain.pretrained(
+            shape, draw, min(PRETRAINING_WORKERS, len(os.sched_getaffinity(0)))
+        )
     save_file(module.state_dict(), path)

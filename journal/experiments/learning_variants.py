@@ -1,5 +1,5 @@
-"""The learning rule with one mechanism taken out, or with another step. journal/ablations.md and
-journal/full-size.md have the results.
+"""The learning rule with one mechanism taken out, or with another step. journal/ablations.md,
+journal/full-size.md and journal/better-step.md have the results.
 
     python -m journal.experiments.learning_variants OUT.jsonl SETTING/VARIANT[+VARIANT][/NAME=VALUE...] ...
 
@@ -7,11 +7,13 @@ With $STATES set, a run keeps its state in that folder and goes on from it. With
 from the state in that file.
 """
 
+import dataclasses
 import math
 import os
 import statistics
 import sys
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -24,12 +26,15 @@ from msgspec.structs import replace
 from benchmarks import full_size
 from benchmarks.study import checkpoint, suite
 from benchmarks.study.rounds import Training
-from benchmarks.study.run import Run
-from layerfold.learning import optimiser, rates, weighting
+from benchmarks.study.run import FEDADAM, Run
+from journal.experiments.step_lab import Knobs
+from layerfold.learning import optimiser, policy, rates, steering, weighting, whitening
 from layerfold.protocol.weights import split
 from layerfold.support import config
 
 _NARROW = suite.NARROW | {"phones": 1280, "scored_windows": 512}
+_QUARTER = {"model": "quarter", "text": "large", "phones": 256, "rounds": 400, "choice": "priced"}
+_QUARTER |= {"threads": 1, "score_every": 100, "scored_windows": 256}
 SETTINGS = {
     "long": _NARROW | {"rounds": 2000, "score_every": 100},
     "limited": _NARROW | {"rounds": 800, "recomputing": 0, "shuffled": 0.6},
@@ -39,9 +44,13 @@ SETTINGS = {
     "step": _NARROW | {"width": 32, "text": "large", "rounds": 400, "score_every": 100},
     "full": full_size.RUNS["ours"],
     "quick": full_size.RUNS["ours"] | {"choice": "priced", "codes": False, "threads": 1},
+    "quarter": _QUARTER,
+    "quarter_fedadam": _QUARTER | FEDADAM,
     "pythia": {"model": "pythia-70m", "text": "second", "phones": 64, "rounds": 100, "score_every": 25},
 }
-_after, _direction, _borne_out = rates.Rule.after, optimiser._direction, optimiser._borne_out
+SETTINGS["pythia_whole"] = SETTINGS["pythia"] | {"choice": "all", "phones": 24, "rounds": 24, "threads": 1}
+SETTINGS["pythia_whole"] |= {"score_every": 12, "scored_windows": 24}
+_after, _direction = rates.Rule.after, optimiser._direction
 
 
 def _without_feedback(since):
@@ -58,10 +67,7 @@ def _without_feedback(since):
 
 
 def _stepping(direction):
-    def keeping_the_rest(layer, mean, state):
-        return {**state, **_borne_out(layer, mean, state)}
-
-    return [mock.patch.multiple(optimiser, _direction=direction, _borne_out=keeping_the_rest)]
+    return [mock.patch.object(optimiser, "_direction", direction)]
 
 
 def _powers(spread, *powers):
@@ -137,6 +143,49 @@ def _balanced(power, most=4.0):
     return _stepping(direction)
 
 
+def _whitened_search():
+    """Shampoo from the first step, on Muon's floors."""
+
+    def direction(settings, layer, mean, state, steps):
+        if layer.kind == "head":
+            return _direction(settings, layer, mean, state, steps)
+        momentum = optimiser._blend(state.get("momentum"), mean, keep := optimiser._muon_momentum(steps))
+        ahead = optimiser._blend(momentum, mean, keep)
+        return ahead, {"momentum": momentum, **optimiser._whiten(layer, ahead, mean, state, steps)}
+
+    return _stepping(direction)
+
+
+def _ridge(of_mean, of_own):
+    """Part of the ridge goes by each row's own variance."""
+
+    def whitener(triangle, side):
+        matrix = np.zeros((side, side), np.float32)
+        matrix[np.tri(side, dtype=bool)] = triangle
+        matrix.ravel()[:: side + 1] += of_mean + of_own * matrix.diagonal()
+        whitening._invert_factor(matrix)
+        return matrix
+
+    return [mock.patch.object(whitening, "_whitener", whitener)]
+
+
+def _pinned(multiple):
+    """After the search a block's rate is this many of its own anchor, or of the top blocks' if more."""
+    rules = policy.Policy.rules
+
+    def pinned(self, receipts):
+        found, blocks = rules(self, receipts), self._blocks
+        top = rates.usual_anchor([found[index].pace for index in blocks[2 * len(blocks) // 3 :]])
+        trainers = weighting.usual_trainers(self._state.coverage, policy.Cohort.of(receipts, len(found)))
+        for index, share in zip(blocks, steering.supply(trainers[blocks]).tolist(), strict=True):
+            if (rule := found[index]).pace.steps >= rates.SEARCH_STEPS:
+                rate = multiple * share * max(top, rule.pace.anchor)
+                found[index] = dataclasses.replace(rule, least=rate, most=min(rate, rule.most))
+        return found
+
+    return [mock.patch.object(policy.Policy, "rules", pinned)]
+
+
 def _floors(multiple):
     floor = rates.floor
     return [mock.patch.object(rates, "floor", lambda *arguments: multiple * floor(*arguments))]
@@ -144,6 +193,7 @@ def _floors(multiple):
 
 VARIANTS = {
     "today": {},
+    "shampoo": {"learning": {"optimiser": "shampoo"}},
     "no_importance": {"choice": "priced"},
     "no_prices": {"learning": {"steering_gain": 0}},
     "no_factors": lambda: [mock.patch.object(weighting, "factors", lambda *_, **__: {})],
@@ -156,6 +206,10 @@ VARIANTS = {
     "half_floors": lambda: _floors(0.5),
     "same_phones": {"choice": "all", "phones": full_size.EQUAL_UPLOADS},
     "slope_2": {"learning": {"coverage_slope": 2}},
+    "whitened_search": _whitened_search,
+    "high_ridge": lambda: _ridge(0.3, 0),
+    "own_ridge": lambda: _ridge(0.002, 0.2),
+    **{f"pinned_{each}": partial(_pinned, each) for each in (0.5, 1, 1.5, 2, 3)},
     "whitened": _whitened,
     "balanced": lambda: _balanced(1),
     "half_balanced": lambda: _balanced(0.5),
@@ -170,7 +224,10 @@ def train(job):
     if "STATES" in os.environ:
         saved = Path(os.environ["STATES"], f"{job.replace('/', ' ')}.npz")
     with ExitStack() as patches:
-        for variant in map(VARIANTS.get, variants.split("+")):
+        names = [each.partition(":") for each in variants.split("+")]
+        knobs = {name: float(value) for name, _, value in names if value}
+        plain = [VARIANTS[name] for name, _, value in names if not value]
+        for variant in plain + [Knobs(**knobs).patches] * bool(knobs):
             if callable(variant):
                 for patch in variant():
                     patches.enter_context(patch)
@@ -190,4 +247,4 @@ if __name__ == "__main__":
         run, curve = train(job)
         with open(sys.argv[1], "ab") as file:
             file.write(msgspec.json.encode((job, run, curve)) + b"\n")
-        print(job, f"{curve.overall[-1]:.4f}", flush=True)
+        print(job, *curve.overall.round(4), flush=True)
