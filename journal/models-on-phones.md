@@ -37,3 +37,13 @@ fails *gives way* until a call ends otherwise, or until all have failed. A failu
 Reading every file at the end was to be the check on sweeps. It would miss a sweep that is wrong on one node, since the others refill it within seconds. So each node's wrapper notes whose files each sweep takes.
 
 An upload goes to the model that its ticket names, so there is no wrong address to send it to. Phones write another scope into their tickets instead, add `?model=` to uploads, and check in with tokens for other models.
+
+| Run, on three cores | Acknowledged | Versions | Faults | Models added and deleted | Files swept | Violations | Stalls |
+|---|---|---|---|---|---|---|---|
+| `--models 3 --seeds 20 --jobs 2` | 19,502 | 828 | 66 | 27 | 132,847 | 0 | 1 |
+| `--models 3 --seed 4` | 1,558 | 58 | 6 | 2 | 12,058 | 0 | 0 |
+| `--models 3 --seed 2 --private --storage-nodes 3 --seconds 25` | 1,980 | 46 | 3 | 2 | 6,613 | 0 | 0 |
+| `--models 2 --masked --seconds 20` | 925 | 23 | 7 | 1 | 4,741 | 0 | 0 |
+
+The stall was seed 4's: the ledger did not answer a deletion for 45 s, with every storage node up. A second run and other tests shared its three cores then. Alone it kept 2.8 of them busy and passed,
+so starvation is the likely cause. Three cores are too few even for that: rounds took about 6 s, and each fault waits for a round in every model.
