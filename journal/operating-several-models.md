@@ -51,7 +51,7 @@ If that round ends during the copying, the command copies again. No node repairs
 Our first guess was to give a compared copy the round's own number. But a phone of 0.4.0 notes every manifest that it reads as seen, and would then refuse the model's real latest version.
 So the copy is version 0, or 1 if the other side is 0, of a model that does not exist. One case is left: against version 0 in round 1, such a phone waits for version 1 before it checks in again.
 Phones of 0.4.0 then compared such a copy against a real cluster, and still took its latest version.
-The price is that a verdict on a guest is not filed with either version, so `release` cannot quote it. `adopt` quotes it in its question.
+The verdict is filed with the model's own side, and passes to whichever version adopts the guest.
 
 The first `adopt` reused `revert`, which takes only the layers, because one model's frozen tensors never change. Between two models of one layout it published one's layers on the other's embeddings.
 Every test had passed, since each experiment began from its parent. Reading the code again found it, and both commands now take the frozen file too.

@@ -155,3 +155,15 @@ async def test_frozen_tensors_come_and_go_with_their_layers(
         async with phone(cluster) as client:
             found = (await client.download(await client.latest())).tensors
         assert all((found[name] == tensor).all() for name, tensor in wanted.items())
+
+
+async def test_a_release_of_adopted_weights_recalls_how_they_were_judged(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cli.text("init", "--from=default:0", "--name=worse")
+    await play(cluster, "default")
+    await cli.text("release", 1, "--name=default")
+    for candidate in ("worse:0", 2):
+        await cli.text("compare", candidate, "--name=default")
+        await play(cluster, "default")
+    await cli.text("adopt", "worse:0", "--name=default", "--yes")
+    assert "worse for 1" in await cli.error("release", 4, "--name=default")

@@ -296,13 +296,42 @@ async def test_an_aggregator_is_forgotten_in_every_model(cli, start_cluster, tin
     assert await of_each(cluster, records.ABSENT + "gone", dict) == [None, None]
 
 
-async def test_a_model_that_cannot_be_read_shows_as_stalled_beside_the_others(
-    start_cluster, tiny_checkpoint, tiny_settings
+async def test_a_model_that_cannot_be_read_is_named_and_the_others_are_backed_up(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
 ):
-    cluster = await start_cluster()
+    cli.use(cluster := await start_cluster())
     await cluster.aggregators[0].stop()
     await cluster.add_model("de", tiny_checkpoint, tiny_settings)
     next(cluster.storage[0].data_dir.glob("blobs/v0_*/*-manifest*")).unlink()
     await cluster.aggregators[0].start()
     await cluster.ready()
     await metrics_have(cluster, 'stalled{model="de"} 1', 'stalled{model="default"} 0')
+    assert "every model but de" in await cli.error("backup", "safe")
+    assert "WITHOUT de" in await cli.text("restore", "safe", "--check")
+    assert "lacks de" in await cli.error("restore", "safe")
+
+
+async def test_a_name_keeps_its_holds_and_its_spending_but_not_its_id(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(old := await start_cluster())
+    first = await old.add_model("de", tiny_checkpoint, private(tiny_settings))
+    await play(old, "de")
+    earlier = (await cli.json("backup", "safe"))["index"]
+    await cli.text("channel", "hold", "--maker=maker-0", "--name=de")
+    await old.delete_model(first.model)
+    second = await old.add_model("de", tiny_checkpoint, private(tiny_settings))
+    assert "another model" in await cli.error("release", 0, "--name", first.model)
+    await cli.text("release", 0, "--name", second.model)
+    assert (await cli.json("channel", "--maker=maker-0", "--name=de"))["shipping"]["target"] is None
+    await cli.text("settings", "--name=de", "--set=privacy.spent_at_least=6")
+    assert (await overview(cli))["privacy"]["epsilon"] == pytest.approx(6)
+    await old.delete_model(second.model)
+    await cli.text("backup", "safe")
+
+    cli.use(new := await start_cluster(checkpoint=None))
+    await cli.text("restore", earlier)
+    await new.ready()
+    await cli.text("resume", "--last-version=1", "--name=de")
+    spent = (await new.operator_of("de").manifest()).privacy.epsilon
+    assert 6 < spent == pytest.approx((await overview(cli))["privacy"]["epsilon"])

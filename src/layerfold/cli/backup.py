@@ -9,6 +9,7 @@ import typer
 
 from layerfold.cli._operator import load, show, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.operator.backup_folder import Index, Summary
@@ -64,6 +65,10 @@ def restore(
         summary = asyncio.run(found.verify())
         show(as_json, summary, f"The backup is whole: {_describe(summary)}.")
         return
+    if found.index.left_out and source.is_dir():
+        raise LayerfoldError(
+            f"the newest backup lacks {', '.join(found.index.left_out)}: name an older one, or {found.path}"
+        )
     settings = load(config)
     key = keys.load_key(settings.key_path)
     ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key, above=above))
@@ -121,7 +126,12 @@ def _came_back(index: "Index", settings: "RoundSettings") -> list[str]:
 def _describe(summary: "Summary") -> str:
     from rich.filesize import decimal
 
+    lacking = f", WITHOUT {', '.join(summary.left_out)}" * bool(summary.left_out)
     return (
-        f"version {summary.version} and {summary.versions_with_weights - 1:,} older ones, "
-        f"{summary.files:,} files, {decimal(summary.size_bytes)}"
-    ) + f", with the models {', '.join(summary.other_models)}" * bool(summary.other_models)
+        (
+            f"version {summary.version} and {summary.versions_with_weights - 1:,} older ones, "
+            f"{summary.files:,} files, {decimal(summary.size_bytes)}"
+        )
+        + f", with the models {', '.join(summary.other_models)}" * bool(summary.other_models)
+        + lacking
+    )

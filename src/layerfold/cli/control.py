@@ -86,7 +86,7 @@ def resume(
     def costs(paid: resuming.Paid) -> list[str]:
         return [
             f"With the lost rounds{f' of {its}' * (len(paid) > 1)}, "
-            f"epsilon {shown(epsilon_of(one.rho, one.delta))} is spent."
+            f"epsilon {shown(epsilon_of(one.rho + sum(one.carried.values()), one.delta))} is spent."
             for its, one in paid.items()
             if one
         ]

@@ -151,7 +151,8 @@ def declare_lost(
             for name in scopes.models(await cluster.ledger.read(records.MODELS)).lost.values():
                 print(
                     f"The model {name} is LOST, and its files are kept. If a version is whole, "
-                    f"`layerfold init --from {name}:latest --name {name}` goes on from it, after `resume`."
+                    f"`layerfold init --from {name}:latest --name {name}` goes on from it, after `resume`. "
+                    "Makers that held its channel must then do so again, before you release."
                 )
         elif not json:
             print("The ledger is running, and has not gone back.")

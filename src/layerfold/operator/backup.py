@@ -90,18 +90,23 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
             seen, listing = await ledger.read(records.MODELS, records.SECRETS), folder.listing()
             if secrets := seen.decoded(records.SECRETS, records.Secrets):
                 _require_own(folder, listing, secrets)
-            parts, others = dict[str, Part](), list[Summary]()
+            parts, others, broken = dict[str, Part](), list[Summary](), dict[str, Missing]()
             for name, scope in scopes.models(seen).scopes.items():
-                if done := await _back_up_another(ledger, blobs, folder, newest, scope):
-                    parts[name], others = Part(scope, Path(done.index).name), [*others, done]
+                try:
+                    if done := await _back_up_another(ledger, blobs, folder, newest, scope):
+                        parts[name], others = Part(scope, Path(done.index).name), [*others, done]
+                except Missing as error:
+                    broken[name] = error
             accounts = await models.accounts(ledger, blobs)
 
             def with_others(index: Index) -> Index:
                 if parts and secrets and index.secrets.keyring != secrets.keyring:
                     raise LayerfoldError("the cluster's keys were changed during this backup: take it again")
-                return replace(index, models=parts, accounts=accounts)
+                return replace(index, models=parts, accounts=accounts, left_out=tuple(broken))
 
             first = await _back_up(ledger, blobs, folder, listing, newest, with_others)
+            if broken:
+                raise Missing(f"backed up every model but {', '.join(broken)}: {next(iter(broken.values()))}")
             with contextlib.suppress(Unavailable):  # The backup is whole without this note.
                 await ledger.write(transactions.backed_up(LastBackup(began_at, first.version)))
             return _with_others(first, others)

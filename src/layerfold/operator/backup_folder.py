@@ -65,6 +65,8 @@ class Index(Struct, frozen=True, kw_only=True):
     channels: dict[str, Channel] = {}
     accounts: records.Models = msgspec.field(default_factory=records.Models)
     """What all models had spent of privacy. Only the first model's index has it."""
+    left_out: tuple[str, ...] = ()
+    """The models of which storage had lost a file."""
 
 
 class Summary(Struct, frozen=True):
@@ -74,6 +76,7 @@ class Summary(Struct, frozen=True):
     files: int
     size_bytes: int
     other_models: tuple[str, ...] = ()
+    left_out: tuple[str, ...] = ()
 
 
 def summary(path: Path, index: Index, size_bytes: int) -> Summary:
@@ -85,6 +88,7 @@ def summary(path: Path, index: Index, size_bytes: int) -> Summary:
         len(index.files),
         size_bytes,
         tuple(index.models),
+        index.left_out,
     )
 
 

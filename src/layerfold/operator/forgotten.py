@@ -79,6 +79,7 @@ async def versions(
             published_at=time.time(),
             service_age_s=opened.service_age_s,
             first_version=first_version(manifests[name]),
+            taken_from=manifests[name].taken_from,
         )
 
     old = [e for e in listed.values() if e.ref.version <= last.version and e.ref.manifest in manifests]
@@ -194,7 +195,7 @@ async def _with_comparisons(
     files = await source.whole({record.scores.name for record in rounds if record and record.scores})
     for _, data in await each(sorted(files), lambda name: _read(source, name), at_once=8):
         result = msgspec.json.decode(data, type=RoundScores).compared
-        if result and (candidate := result.comparison.candidate.version) in entries:
+        if result and (candidate := result.comparison.filed_under) in entries:
             entries[candidate] = scored.filed(entries[candidate], result.comparison)
     return entries
 

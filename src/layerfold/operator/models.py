@@ -5,7 +5,7 @@ import secrets
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator.catalogue import current_round
+from layerfold.operator.catalogue import current_round, makers_channels
 from layerfold.privacy import across_models
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.names import FIRST_SCOPE
@@ -69,7 +69,7 @@ async def add(ledger: Ledger, name: str, scope: str | None = None) -> str:
 
 async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
     """By its scope, so that a second try cannot take a newer model of the same name."""
-    keys = [scopes.key_in(scope, key) for key in (records.ROUND, records.CONFIG)]
+    keys = [scopes.key_in(scope, key) for key in (records.ROUND, records.CONFIG, records.CHANNELS)]
     for _ in range(ATTEMPTS):
         seen, listed = await read(ledger, records.STORAGE, *keys)
         if scope in listed.deleted:
@@ -81,13 +81,22 @@ async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
             scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1], is_ending=True
         )
         shorter = replace(
-            across_models.merged(listed, spent),
+            with_holds(across_models.merged(listed, spent), scopes.narrowed(seen, scope)),
             scopes={name: other for name, other in listed.scopes.items() if other != scope},
             deleted=(*listed.deleted, scope),
             lost={other: name for other, name in listed.lost.items() if other != scope},
         )
         await ledger.write(transactions.models(seen, shorter, scope, keys))
     raise Unavailable(CHANGING)
+
+
+def with_holds(listed: records.Models, own: Snapshot) -> records.Models:
+    """Those of a model that is leaving the list."""
+    if records.ROUND not in own.entries:
+        return listed
+    held = tuple(maker for maker, channel in makers_channels(own).items() if channel.is_held)
+    holds = listed.holds | {every_model.name_in(own): held}
+    return replace(listed, holds={name: makers for name, makers in holds.items() if makers})
 
 
 async def accounts(ledger: Ledger, blobs: Blobs) -> records.Models:
@@ -107,7 +116,8 @@ async def _account(own: Snapshot, blobs: Blobs, is_ending: bool = False) -> reco
         base = decode_manifest(await blobs.get(opened.base.manifest))
     except Missing:
         return across_models.unknown(every_model.name_in(own))
-    return across_models.account(base, across_models.at_its_end(base, opened, config) if is_ending else 0.0)
+    last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
+    return across_models.account(base, max(last, across_models.declared(opened, config)))
 
 
 async def remember(ledger: Ledger, *known: records.Models) -> None:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
@@ -19,6 +20,7 @@ from layerfold.operator.initialise import initialise, write_version_0
 from layerfold.privacy import accounting, across_models, choice, worth
 from layerfold.privacy.blinding import new_salt
 from layerfold.protocol import model_ids, records, weights
+from layerfold.protocol.channels import Channel
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Budget, shown
 from layerfold.protocol.settings import check_seated
@@ -164,7 +166,10 @@ class _Adding:
         if config.is_public and (why := worth.refusal(config.settings, manifest.privacy, manifest.layout)):
             raise LayerfoldError(why)
         self._ref, _ = weights.sign_manifest(manifest, secrets)
-        change = transactions.add_model(seen, scope, first_records(config, secrets, self._ref))
+        puts = first_records(config, secrets, self._ref)
+        if held := listed.holds.get(self._name):
+            puts[records.CHANNELS] = json.encode(dict.fromkeys(held, Channel(is_held=True)))
+        change = transactions.add_model(seen, scope, puts)
         return self._ref if await self._ledger.write(change) else None
 
     def _secrets(self, first: records.Secrets) -> records.Secrets:

@@ -14,7 +14,7 @@ from msgspec import UNSET, json
 from msgspec.structs import asdict, replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import forgotten
+from layerfold.operator import forgotten, models
 from layerfold.operator.catalogue import current_round, makers_channels, shipping
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import across_models, lost_rounds, worth
@@ -93,7 +93,7 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
         try:
             await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark})
         except forgotten.NothingWhole:  # It may have been deleted since, and must not hold up the others.
-            config = seen.decoded(records.CONFIG, records.Config)
+            config, listed = seen.decoded(records.CONFIG, records.Config), models.with_holds(listed, seen)
             await cluster.ledger.write(
                 transactions.models(every, await _with_lost(listed, scope, source, config))
             )
@@ -283,7 +283,7 @@ async def settlement(
 
     The numbers first skip ahead if the operator knows of a higher one, as after a wrong clock.
     """
-    seen = await ledger.read(*_KEYS)
+    seen = await ledger.read(*_KEYS, records.MODELS)
     if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
         raise LayerfoldError(records.UNFINISHED_RESCUE)
     opened = current_round(seen)
@@ -301,6 +301,7 @@ async def settlement(
         latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
     known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
     paid = lost_rounds.settle(loss, known, word, latest + 1, opened.settings.budget, config.settings.budget)
+    paid = across_models.with_namesakes(paid, latest + 1, known, scopes.models(seen))
     secrets = seen.required(records.SECRETS, records.Secrets)
     if loss.replaced_key == _manifest_key(secrets):
         raise LayerfoldError(REPLACED_KEY)

@@ -15,7 +15,7 @@ from layerfold.privacy import accounting, choice, record
 from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import OverallPrivacy
-from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, shown
+from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, Settlement, shown
 from layerfold.protocol.records import MOST_MODELS, Config, Models, Round
 
 Parts = dict[str, float]
@@ -48,6 +48,12 @@ def all_of(*budgets: Budget | None) -> float:
     return max((accounting.rho_of(one.epsilon, one.delta) for one in budgets if one), default=0.0)
 
 
+def declared(opened: Round, config: Config) -> float:
+    """What an operator has said was spent, which no manifest states before the next round."""
+    budgets = filter(None, (opened.settings.budget, config.settings.budget))
+    return max((accounting.rho_before(one, None) for one in budgets), default=0.0)
+
+
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
     """The most that a model can have spent, if it is deleted now."""
     if config.loss and not choice.is_about_choice(config.loss):  # Its lost rounds are not paid for.
@@ -56,12 +62,13 @@ def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
 
 
 def merged(listed: Models, *others: Models) -> Models:
-    """`listed`, with all that the others remember of privacy."""
+    """`listed`, with all that the others remember of privacy and of holds."""
     every = listed, *others
     return replace(
         listed,
         spent={model: rho for model, rho in largest(*(one.spent for one in every)).items() if rho},
         unprotected=tuple(sorted({name for one in every for name in one.unprotected})),
+        holds={name: makers for one in every for name, makers in one.holds.items()},
         most_allowed=max(one.most_allowed for one in every),
     )
 
@@ -84,6 +91,19 @@ def after_a_loss(listed: Models) -> Models:
 def of_namesakes(listed: Models, name: str) -> Parts:
     """A token that allowed those allows a new model of their name, so that begins with what they spent."""
     return {model: rho for model, rho in listed.spent.items() if model_ids.name_of(model) == name}
+
+
+def with_namesakes(
+    paid: Settlement | None, number: int, known: Manifest, listed: Models
+) -> Settlement | None:
+    """A model that comes back may have been deleted since, and its name may have gone on spending."""
+    own, before = known.model or "", parts_of(known)
+    remembered = of_namesakes(listed, model_ids.name_of(own))
+    if not (more := {model: rho for model, rho in remembered.items() if rho > before.get(model, 0.0)}):
+        return paid
+    paid = paid or Settlement(number, _rho(known), known.privacy.delta if known.privacy else DEFAULT_DELTA)
+    rho = _rho(known) - before[own] + more.pop(own, 0.0)
+    return replace(paid, rho=max(paid.rho, rho), carried=more)
 
 
 def carrying(manifest: Manifest, parts: Parts, delta: float = DEFAULT_DELTA) -> Manifest:

@@ -110,6 +110,8 @@ class Settlement(Struct, frozen=True):
     salt: str = ""
     in_doubt: Runs = ()
     """The lost rounds that may have had no budget."""
+    carried: dict[str, float] = {}
+    """Beside `rho`: what other models of this name had spent, by their ids."""
 
 
 class Loss(Struct, frozen=True, kw_only=True):

@@ -8,12 +8,12 @@ import zlib
 from collections.abc import Iterable, Sequence
 from typing import Literal
 
-from msgspec import Struct, field, json
+from msgspec import UNSET, Struct, UnsetType, field, json
 from msgspec.structs import replace
 
 from layerfold.protocol import formats
 from layerfold.protocol.masking import Opening, Seat
-from layerfold.protocol.messages import FileRef, LayerFiles, Receipt, SignedKeyring, VersionRef
+from layerfold.protocol.messages import FileRef, LayerFiles, Origin, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Reverted
 from layerfold.protocol.pace import Pace
@@ -181,6 +181,8 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """A model's id -> the rho of its own rounds, so that the account outlasts the model."""
     unprotected: tuple[str, ...] = ()
     """The names of such models that had, or may have had, rounds without privacy."""
+    holds: dict[str, tuple[str, ...]] = {}
+    """By name: the makers that held its channel. Phones ask by name, so they hold the next one's too."""
 
     @property
     def every_scope(self) -> list[str]:
@@ -506,8 +508,9 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     """The optimiser's state, which goes with the weights or sooner."""
     first_version: int | None = None
     """The first that had its weights. Releases up to 0.3.0 left it out."""
+    taken_from: Origin | UnsetType = UNSET
     comparisons: tuple[Comparison, ...] = ()
-    """Those in which it was the candidate, oldest first. The last of all is in the config."""
+    """Those that are `filed_under` it, oldest first. The last of all is in the config."""
     has_scores: bool = True
     """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None

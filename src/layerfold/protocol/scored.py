@@ -10,19 +10,23 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from layerfold.protocol.records import VersionEntry
-from layerfold.protocol.scores import Comparison, ComparisonResult
+from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult
 
 
 def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
-    """With that comparison among its own, if it was the candidate."""
-    if (
-        asked is None
-        or asked.guest
-        or asked.candidate.version != entry.ref.version
-        or asked in entry.comparisons
-    ):
+    """With that comparison among its own, if it belongs there."""
+    if asked is None or asked.filed_under != entry.ref.version or asked in entry.comparisons:
         return entry
     return replace(entry, comparisons=tuple(sorted((*entry.comparisons, asked), key=lambda one: one.round)))
+
+
+def in_own_numbers(asked: Comparison, entries: Mapping[int, VersionEntry]) -> Comparison | None:
+    """A guest gives way to the version that adopted it. None if there is none."""
+    if asked.guest is None:
+        return asked
+    ref = next((entry.ref for entry in entries.values() if entry.taken_from == asked.guest), None)
+    side = "candidate" if asked.candidate.model == GUEST else "against"
+    return replace(asked, guest=None, **{side: ref}) if ref else None
 
 
 def outdated(results: Sequence[ComparisonResult]) -> list[Comparison]:
@@ -50,6 +54,8 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
         return oldest <= version if first is None else first in shippable or first <= last_old
 
     for one in (one for entry in entries.values() for one in filed(entry, last).comparisons):
-        if any(map(may_ship, pair := (one.candidate.version, one.against.version))):
+        own = in_own_numbers(one, entries)
+        pair = (own.candidate.version, own.against.version) if own else (one.filed_under,)
+        if any(map(may_ship, pair)):
             kept |= {*pair, one.round}
     return {version: entry for version, entry in entries.items() if version in kept}

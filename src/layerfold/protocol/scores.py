@@ -183,6 +183,10 @@ class Comparison(Struct, frozen=True, omit_defaults=True):
     guest: Origin | None = None
     """What the side whose model is `GUEST` is a copy of. Its own number only tells it from the other side."""
 
+    @property
+    def filed_under(self) -> int:
+        return (self.against if self.candidate.model == GUEST else self.candidate).version
+
     def label(self, side: VersionRef) -> str:
         return str(self.guest if side.model == GUEST else side.version)
 

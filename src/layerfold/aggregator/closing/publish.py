@@ -15,7 +15,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Missing
 from layerfold.migrations import old_runs
-from layerfold.privacy import record
+from layerfold.privacy import across_models, lost_rounds, record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import (
     CountedLayer,
@@ -121,6 +121,8 @@ def version_files(
             recipe=book.settings.recipe,
         ),
     )
+    if (paid := lost_rounds.paid_with(loss, book.base)) and paid.carried:
+        manifest = across_models.carrying(manifest, paid.carried)
     ref, data = sign_manifest(revert.reverted(manifest, older) if older else manifest, view.secrets)
     return ref, blobs | {ref.manifest: data}
 
@@ -159,13 +161,14 @@ async def publish(
     await tracker.blobs.put(blobs, view.storage)
     date_s, close_s = time.time(), now_s() - sealed_s
     age_s = view.round.service_age_s + now_s() - book.first_seen_s
-    first = first_version(decode_manifest(blobs[ref.manifest]))
+    made = decode_manifest(blobs[ref.manifest])
     entry = records.VersionEntry(
         ref=ref,
         published_at=date_s,
         service_age_s=age_s,
         close_s=close_s,
-        first_version=first,
+        first_version=first_version(made),
+        taken_from=made.taken_from,
         kit=view.config.kit,
     )
     next_round = records.Round(

@@ -26,6 +26,7 @@ from layerfold.aggregator.http.operator_routes import OperatorRoutes
 from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.http.version_routes import VersionRoutes
 from layerfold.aggregator.http.watch_routes import WatchRoutes
+from layerfold.protocol import model_ids
 from layerfold.protocol.reasons import Reason, Refusal
 
 _PAGE_HEADERS = {
@@ -127,7 +128,9 @@ class _ByModel:
         return [(method, path, functools.partial(self._handle, at)) for at, (method, path, _) in listed]
 
     async def _handle(self, at: int, request: web.Request) -> web.StreamResponse:
-        aggregator = request[AGGREGATOR] = await self._host.named(request.query.get("model", ""))
+        aggregator = request[AGGREGATOR] = await self._host.named(named := request.query.get("model", ""))
+        if "." in named and self._host.served.get(model_ids.scope_of(named)) is not aggregator:
+            raise Refusal(Reason.NOT_FOUND, f"there is no model {named!r:.60}: another model has that name")
         request[REFUSALS] = aggregator.refusals
         self._routes = {one: self._routes.get(one) or _routes_of(one) for one in self._host.served.values()}
         return await self._routes[aggregator][at][-1](request)

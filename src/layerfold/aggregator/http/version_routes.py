@@ -258,7 +258,7 @@ class VersionRoutes:
                 raise Refusal(Reason.CONFLICT, f"round {running.round} has a comparison: wait for its end")
             guards, last, entry = keep.guards, view.config.comparison, None
             if last and last.round < book.number + is_late:
-                entry, guard = await self._archive.entry(last.candidate.version)
+                entry, guard = await self._archive.entry(last.filed_under)
                 entry, guards = entry and await self._scores.filed(state, entry, last), guard | guards
             return transactions.compare(view, guards, replace(view.config, comparison=wanted), entry), wanted
 

@@ -11,11 +11,13 @@ from layerfold.aggregator.host import Host
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.privacy import across_models
+from layerfold.privacy import accounting, across_models
 from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.channels import Channel
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import ModelRow, Overview, Status
-from layerfold.protocol.privacy import DEFAULT_DELTA, Spending
+from layerfold.protocol.privacy import DEFAULT_DELTA
 from layerfold.protocol.shipping import Shipping
 from layerfold.protocol.tokens import MAKERS_ROLES, Caller
 from layerfold.protocol.weights import decode_manifest
@@ -66,7 +68,7 @@ def _rows(every: EveryModel, who: Caller, host: Host) -> list[ModelRow]:
 class Overviews:
     def __init__(self, host: Host) -> None:
         self._host, self._ledger = host, host.first.tracker.ledger
-        self._account = Memo(self._read_account, 2 * records.MOST_MODELS)
+        self._manifest = Memo(self._read_manifest, 2 * records.MOST_MODELS)
 
     async def rows(self, who: Caller) -> list[ModelRow]:
         return _rows(await self._read(), who, self._host)
@@ -79,30 +81,36 @@ class Overviews:
         return None if every.listed == records.Models() else await self._whole(every, who, _FILES_S)
 
     async def _whole(self, every: EveryModel, who: Caller, patience_s: float) -> Overview:
-        bases = (every_model.open_round(seen).base for seen in every.having(records.ROUND).values())
-        wanted = {ref.model: names.scoped(ref.manifest, model_ids.scope_of(ref.model)) for ref in bases}
-        with contextlib.suppress(Unavailable, TimeoutError):
+        rows = _rows(every, who, self._host)
+        try:
             async with asyncio.timeout(patience_s):
-                found = dict(
-                    zip(wanted, await asyncio.gather(*map(self._account, wanted.values())), strict=True)
-                )
-            spent = {model: own.epsilon if own else 0.0 for model, (own, _) in found.items()}
-            known = across_models.merged(every.listed, *(account for _, account in found.values()))
-            delta = min((own.delta for own, _ in found.values() if own), default=DEFAULT_DELTA)
-            return Overview(
-                [replace(row, epsilon=spent.get(row.id)) for row in _rows(every, who, self._host)],
-                None if who.models else across_models.overall(known, delta),
-            )
-        return Overview(_rows(every, who, self._host), None)
+                found = await asyncio.gather(*map(self._account, every.having(records.ROUND).values()))
+        except (Unavailable, TimeoutError):
+            return Overview(rows, None)
+        spent = {model: accounting.epsilon_of(sum(own.spent.values()), delta) for model, own, delta in found}
+        known = across_models.merged(every.listed, *(own for _, own, _ in found))
+        delta = min((delta for model, _, delta in found if spent[model]), default=DEFAULT_DELTA)
+        overall = None if who.models else across_models.overall(known, delta)
+        return Overview([replace(row, epsilon=spent.get(row.id)) for row in rows], overall)
+
+    async def _account(self, seen: Snapshot) -> tuple[str, records.Models, float]:
+        """With the model's id and its delta."""
+        opened, config = every_model.open_round(seen), seen.required(records.CONFIG, records.Config)
+        base = await self._manifest(names.scoped(opened.base.manifest, model_ids.scope_of(opened.base.model)))
+        terms = base.privacy or opened.settings.budget
+        account = across_models.account(base, across_models.declared(opened, config))
+        return opened.base.model, account, terms.delta if terms else DEFAULT_DELTA
 
     async def _read(self) -> EveryModel:
         return await every_model.read(
             self._ledger, records.ROUND, records.CONFIG, records.RELEASE, records.CHANNELS
         )
 
-    async def _read_account(self, name: str) -> tuple[Spending | None, records.Models]:
-        manifest = decode_manifest(await self._host.blobs.get(name))
-        return manifest.privacy, across_models.account(manifest)
+    async def _read_manifest(self, name: str) -> Manifest:
+        """Without its large parts."""
+        return replace(
+            decode_manifest(await self._host.blobs.get(name)), layout=Layout(()), layers=(), round=None
+        )
 
 
 class OtherStatuses:

@@ -134,10 +134,8 @@ class ScoreReports:
     ) -> records.VersionEntry:
         """With that comparison, and without those of the same pair that no longer say anything."""
         entry = scored.filed(entry, asked)
-        if (
-            len(pair := [one for one in entry.comparisons if one.against.version == asked.against.version])
-            < 2
-        ):
+        other = asked.guest, asked.against.version
+        if len(pair := [one for one in entry.comparisons if (one.guest, one.against.version) == other]) < 2:
             return entry
         outdated = scored.outdated(await asyncio.gather(*(self.result(state, one) for one in pair)))
         return replace(entry, comparisons=tuple(one for one in entry.comparisons if one not in outdated))
@@ -150,9 +148,10 @@ class ScoreReports:
         entries, config = await paging.version_entries(self._tracker.ledger), state.view.config
         if version not in entries:
             return []
-        every = [
+        filed = [
             one for entry in entries.values() for one in scored.filed(entry, config.comparison).comparisons
         ]
+        every = {own: one for one in filed if (own := scored.in_own_numbers(one, entries))}
         sides = sorted(
             {side for one in every for side in (one.candidate, one.against)}, key=lambda ref: ref.version
         )
@@ -171,14 +170,14 @@ class ScoreReports:
 
         async def result(one: Comparison) -> ComparisonResult:
             named = replace(one, candidate=renamed(one.candidate), against=renamed(one.against))
-            return replace(await self.result(state, one), comparison=named)
+            return replace(await self.result(state, every[one]), comparison=named)
 
-        own = (
+        its = (
             one
             for one in every
             if first[version] in (first[one.candidate.version], first[one.against.version])
         )
-        return await asyncio.gather(*map(result, sorted(own, key=lambda one: -one.round)))
+        return await asyncio.gather(*map(result, sorted(its, key=lambda one: -one.round)))
 
     async def _first_version(self, ref: VersionRef, entry: records.VersionEntry | None) -> int:
         if entry is None:
