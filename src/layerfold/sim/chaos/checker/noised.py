@@ -8,9 +8,8 @@ from collections.abc import Iterator, Mapping, Sequence
 import numpy as np
 from blake3 import blake3
 
-from layerfold.privacy import gaussian  # The second sampler would take seconds a round. `--private` uses it.
 from layerfold.protocol.messages import Manifest, Receipt
-from layerfold.sim.chaos.checker import arithmetic
+from layerfold.sim.chaos.checker import arithmetic, noise
 from layerfold.sim.chaos.checker.buckets import (
     _MODULUS,
     _PADDED,
@@ -24,6 +23,7 @@ from layerfold.sim.chaos.checker.buckets import (
     _unrotated,
 )
 from layerfold.sim.chaos.checker.history import History, Violation
+from layerfold.sim.chaos.checker.privacy import VARIANCE
 from layerfold.sim.chaos.record import Given
 
 _NOISE = "noise:"
@@ -31,7 +31,7 @@ _NOISE = "noise:"
 
 @functools.lru_cache(256)
 def _drawn(secret: bytes, layer: int) -> Doubles:
-    return gaussian.draw(blake3(f"noise {layer} 0".encode(), key=secret).digest(), _PADDED).astype(np.float64)
+    return np.array(noise.draw(blake3(f"noise {layer} 0".encode(), key=secret).digest(), _PADDED), np.float64)
 
 
 class NoisedBuckets(Buckets):
@@ -100,6 +100,6 @@ class NoisedBuckets(Buckets):
         )
         error = np.abs(old + self._history.privacy.step(after, index, total) - new) - np.spacing(np.abs(new))
         # Only the cut of the noise's own codes is unknown. Momentum keeps under a quarter of its deviation.
-        cut = grain * _MODULUS / 2 ** terms["bits"] / math.sqrt(12 * gaussian.VARIANCE)
+        cut = grain * _MODULUS / 2 ** terms["bits"] / math.sqrt(12 * VARIANCE)
         if np.linalg.norm(error.clip(0)) > outcome.rate * cut / 4 * (math.sqrt(layer.size) + 6):
             yield "is not the step that its phones and each maker's noise give"
