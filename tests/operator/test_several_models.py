@@ -1,6 +1,7 @@
 """The commands on a cluster of several models: what they share, and what brings them back."""
 
 import asyncio
+import glob
 import os
 from pathlib import Path
 
@@ -301,7 +302,7 @@ async def test_a_model_that_cannot_be_read_is_named_and_the_others_are_backed_up
 ):
     cli.use(cluster := await start_cluster())
     await cluster.aggregators[0].stop()
-    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    de = await cluster.add_model("de", tiny_checkpoint, private(tiny_settings))
     next(cluster.storage[0].data_dir.glob("blobs/v0_*/*-manifest*")).unlink()
     await cluster.aggregators[0].start()
     await cluster.ready()
@@ -309,6 +310,8 @@ async def test_a_model_that_cannot_be_read_is_named_and_the_others_are_backed_up
     assert "every model but de" in await cli.error("backup", "safe")
     assert "WITHOUT de" in await cli.text("restore", "safe", "--check")
     assert "lacks de" in await cli.error("restore", "safe")
+    await cluster.delete_model(de.model)
+    assert (await overview(cli))["privacy"]["epsilon"] == pytest.approx(8)
 
 
 async def test_a_name_keeps_its_holds_and_its_spending_but_not_its_id(
@@ -335,3 +338,21 @@ async def test_a_name_keeps_its_holds_and_its_spending_but_not_its_id(
     await cli.text("resume", "--last-version=1", "--name=de")
     spent = (await new.operator_of("de").manifest()).privacy.epsilon
     assert 6 < spent == pytest.approx((await overview(cli))["privacy"]["epsilon"])
+
+
+async def test_a_rescue_that_finds_nothing_of_a_model_counts_its_whole_budget(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster())
+    await cluster.aggregators[0].stop()
+    await cluster.add_model("de", tiny_checkpoint, private(tiny_settings))
+    async with connect(cluster.storage_urls) as storage:
+        old = (await storage.ledger.read(records.MODELS, under(records.SCOPES))).entries
+        await models.delete(storage.ledger, storage.blobs, await models.find(storage.ledger, "de"))
+        await until(lambda: not glob.glob("blobs/v0_*/*", root_dir=cluster.storage[0].data_dir))
+        await storage.ledger.write(Transaction("test", {}, {key: one.value for key, one in old.items()}))
+        await storage.ledger.write(transactions.rescue("an id"))
+    await cli.text("nodes", "declare-lost", "storage-0")
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    assert (await overview(cli))["privacy"]["epsilon"] == pytest.approx(8)

@@ -115,7 +115,8 @@ async def _account(own: Snapshot, blobs: Blobs, is_ending: bool = False) -> reco
     try:
         base = decode_manifest(await blobs.get(opened.base.manifest))
     except Missing:
-        return across_models.unknown(every_model.name_in(own))
+        whole = across_models.all_of(opened.settings.budget, config.settings.budget)
+        return across_models.unknown(opened.base.model, whole if is_ending else 0.0)
     last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
     return across_models.account(base, max(last, across_models.declared(opened, config)))
 

@@ -116,7 +116,8 @@ async def _with_lost(
     """Nobody is asked how far its lost rounds got, so its whole budget counts as spent."""
     last = await forgotten.last_manifest(source, scope)
     name = {its: name for name, its in listed.scopes.items()}.get(scope, scope)
-    budget, account = config.settings.budget if config else None, across_models.unknown(name)
+    budget = config.settings.budget if config else None
+    account = across_models.unknown(model_ids.of(name, scope), across_models.all_of(budget))
     if last:
         name, period = model_ids.name_of(last.model or ""), last.privacy.period if last.privacy else None
         account = across_models.account(last, across_models.all_of(budget, period.budget if period else None))

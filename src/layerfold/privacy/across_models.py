@@ -78,9 +78,9 @@ def account(manifest: Manifest, at_least: float = 0.0) -> Models:
     return Models(spent=parts_of(manifest, at_least), unprotected=names)
 
 
-def unknown(name: str) -> Models:
+def unknown(model: str, at_most: float) -> Models:
     """The account of a model whose manifests are gone."""
-    return Models(unprotected=(name,))
+    return Models(spent={model: at_most}, unprotected=(model_ids.name_of(model),))
 
 
 def after_a_loss(listed: Models) -> Models:
