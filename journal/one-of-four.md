@@ -1,5 +1,8 @@
 # One of four starts beside two that ran on
 
+**This rule was built and taken out again**, since [it lost a published version](bugs/one-of-four-published-a-version-twice.md). Its code is in `experiments/one_of_four.py`.
+With one of three or four voters silent, a restart of another waits for it, for `declare-lost`, or for `start_without_silent_s`.
+
 ## The problem
 
 With one node silent, a restart of another [stopped a ledger of four](bugs/one-of-four-waited-for-a-frozen-node.md) until an operator spoke. Five or more still have a quorum for the barrier then.
@@ -28,7 +31,7 @@ A log that missed a rescue or a change of the nodes waits, as an empty one does.
 
 The node also [fences](start-up-rule.md#a-fence-in-place-of-a-new-identity) its term. A frozen candidate could otherwise keep its forgotten vote until a second disk is put back, and a frozen leader would crash a member that has less than it remembers.
 
-The model has no pending changes and only one forgetting among four, so these two guards rest on the argument. `tests/storage/test_one_of_four.py` checks that each condition holds the node back.
+The model has no pending changes and only one forgetting among four, so these two guards rest on the argument.
 
 ## The cost
 

@@ -13,3 +13,5 @@ But the wait that three nodes need is needless among four.
 
 **Wrong guess.** We first looked for a race, since a rerun of the seed had passed. The stall is certain in that state. What varies is whether the run's own script notices it in time to call `declare-lost`.
 The model had missed it because it thawed a frozen node whenever there was no quorum.
+
+**That fix was [taken out again](one-of-four-published-a-version-twice.md), with its tests.** The wait is the start-up rule's price, as it is among three.

@@ -8,14 +8,18 @@ from asyncio.subprocess import PIPE
 from collections import Counter
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from layerfold.aggregator import memory
 from layerfold.aggregator.admission.link import Link
 from layerfold.aggregator.rhythm import Rhythm
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.operator import models
 from layerfold.operator.initialise import first_config, initialise
-from layerfold.protocol import model_ids, receipts, records, tickets
+from layerfold.protocol import model_ids, receipts, records, tickets, tokens
 from layerfold.protocol.keyring import is_signed
+from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim import shapes
 from layerfold.storage import connect, scopes
 from layerfold.support.fair_room import FairRoom
@@ -192,3 +196,51 @@ async def test_a_bench_of_paced_models_verifies_every_total_though_an_aggregator
     result = json.loads((await bench.communicate())[0])
     assert result["verified"] and result["acknowledged"] >= 90 and result["kill"]["victim"] == "aggregator"
     assert len({one["parameters"] for one in result["by_model"].values()}) == 3
+
+
+async def test_older_models_get_their_memory_first_and_a_broken_one_is_passed():
+    first, order = memory.Budget(settings := AggregatorSettings(storage=["unused"], fence_after_s=3600)), []
+    budgets = [first, *(memory.Budget(settings, first) for _ in range(3))]
+
+    async def ask(at):
+        await budgets[at].wait_for_turn()
+        order.append(at)
+
+    await asyncio.gather(*map(ask, (3, 1, 2, 0)))
+    memory.Budget(settings, first)
+    budgets.append(memory.Budget(replace(settings, fence_after_s=0.01), first))
+    await ask(4)
+    assert order == [0, 1, 2, 3, 4]
+
+
+async def test_a_key_that_the_server_has_yet_to_read_leads_to_a_model_that_its_token_allows(fleet):
+    de = await fleet.add("de")
+    await de.invitation(de.token("p"), server=1)
+    for number in range(3):
+        key = Ed25519PrivateKey.generate()
+        token = tokens.sign(key, "phone", maker=f"new{number}", subject="p", models=["de"])
+        await fleet.cluster.operator.add_key(f"new{number}", tokens.public_hex(key))
+        answers = (de.check_in(token, at, models=[{"model": "default"}, {"model": "de"}]) for at in (0, 1))
+        assert not any(answer.json.get("final") for answer in await asyncio.gather(*answers))
+
+
+async def test_a_phone_does_not_rest_from_one_model_while_it_offers_another(fleet):
+    budget = BudgetSettings(epsilon=8, rounds=100_000, turns=1)
+    settings = replace(fleet.settings, privacy=budget, simulated_phones=True)
+    await fleet.cluster.add_model("private", fleet.checkpoint, settings)
+    await fleet.cluster.operator.pause()
+    alone, beside = [
+        await fleet.first.invitation(fleet.first.token(phone), models=[{"model": one} for one in offered])
+        for phone, offered in (("p", ["private"]), ("q", ["private", "default"]))
+    ]
+    assert alone["next_check_in_s"] > 3600 > beside["next_check_in_s"]
+
+
+async def test_phones_get_the_keys_though_the_first_model_has_lost_its_files(fleet):
+    de = await fleet.add("de")
+    await asyncio.gather(*(node.kill() for node in fleet.cluster.aggregators))
+    for path in fleet.cluster.directory.glob("**/v0-manifest.*"):
+        path.unlink()
+    await fleet.cluster.aggregators[0].start()
+    info = (await de.insist("GET", "/v1/info")).json
+    assert info["manifest_key"] and not info["files_url"]

@@ -16,7 +16,7 @@ from collections import deque
 from typing import NamedTuple
 
 from layerfold.storage.messages import Position, Report, majority
-from layerfold.storage.node.etcd import four, startup
+from layerfold.storage.node.etcd import startup
 from layerfold.storage.node.etcd.states import Record
 from tests.storage.model_plants import PLANTS
 from tests.storage.model_world import NEW, OLD, Ledger, outcome
@@ -162,11 +162,6 @@ class Model(NamedTuple):
         return bool(self.renames or self.grown_from or self.mishap == "damaged")
 
     @property
-    def is_four_with_one_frozen(self):
-        """It then matters which members have served since they started."""
-        return self.mishap == "frozen" and self.size == four.VOTERS
-
-    @property
     def takes_steps(self):
         """The other rules are rivals of the product's, and are written out below."""
         return self.rule in ("ours", "a spent vote", *PLANTS)
@@ -190,7 +185,6 @@ class Model(NamedTuple):
             return State((old,) * self.grown_from + (later,) * (self.size - self.grown_from), later.log)
         node = Node(blank=True, formed=False, phase="waiting") if self.new_cluster else Node()
         node = node._replace(phase="waiting") if self.stopped else node
-        node = node._replace(serving=self.is_four_with_one_frozen and node.votes)
         last = {
             "added": Node(blank=True, formed=False, phase="waiting", standing="out"),
             "retired": Node(phase="waiting", standing="out"),
@@ -227,7 +221,7 @@ class Model(NamedTuple):
     @functools.cache  # noqa: B019
     def can_recover(self, first):
         """Whether the rule alone leads there, once every disk can be read and whenever Raft can elect."""
-        if not has_quorum(first) and self.waits_for_the_frozen(first):
+        if not has_quorum(first) and self.passes_over != "sound":  # A frozen node is then waited for.
             thawed = (n._replace(phase="running") if n.phase == "frozen" else n for n in first.nodes)
             first = State(tuple(thawed))
         seen, waiting = {first}, [first]
@@ -239,11 +233,6 @@ class Model(NamedTuple):
                 seen |= found
                 waiting += found
         return False
-
-    def waits_for_the_frozen(self, state):
-        heard = [node for node in state.nodes if node.phase != "frozen"]
-        two_ran_on = self.is_four_with_one_frozen and sum(node.serving for node in heard) >= 2
-        return self.passes_over != "sound" and not (two_ran_on and not any(node.blank for node in heard))
 
     def has_recovered(self, state):
         if self.is_watched:
@@ -323,9 +312,6 @@ class Model(NamedTuple):
             state = changed(state, i, log=(), term=0, voted=False)
         if deeds & {"stop", "hand on the lead"}:
             state = changed(stopped(state, i) if "stop" in deeds else state, i, campaign=(), leads=False)
-        if "fence" in deeds and "barrier" not in deeds:
-            term = max(one.term for one in state.nodes if one.serving and one.votes) + FENCE
-            return changed(state, i, term=max(node.term + 1, term), voted=False)
         if "barrier" not in deeds or node.phase == "running":
             return state
         if lead is None:  # Raft is left out.
@@ -407,9 +393,6 @@ class Model(NamedTuple):
             one.term for one in nodes if me.votes and one.votes and one.term // FENCE > me.term // FENCE
         }:
             yield "hear of a fence", follow(state, i, term)
-        if self.is_four_with_one_frozen and me.leads and me.log == state.committed:
-            caught_up = (n._replace(serving=n.serving or (n.votes and n.log == me.log)) for n in nodes)
-            yield "serve", state._replace(nodes=tuple(caught_up))
         if me.votes and not me.leads and not me.blank and me.term % FENCE < self.terms:
             used = {node.campaign for node in nodes}.union(state.committed, *(node.log for node in nodes))
             campaign = next(c for n in itertools.count() if (c := (me.term + 1, n)) not in used)
@@ -678,8 +661,6 @@ BROKEN = [
         for rule in ("no notes", "no notes of the silent")
     ),
     Model(terms=1, restarts=2, mishap="frozen", passes_over="any copy"),  # the risk that the manual names
-    Model(rule="four wait for all", size=4, terms=1, restarts=1, mishap="frozen"),
-    Model(rule="three as four", terms=1, restarts=1, mishap="frozen"),
 ]
 SOUND = [
     Model(terms=3, entries=4, restarts=5),
@@ -708,8 +689,6 @@ SOUND = [
     *(Model(size=size, terms=1, restarts=3, mishap="frozen", passes_over="sound") for size in (4, 5)),
     Model(terms=1, restarts=2, mishap="frozen", passes_over="dated copy"),
     Model(terms=2, restarts=2, mishap="frozen", passes_over="dated copy"),
-    Model(size=4, terms=2, entries=2, restarts=1, mishap="frozen"),
-    Model(size=4, terms=1, restarts=2, mishap="frozen"),
 ]
 
 if __name__ == "__main__":

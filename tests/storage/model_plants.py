@@ -5,7 +5,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from layerfold.storage.listing import Listing
-from layerfold.storage.node.etcd import four, hearing, joining, outgrown, running, silence, startup
+from layerfold.storage.node.etcd import hearing, joining, outgrown, running, silence, startup
 from layerfold.storage.node.etcd.hands import Hands
 
 
@@ -54,11 +54,8 @@ PLANTS = {
     "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
     "no log, no disk": [patch.object(startup, "_not_awaited", awaiting_a_log_that_was_given_up)],
     "any history": [patch.object(joining._Start, "_possible_guides", guides_of_any_history)],
-    "four wait for all": [patch.object(four, "witnesses", lambda *_: [])],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
-    # Nor this. One of three may not start beside one that ran on.
-    "three as four": [patch.object(four, "VOTERS", 3)],
     # Nor these, which are weaker forms of `start_without_silent_s`.
     "no notes": noting_only(lambda *_: False),
     "no notes of the silent": noting_only(lambda name, survivors: name in survivors),

@@ -197,9 +197,10 @@ class World:
 
     def _info(self, j):
         node, (listed, newness) = self._nodes[j], self._heard_by(self._nodes[j])
-        could_serve = node.formed and not node.blank and self._has_quorum(j)
-        serving = node.serving or (could_serve and not self._model.is_watched)
-        passed_over = sum(one.phase in SILENT for one in self._nodes)
+        serving = (
+            node.serving if self._model.is_watched else node.formed and not node.blank and self._has_quorum(j)
+        )
+        passed_over = sum(one.phase in SILENT for one in self._nodes) if self._model.passes_over else 0
         everyone = dict.fromkeys(range(len(self._nodes) - 1 - passed_over), SimpleNamespace(life=LIFE))
         generation = hearing.generation(SimpleNamespace(life=LIFE), everyone)
         return NodeInfo(
@@ -286,9 +287,6 @@ class World:
     def last_commit(self, _):
         return Position(0, 0)
 
-    def own_status(self, _):
-        return SimpleNamespace(term=0, committed=0)
-
     def marked_rescues(self, _):
         return frozenset()
 
@@ -316,8 +314,6 @@ class World:
 
     def can_stand_alone(self):
         return not self.node.is_damaged
-
-    has_steady_members = can_stand_alone
 
     def fence(self, _):
         self.deeds.add("fence")

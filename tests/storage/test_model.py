@@ -69,11 +69,6 @@ def test_the_model_breaks_weaker_rules(model):
         (Model(size=5, terms=1, restarts=1, mishap="frozen"), "no fence", "wait for each other"),
         (Model(size=5, terms=1, restarts=1), "an idle fence", "a second leader"),
         (Model(size=5, terms=1, restarts=2, has_rival=True), "a spent vote", "overwrites a committed entry"),
-        (
-            Model(size=4, terms=1, entries=2, restarts=1, mishap="frozen"),
-            "four wait for all",
-            "wait for each",
-        ),
     ],
     ids=[
         "two",
@@ -87,16 +82,11 @@ def test_the_model_breaks_weaker_rules(model):
         "frozen",
         "fence",
         "rival",
-        "one of four",
     ],
 )
 def test_the_steps_hold_where_earlier_decisions_failed(model, planted, how_it_fails):
     assert model.check()[1] is None
     assert how_it_fails in model._replace(rule=planted).check()[1][-1]
-
-
-def test_one_of_three_may_not_start_as_one_of_four_does():
-    assert "overwrites" in Model(rule="three as four", terms=1, restarts=1, mishap="frozen").check()[1][-1]
 
 
 @pytest.mark.parametrize("size", [3, 4])

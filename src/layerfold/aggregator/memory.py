@@ -1,5 +1,6 @@
 """Shares `memory_gb` out among all that grows with the model. journal/one-memory-setting.md has the sums."""
 
+import asyncio
 import functools
 import math
 from typing import NamedTuple
@@ -10,6 +11,8 @@ from layerfold.learning.optimiser import method
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.records import MOST_MODELS
 from layerfold.support import pages, spill
+from layerfold.support.clock import now_s
+from layerfold.support.sharing import wait_for_event
 
 _PROGRAM_BYTES = 400_000_000
 """The interpreter, its threads' temporaries, and the records of a round of 200,000 phones."""
@@ -203,6 +206,22 @@ class Budget:
     def __init__(self, settings: AggregatorSettings, beside: "Budget | None" = None) -> None:
         self._settings = settings
         self._taken: dict[Budget, Plan] = beside._taken if beside else {}
+        self._line: list[asyncio.Event] = beside._line if beside else []
+        """Of the models that have yet to ask for their parts, the oldest first."""
+        self._has_asked = asyncio.Event()
+        self._line.append(self._has_asked)
+
+    async def wait_for_turn(self) -> None:
+        """Older models go first, so a restart leaves out the same ones. One that is broken is passed."""
+        until_s = now_s() + self._settings.fence_after_s
+        while self._has_asked in self._line[1:] and now_s() < until_s:
+            await wait_for_event(self._line[self._line.index(self._has_asked) - 1], until_s - now_s())
+        self._leave_the_line()
+
+    def _leave_the_line(self) -> None:
+        if not self._has_asked.is_set():
+            self._has_asked.set()
+            self._line.remove(self._has_asked)
 
     def plan(self, book: Book, kit_bytes: int) -> Plan:
         return plan(self._settings, book, kit_bytes, self._others_bytes())
@@ -217,6 +236,7 @@ class Budget:
 
     def give_back(self) -> None:
         self._taken.pop(self, None)
+        self._leave_the_line()
 
     def least_bytes(self, planned: Plan) -> int:
         """Of the whole process."""

@@ -95,6 +95,7 @@ class Presence:
         # One that has served goes on, so that no change of a round's settings can stop a whole cluster.
         why = None
         if (state := self._tracker.state) and not self.me:
+            await self._tracker.budget.wait_for_turn()
             why = self._tracker.budget.shortage(state.book)
             if not why:
                 self._tracker.budget.take(self._tracker.memory(state.book))

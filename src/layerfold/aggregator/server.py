@@ -42,7 +42,7 @@ from layerfold.trust import seal
 
 logger = logging.getLogger(__name__)
 
-_SHARE_MEMORY_EVERY_S, _DOZING_TIMES = 10.0, 3
+_SHARE_MEMORY_EVERY_S, _DOZING_TIMES = 10.0, 12
 _COLLECT_CHECK_S = 5.0
 _CHECKS_A_COLLECTION, _CHECKS_A_FULL_COLLECTION = 4, 120
 

@@ -48,13 +48,12 @@ _FOR_MODELS: dict[str, Any] = {
     "phones": 200_000,
     "population": 50_000_000,
     "model": "small",
-    "crest": 1.5,
-    "processes": 6,
+    "processes": 10,
 }
 _FOR_MODELS |= {"aggregators": 4, "storage_nodes": 3} | dict.fromkeys(
     ("paced", "lean", "tls", "reconnect"), True
 )
-_PHONES_FOR_A_CHECK_IN_A_S = 175
+_PHONES_FOR_A_CHECK_IN_A_S = 233
 """Of the goal. A fleet that comes back as it is told settles at this rate."""
 
 bench = typer.Typer()
@@ -130,7 +129,7 @@ def local(
             min=1,
             max=MOST_MODELS,
             help="Share the phones among this many models of very different sizes. Other defaults then "
-            "change: 200,000 small, lean updates in paced waves, with TLS, no downloads and 4 + 3 servers.",
+            "change: 200,000 small, lean updates, paced, with TLS, no downloads and 4 + 3 servers.",
         ),
     ] = None,
     lean: Lean = False,
@@ -187,6 +186,7 @@ def local(
     seed, options = random.randrange(1 << 31) if seed is None else seed, context.params
     if models:
         options = _with_defaults_for_models(context)
+    spread = {"invite_s": 480 / speed, "phone_s": 120 / speed} if models else {}
     plan = Bench(
         phones=options["phones"],
         load=_load(options, seed),
@@ -197,7 +197,7 @@ def local(
         tls=options["tls"],
         warm_up=warm_up,
         kill=kill or ("aggregator" if options["paced"] else "none"),
-        round_settings=merged({"masks": {}} if masked else {}, assignments(round_settings or [])),
+        round_settings=merged(({"masks": {}} if masked else {}) | spread, assignments(round_settings or [])),
         aggregator_settings=assignments(aggregator_settings or []),
         directory=directory,
         timeout_s=timeout,

@@ -16,7 +16,6 @@ GROWN = "/v1/grown"  # POST a Listing: the node takes it if that outgrows its ow
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
-STEADY = "/v1/steady"  # GET: whether its member has applied every change of members that its log has
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.

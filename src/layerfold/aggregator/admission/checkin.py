@@ -108,6 +108,10 @@ class Desk:
     def has_state(self) -> bool:
         return self._tracker.state is not None
 
+    async def prove(self, token: str) -> tokens.Caller:
+        """As `proven`, by a fresh read, whatever its role."""
+        return _verified(await self._tracker.fresh_in_time(), token)
+
     def proven(self, token: str) -> tokens.Caller | None:
         """If it is a phone's, for whichever models."""
         with contextlib.suppress(Refusal):
@@ -143,7 +147,7 @@ class Desk:
         if not claim or claim[0] not in view.config.makers or request.seen_version > book.base.version:
             return Candidate(token, request)
         if book.scheme.has_terms and not request.masks:  # Such phones must not thin the others' draw.
-            return _come_back("not_sampled", self._rest_s(_ROUNDS_WITHOUT_MASKS))
+            return _come_back("not_sampled", self._rest_s(_ROUNDS_WITHOUT_MASKS, request))
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         is_known, at_s = bool(caller) or hash(token) in self._proven, now_s()
@@ -206,7 +210,7 @@ class Desk:
         wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())
         if reason:
             admission.withdraw(applicant)
-            return _come_back(reason, wait_s + self._rest_s(resting_rounds))
+            return _come_back(reason, wait_s + self._rest_s(resting_rounds, request))
         if self.before_inviting:
             await self.before_inviting(caller)
         invitation = await self._invitation(state, caller, request, wait_s)
@@ -237,7 +241,7 @@ class Desk:
             sealed_url=places.sealed_url,
             part_bytes=self._settings.part_bytes,
             recipe=book.settings.recipe,
-            next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1), 3),
+            next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1, request), 3),
             compare=compare,
             kit=self._notary.kit(view),
         )
@@ -253,8 +257,11 @@ class Desk:
         )
         return replace(invitation, ticket=self._notary.issue(view, ticket))
 
-    def _rest_s(self, rounds: int) -> float:
-        return min(self._admission.rounds_s(rounds), _LONGEST_REST_S) if rounds else 0.0
+    def _rest_s(self, rounds: int, request: CheckIn) -> float:
+        """A phone has one clock, so it does not rest from one model if it offers others."""
+        return (
+            min(self._admission.rounds_s(rounds), _LONGEST_REST_S) if rounds and not request.models else 0.0
+        )
 
     async def _compare(self, state: State, maker: str) -> Compare | None:
         """Each maker's first phones are asked, since they have the most time for two more downloads."""

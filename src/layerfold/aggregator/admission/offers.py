@@ -16,9 +16,10 @@ Later = Callable[[], Awaitable[Answer]]
 class Offered(NamedTuple):
     name: str
     request: CheckIn
-    """As if it were for this model alone."""
+    """As if it were for this model alone. It keeps its `models` only if another of them is served."""
     desk: Desk
     invite: Callable[[Candidate], Awaitable[Answer]]
+    prove: Callable[[str], Awaitable[Caller]]
 
     def answer(self, token: str, caller: Caller | None = None) -> ComeBack | Later:
         got = self.desk.check_in(token, self.request, caller)
@@ -27,17 +28,28 @@ class Offered(NamedTuple):
 
 def answer(token: str, offers: Sequence[Offered]) -> ComeBack | Later:
     """Only one model says when to come back, since each holds a phone to the time that it has told."""
-    caller = None
-    if len(offers) > 1 and (asked := next((one for one in offers if one.desk.has_state), None)):
-        caller = asked.desk.proven(token)
-    if caller is None:
+    if len(offers) == 1:
         return offers[0].answer(token)
+    asked = next((one for one in offers if one.desk.has_state), offers[0])
+    if caller := asked.desk.proven(token):
+        return _from_the_neediest(token, caller, offers)
+
+    async def after_a_read() -> Answer:
+        got = _from_the_neediest(token, await asked.prove(token), offers)
+        return got if isinstance(got, ComeBack) else await got()
+
+    return after_a_read
+
+
+def _from_the_neediest(token: str, caller: Caller, offers: Sequence[Offered]) -> ComeBack | Later:
     allowed = [one for one in offers if caller.may_use(one.name)]
     needs = [(need, one) for one in allowed if (need := one.desk.need(caller, one.request))]
-    if not needs:
+    if not needs or caller.role != "phone":
         return (allowed or offers)[0].answer(token)
     needs.sort(key=lambda pair: pair[0], reverse=True)
-    got, rest = needs[0][1].answer(token, caller), [one for need, one in needs[1:] if need.has_place]
+    soonest = max(needs, key=lambda pair: (pair[0].is_willing, pair[0].soonness))[1]
+    rest = [one for need, one in needs[1:] if need.has_place or one is soonest]
+    got = needs[0][1].answer(token, caller)
     return partial(_first_invitation, got, rest, token, caller) if rest else got
 
 

@@ -44,7 +44,13 @@ class PhoneRoutes:
 
     def offered(self, name: str, request: CheckIn) -> Offered:
         desk = self._aggregator.desk
-        return Offered(name, request, desk, lambda candidate: self.promptly(desk.invite, candidate))
+        return Offered(
+            name,
+            request,
+            desk,
+            lambda candidate: self.promptly(desk.invite, candidate),
+            lambda token: self.promptly(desk.prove, token),
+        )
 
     def upload(self, call: Call, digest: str, connection: Connection | None) -> Work:
         headers, length = call.headers, call.headers.get(b"content-length")
@@ -71,11 +77,13 @@ class PhoneRoutes:
             held["Layerfold-Server-Lost"] = "1"
         raise WithHeaders(Reason.NOT_RECEIVED, "the round does not have this update", held, 0)
 
-    async def info(self) -> ServerInfo:
+    async def info(self, is_for_the_first: bool = False) -> ServerInfo:
         # A phone asks when a signature has failed, so the answer must not be older than that signature.
         view = (await self._aggregator.tracker.fresh_soon()).view
         key, ring = signing_key(view.secrets), view.secrets.keyring
-        info = self._with_places(ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring), view.model)
+        info = self._with_places(
+            ServerInfo(PROTOCOL_VERSION, tokens.public_hex(key), ring), "" if is_for_the_first else view.model
+        )
         cluster = keyring.cluster_id(ring, view.secrets.first_key)
         info = replace(info, cluster=cluster)
         if ring and view.secrets.retired:

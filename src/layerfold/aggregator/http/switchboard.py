@@ -94,7 +94,10 @@ class Switchboard:
             case "GET", "", "v1", "release":
                 work = partial((its := self.models[self._scope(name)]).promptly, its.release, token)
             case "GET", "", "v1", "info":
-                work = partial((its := self.models[self._scope(name)]).promptly, its.info)
+                # Every phone takes the keys from here, and every model has them.
+                able = (scope for scope, one in self._host.served.items() if one.tracker.state)
+                its = self.models[self._scope(name) if name else next(able, FIRST_SCOPE)]
+                work = partial(its.promptly, its.info, not name)
             case _:
                 return None
         return Routed(work, its.refusals)
@@ -118,11 +121,14 @@ class Switchboard:
     def _check_in(self, token: str, request: CheckIn) -> Routed:
         if not request.models:
             return Routed(self.first.offered("", request).answer(token), self.first.refusals)
-        offered = {}
+        offered, known = {}, {self._host.known(offer.model or model_ids.UNNAMED) for offer in request.models}
+        others = request.models if len(known - {None}) > 1 else ()
         for offer in request.models:
             if (scope := self._host.known(offer.model or model_ids.UNNAMED)) is not None:
                 seen = 0 if _is_replaced(offer.model, scope) else offer.seen_version
-                alone = CheckIn(offer.profile or request.profile, seen, request.masks, request.last_turn)
+                alone = CheckIn(
+                    offer.profile or request.profile, seen, request.masks, request.last_turn, others
+                )
                 offered[scope] = self.models[scope].offered(offer.model, alone)
         if not offered:
             refusals = (self._host.refusal(offer.model) for offer in request.models)

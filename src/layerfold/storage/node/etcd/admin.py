@@ -22,7 +22,7 @@ T = TypeVar("T")
 TIMEOUT_S = 3.0
 PAGE_TIMEOUT_S = 20.0
 SHRINK_TIMEOUT_S = 120.0
-_RANGE, _DELETE, _STATUS = "/v3/kv/range", "/v3/kv/deleterange", "/v3/maintenance/status"
+_RANGE, _DELETE = "/v3/kv/range", "/v3/kv/deleterange"
 
 
 class EtcdMember(Struct):
@@ -172,11 +172,7 @@ class EtcdAdmin:
         await self._call("/v3/cluster/member/remove", {"ID": str(member.id)}, dict)
 
     async def status(self) -> Status:
-        return await self._call(_STATUS, {}, Status)
-
-    async def own_status(self) -> Status:
-        """With a leader or without."""
-        return await self._peers.call(self.url + _STATUS, {}, Status, TIMEOUT_S)
+        return await self._call("/v3/maintenance/status", {}, Status)
 
     async def last_commit(self) -> Position:
         status = await self.status()

@@ -106,13 +106,6 @@ def can_stand_alone(data: DataDir) -> bool:
     return applied is not None and position is not None and applied <= position.entry
 
 
-def has_steady_members(data: DataDir) -> bool:
-    """Whether it can stand alone, and has applied every change of etcd's members that its log has."""
-    applied = database.applied_entry(database_of(data)) or 0
-    has_log = wal.last_position(data.etcd) is not None
-    return has_log and wal.last_change_of_members(data.etcd) <= applied and can_stand_alone(data)
-
-
 def has_damaged_log(data: DataDir) -> bool:
     """Of a member that runs: it could not start again. Its database may be ahead of its log for a moment."""
     applied = database.applied_entry(database_of(data))

@@ -8,7 +8,7 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, four, hearing, history, outgrown, silence, startup
+from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -284,7 +284,7 @@ class _Start:
         self._require_later_nodes()
         if self._wait.has_no_vote and any(info.running for info in others.values()):
             self._members(others)  # One that has just started lists too few.
-        if not self._two_of_four(others) and self._decide(others) == "found":
+        if self._decide(others) == "found":
             return self._found(others)
         self._require_own_url(others)
         outgrown.require_to_have_listened(self._me)
@@ -293,9 +293,6 @@ class _Start:
 
     def confirm(self) -> Next:
         turn, others = self._turn, hearing.survey(self._turn)
-        if witnesses := self._two_of_four(others):
-            four.fence(turn, witnesses)
-            return self._launch(Launch({self._name: self._peer_url}))
         if self._decide(others) == "rescue":
             return self._begin_rescue()
         if silent := self._me.voters.keys() - {self._name, *others}:
@@ -323,12 +320,6 @@ class _Start:
         self._set_folder_aside()
         turn.remember(learner=False, follows=max((others[name].follows for name in running), key=len))
         return self._launch(self._beside(members), current)
-
-    def _two_of_four(self, others: Survey) -> list[NodeInfo]:
-        """Not at once, since the others may only be electing a leader."""
-        is_whole = self._own_position and self._is_trusted and not self._me.memory.learner
-        is_due = self._me.now_s - self._wait.since_s >= STRAGGLERS_S
-        return four.witnesses(self._turn, others) if is_whole and is_due else []
 
     def _begin_rescue(self) -> Next:
         log = self._wait.log

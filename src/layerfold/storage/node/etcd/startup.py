@@ -13,7 +13,6 @@ This module decides the second. A node that is told to start says "starting", as
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
 
 A learner has no vote, so it takes no place. A node that cannot read its log gives no report: it is down.
-One of four voters has a third way in, which is `four.py`.
 
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
 running member must have seen the barrier, or else this node moves to a term beyond every such candidate's.

@@ -9,8 +9,6 @@ from pathlib import Path
 from layerfold.storage.messages import Position
 
 _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
-_NORMAL = 0
-"""An entry's type. The others change the members."""
 _SECTOR_BYTES = 512
 _FENCE_TERMS, _ATTEMPT_TERMS, _RESCUE_TERMS = 1 << 10, 1 << 24, 1 << 52
 """A rescue must pass every fence that its log has missed."""
@@ -48,17 +46,6 @@ def sound_position(folder: Path) -> Position | None:
                 size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, expected
         position = _end_of(log[:size_bytes]) or position
     return position
-
-
-def last_change_of_members(folder: Path) -> int:
-    """The entry, committed or not. 0 if the log has none."""
-    last = 0
-    for path in sorted((folder / "member/wal").glob("*.wal")):
-        with contextlib.suppress(LookupError):
-            for numbers, payload in map(_fields, _records(memoryview(path.read_bytes()))):
-                if numbers.get(1) == _ENTRY and (entry := _fields(payload)[0]).get(1, _NORMAL) != _NORMAL:
-                    last = entry[3]
-    return last
 
 
 def commit_all(folder: Path, began_from: Position) -> None:
