@@ -58,5 +58,4 @@ If no model has a place, the one with the shortest waits names the time.
 Links are measured as before, and a full one still takes a model that holds less than an even part. In a model of a link that moves 1,200 files, a model that asks for 300 gets over 250 of them beside a flood, and under 85 without that rule.
 Our first rule, "under the mean of what is open", has no bound: of two flooded models one is always under it.
 
-Memory goes in proportion to each model's least need. An even split would starve one large model beside 31 tiny ones. Models reserve it in the order in which they join, so one that does not fit stays out and the process stays within `memory_gb`.
-After a restart that order may differ.
+Memory goes in proportion to each model's least need. An even split would starve one large model beside 31 tiny ones. Older models reserve it first, so one that does not fit stays out and the process stays within `memory_gb`.

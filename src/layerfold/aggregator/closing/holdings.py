@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from layerfold.aggregator.counting import backlog
 from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.view import round_in
 from layerfold.errors import Unavailable
 from layerfold.migrations import old_holdings
 from layerfold.protocol import names, receipt_table, records
@@ -42,7 +43,7 @@ def stored_sums(share: Share) -> list[tuple[list[records.Part], range]]:
 
 async def _read(ledger: Ledger, book: Book, *prefixes: str) -> Snapshot:
     snapshot = await ledger.read(records.ROUND, *map(under, prefixes))
-    if records.decode_round(snapshot.entries[records.ROUND].value).number != book.number:
+    if round_in(snapshot).number != book.number:
         raise Unavailable(f"round {book.number} is published")
     return snapshot
 

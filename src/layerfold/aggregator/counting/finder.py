@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.view import round_in
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.receipt_table import Table
@@ -58,7 +59,7 @@ class Finder:
 
     async def _read(self, state: State, keys: Sequence[str]) -> Snapshot:
         seen = await self._ledger.read(*keys, records.ROUND)
-        if records.decode_round(seen.entries[records.ROUND].value).number != state.book.number:
+        if round_in(seen).number != state.book.number:
             raise _Published
         return seen
 

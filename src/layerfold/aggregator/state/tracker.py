@@ -21,7 +21,7 @@ from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.scheme import AnyScheme
-from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of
+from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of, round_in
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder.client import Holders
 from layerfold.protocol import receipt_table, records
@@ -64,10 +64,6 @@ class State(NamedTuple):
 class _Reply(NamedTuple):
     asked: Sequence[str | Span]
     snapshot: Snapshot
-
-
-def _number_in(snapshot: Snapshot) -> int:
-    return records.decode_round(snapshot.entries[records.ROUND].value).number
 
 
 def is_paced(book: Book) -> bool:
@@ -344,7 +340,7 @@ class Tracker:
             return self._keep_roster(View(snapshot), snapshot)
         if roster is None or self._is_roster_old(snapshot):
             return None
-        if _number_in(roster) != _number_in(snapshot):  # Publishing deletes every sequence.
+        if round_in(roster).number != round_in(snapshot).number:  # Publishing deletes every sequence.
             members = {key: one for key, one in roster.entries.items() if key.startswith(records.MEMBER)}
             roster = roster._replace(entries=members)
         kept = {key: entry for key, entry in roster.entries.items() if key not in asked}

@@ -26,11 +26,15 @@ def keys_of(incarnation: str) -> list[str]:
     return [prefix + incarnation for prefix in _OF_EACH]
 
 
+def round_in(snapshot: Snapshot) -> records.Round:
+    """A model can be deleted at any moment."""
+    if records.ROUND not in snapshot.entries:
+        raise Unavailable(records.NO_MODEL)
+    return records.decode_round(snapshot.entries[records.ROUND].value)
+
+
 class View:
     def __init__(self, snapshot: Snapshot, is_whole: bool = True) -> None:
-        entries = snapshot.entries
-        if records.ROUND not in entries:
-            raise Unavailable(records.NO_MODEL)
         self.is_whole = is_whole
         """If not, it has only the reader's keys, the bookkeepers' beats and the sequences of the fenced."""
         self.is_booked = False
@@ -40,7 +44,7 @@ class View:
         """What was asked for with this view and not found, such as the claims of phones that check in."""
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
-        self.round = records.decode_round(entries[records.ROUND].value)
+        self.round = round_in(snapshot)
         self.model = self.round.base.model
         self.config = snapshot.required(records.CONFIG, records.Config)
         self.secrets = snapshot.required(records.SECRETS, records.Secrets)
