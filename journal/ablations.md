@@ -27,7 +27,8 @@ We left out the long run for those that had already earned their place. Without 
 - **Prices** cost nothing to lose under limited reach, by the loss. But eight layers then fell below the quorum, there and in the long run, down to one or two phones.
 - **Importance** ties twice and leads by 0.008 in the long run, which one seed cannot tell from luck. The product is asked to rank by it, so it stays.
 - **Feedback after step 50** changes no gain here, and without it a push along the trace costs 2% and not 11%. It stays for now: it also holds the [limit on swings](swings.md), which only wide models have needed, and it is what follows a change of text.
-  At [full size](full-size.md) most rates sit on their floors, though. Before deleting it, run it there, with `change_at`, and on SmolLM2. The trace must stay either way, for the leans.
+  On the [quarter model](better-step.md) it does harm. Without it, 256 phones end 0.020 better at round 300. With 64 they are 0.017 better at round 200, and 0.011 a hundred rounds after every maker's language changed.
+  We think that is only because a rate then rests at its anchor and not at 0.7 of it. Before deleting it, run it at full size and on SmolLM2. The trace must stay either way, for the leans.
 
 Today's rule misses two of its own aims at this size, which were set at 5,000 phones: a rise of at most 0.02, and 90% under a push.
 

@@ -49,3 +49,49 @@ We had expected a few strong directions to be all that mattered. The gain is in 
 | Four times the vectors' steps; a slope of 2; weight decay of 0.1 | 0.002; 0.001; 0.000 |
 
 The first needs to know what each tensor is for, and together with three times the floors it lost 0.005 at a ridge of 0.05. We took only the higher floor.
+
+## At full size
+
+These have the default recipe's importance and codes, and the product's code.
+
+| Round | 50 | 100 | 150 | 200 | 300 | 400 | 500 | 600 |
+|---|---|---|---|---|---|---|---|---|
+| Muon | 4.470 | 4.299 | 4.209 | 4.151 | 4.061 | 4.001 | 3.957 | 3.917 |
+| Whitened from the first step, on Muon's floors | 4.350 | 4.192 | 4.118 | 4.086 | | | | |
+| **From step 51, with a floor of 1.5 anchors** | 4.468 | 4.273 | 4.155 | 4.085 | 3.994 | | | |
+
+The first lost half of its lead as the floor rose, so we stopped it. Its search had found rates of up to 0.048, at which a step is half as long as some matrices. Noise in a flat direction does its harm slowly, and feedback sees it late.
+So Muon now does the search, which also leaves a model's first 50 rounds as they were. On the quarter model that form leads by 0.064 at round 300. With rates pinned at 1 or 2 anchors it led by 0.010 and 0.053.
+
+A block's step takes 0.17 core-s against 0.055, which is 2.8 more for the model, shared among the aggregators' threads. At width 512 it is 1.0 against 0.3. The state grows by 7.7 bytes a weight. We did not time a whole close past step 50.
+
+## It loses on pythia-70m
+
+| Lead over Muon | |
+|---|---|
+| From the first step, 64 phones that choose, at rounds 25 and 50 | -0.061, -0.029 |
+| That with 24 phones on every layer, at round 24 | -0.119 |
+| There, with a ridge of 0.3; with a ridge by each row's own variance | -0.100; -0.117 |
+| From step 51, 24 phones on every layer, at rounds 75, 100 and 125 | -0.012, -0.028, -0.077 |
+| That with 128 phones from step 51, at rounds 60 and 70 | -0.049, -0.090 |
+
+We first blamed its outliers, as one column can have 600 times the mean variance. The third row says not.
+We then blamed thin rounds. The quarter model does lose 0.036 with 3 phones on every layer, and leads by 0.014 with 16 that choose and 0.037 with 64 (those two on a lower floor). But the last row is no better, though it is short and began with cold covariances.
+
+One cause is known: after the switch, feedback overshoots to ten anchors, and to twenty on the stand-in. Pinning rates at 2 anchors cut the thin quarter model's loss to 0.009.
+The rest is a guess. The stand-in must learn new languages with blocks that are nearly untrained, whereas what pythia lacks may lie in the strong directions that whitening shortens.
+
+| Width 16, the gain of | Muon | Shampoo |
+|---|---|---|
+| 5,000 phones by round 600 | 0.800 | 0.812 |
+| 1,280 phones by round 200 | 0.585 | 0.595 |
+| Those under [limited reach](ablations.md) * | 0.665 | 0.665 |
+| The others, when a maker pushes against the trace, and along it * | 100%, 89% | 99%, 92% |
+
+\* Whitened from the first step. Masked rounds were not tried. After one outsized mean, a whitened step needs 60 rounds to recover where Muon needs 40.
+
+## The choice
+
+The default had to lead by 0.02 on both models, so **Muon stays the default, and `shampoo` is a setting**. It needs no migration, since missing state starts at zero.
+
+To try next, in order: a ceiling of three anchors on the rate, with covariances warmed before step 51; the power 0.5 on pythia-70m; that model with thousands of phones; and whitening only the blocks with 100 phones, which would save two thirds of the cost.

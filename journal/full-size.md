@@ -57,6 +57,7 @@ KL-Shampoo to the power 0.75, as long as today's step, had saved 9% to 26% of th
 
 So it stays out, and we did not spend an hour on pythia-70m. The branch had to learn its covariances afresh, and kept Muon's anchors, so it is not the last word.
 Our guess is that a layer with 800,000 weights and 1,600 tokens a round has little but noise in its flat directions, which are those that whitening lengthens.
+[That was wrong](better-step.md): this prototype left the MLP's hidden side unwhitened.
 
 ## Using the gradients better
 
@@ -79,7 +80,7 @@ So we divided each matrix's step by its momentum's norm over the block's geometr
 | By the root of that ratio | 4.468 | 4.297 | | |
 | Balanced, with a slope of 2 | 4.462 | 4.291 | 4.198 | 4.136 |
 
-Alone it leads by 0.01, which is 5% of the rounds, and needs no state. That is under the bar, and may owe much to how the stand-in was grown from four blocks. With the flatter slope the lead is 0.015 and was still growing.
+Alone it leads by 0.01, which is 5% of the rounds, and needs no state. That is under the bar, and may owe much to how the stand-in was grown from four blocks. With the flatter slope the lead is 0.015 and seemed to be growing, but it was 0.011 at round 350.
 
 ## What to try next, in order
 
@@ -87,5 +88,5 @@ Alone it leads by 0.01, which is 5% of the rounds, and needs no state. That is u
 2. Whole runs with a slope of 2 or 0, with and without balancing. The coverage is the one lever whose lead grew.
 3. The norms' gains. In block 0 they moved under 0.05, against FedAdam's 0.8, since a vector's step is a quarter of a small rate.
 4. Weight decay on the top blocks, whose small matrices grow fifteen times, and a longer average.
-5. Whitening from round 0, to the power 0.5, and on the head alone. Only a lead of 0.02 earns a run on pythia-70m.
+5. Whitening from round 0. [That has been done](better-step.md), and 2 to 4 tied on a smaller model.
 6. A phone with the recipe's four steps. Ours has one window of text, so noise counts for more here than it will in use.

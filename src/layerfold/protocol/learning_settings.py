@@ -13,11 +13,11 @@ _EARLIER_DEFAULTS = {"first_clip": 1, "reach_power": 4, "coverage_slope": 2}
 
 
 class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # Shampoo saves the stand-in a quarter of its rounds. It is off because it lost on pythia-70m, which has
-    # only been run with few phones. Try it from 1,000 phones a round (journal/better-step.md).
+    # Shampoo saves the stand-in a quarter of its rounds. It is off because it lost on pythia-70m. Try it on a
+    # model with much to learn, from 1,000 phones a round (journal/better-step.md).
     optimiser: Literal["mean", "momentum", "adam", "muon", "shampoo"] = "muon"
     """`mean` adds `rate` times the weighted mean, so `recipe.rate` sets the size of its step. With the
-    others, each layer finds its own rate. [`shampoo`](docs/learning.md#shampoo) is for large rounds."""
+    others, each layer finds its own rate. [`shampoo`](docs/learning.md#shampoo) suits some models."""
     rate: Annotated[float, Meta(gt=0, le=1000)] = 1.0
     """Multiplies every rate. Feedback undoes that, so except under `mean` it only moves the first rate, the
     floor and the bounds. An untrained model can start at 10. After round 50, a value under 1 calms the
