@@ -30,9 +30,10 @@ from layerfold.storage.interfaces import Span, Transaction, under
 from layerfold.trust.keys import check_name
 
 
-def _terms(settings: RoundSettings) -> object:
-    """What decides whether a budget is worth spending."""
-    return settings.privacy, settings.goal, settings.fleet, settings.simulated_phones
+def _may_waste_budget(old: RoundSettings, new: RoundSettings) -> bool:
+    """Masks can always go off, and the quorum down, since neither makes a budget worth less."""
+    before, after = ((one.privacy, one.goal, one.fleet, one.simulated_phones) for one in (old, new))
+    return before != after or new.quorum > old.quorum or bool(new.masking and not old.masking)
 
 
 class OperatorRoutes:
@@ -137,7 +138,7 @@ class OperatorRoutes:
             check_seated(settings, len(state.view.config.holders))
             check_update_limits(state.book.base.layout, settings.max_layers)
             config, base = state.view.config, state.book.base
-            is_new = _terms(settings) != _terms(config.settings) or choice.is_awaited(config)
+            is_new = _may_waste_budget(config.settings, settings) or choice.is_awaited(config)
             is_public = config.is_public or self._aggregator.settings.is_public
             if is_new and is_public and (why := worth.refusal(settings, base.privacy, base.layout)):
                 raise LayerfoldError(f"not changed. {why}")
