@@ -108,6 +108,33 @@ async def test_a_holder_that_is_replaced_with_its_identity_costs_its_maker_no_up
     assert fates(await world.published(1)) == (True, 4, [])
 
 
+@simulated
+async def test_a_new_holders_phones_sit_out_until_the_other_holders_pin_it(world):
+    server, _ = await world.start()
+    await world.until(lambda: len(world.noises()) == 2)
+    world.holders["acme"].silent_on = "noise"
+    await played(world)
+    await world.until(lambda: "bolt" in world.noises())
+    identity, own = Ed25519PrivateKey.generate(), world.holders["acme"]
+    pins = world.pins | {"acme": (tokens.public_hex(identity), *world.pins["acme"])}
+
+    def pinning(holder):
+        return holder.trust._replace(settings=replace(holder.trust.settings, holders=pins))
+
+    own.start(pinning(own)._replace(identities=[identity]), is_wiped=True)
+    own.silent_on = None
+    world.configure(
+        holders={name: replace(seat, keys=pins[name]) for name, seat in world.config.holders.items()}
+    )
+    await asyncio.sleep(90)
+    assert isinstance(await check_in(server, "early"), ComeBack)
+    assert any("not pinned" in warning for warning in (await status(server)).warnings)
+    for holder in world.holders.values():
+        holder.start(pinning(holder))
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("when", ["before", "late"])
 @simulated

@@ -23,7 +23,7 @@ from layerfold.support.sharing import spawn
 
 T = TypeVar("T")
 
-_GREETING_S = 2.0
+_GREETING_S, _HEARING_S = 2.0, 10.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
@@ -152,7 +152,25 @@ class Holders:
         except Refusal as refusal:
             link, why = self._links.get(maker), f"its noise is of no use: {refusal}"
             raise link.failed(why) if link else refusal from None
+        try:
+            head.sender({}, {})
+        except Refusal:  # It has restarted since its offer, so the terms alone do not vouch for it.
+            await self._require_taken(round, maker, head, sealed)
         return head, sealed
+
+    async def _require_taken(self, round: Round, maker: str, head: Head, sealed: bytes) -> None:
+        """Holders go by their own pins, which may not be the seats'. As many must as for `usable_keys`."""
+
+        def suffice(refused: Mapping[str, set[int]]) -> bool:
+            return sum(not own for own in refused.values()) >= round.thresholds.votes
+
+        calls = {
+            name: link.hear(round, [head.part(sealed, round.positions[name])])
+            for name, link in self._seated(round).items()
+        }
+        heard, _ = await _gather(calls, _HEARING_S, lambda so_far: 0 if suffice(so_far) else _HEARING_S)
+        if not suffice(heard):
+            raise Unavailable(f"fewer than {round.thresholds.votes} key holders took {maker}'s noise")
 
     async def noise_codes(self, round: Round, maker: str, mark: bytes, layer: int) -> bytearray:
         codes, size_bytes = bytearray(), round.code_bytes(layer)

@@ -107,7 +107,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         config, is_late = self._view.config, self._drawn and now_s() > self._drawn_at_s + _LATE_S
         whys = {
             "no key holder has their name": config.makers.keys() - config.holders.keys(),
-            "their key holders have not given this round's noise": (
+            "their key holders are not pinned by the others, or have not given this round's noise": (
                 self._terms.maker_keys.keys() - self._noises.stored.keys() if is_late else set()
             ),
         }
