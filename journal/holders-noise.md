@@ -26,10 +26,11 @@ Both are computational: they rest on ring-LWE, HPKE, Ed25519, AES and BLAKE3.
 
 ## The proof
 
-**1. Under one set of terms, the adversary learns at most one sum that has the phone's layer, and it has M's noise.** The phone accepts only terms whose holders it pins. Four shares say nothing of a key, so any sum needs an honest holder's share.
+**1. Under one set of terms, and for each slot, the adversary learns at most one sum that has the phone's name, and it has M's noise.** The phone accepts only terms whose holders it pins. Four shares say nothing of a key, so any sum needs an honest holder's share.
 That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms, with a pinned identity or with the key in its offer, which the phone has checked. That envelope is sealed to the same offers as the phone's.
 The noise's name cannot come twice either, so it is in no second bucket. A ciphertext outside the plan has a key that is never opened, and is as good as random. Those inside it can be simulated from their sum, as in any masked round.
 Two honest keys in a sum is the case that the lattice was sized for. The cut to the top bits is a public step. So the view follows from `x + round((z - floor(λ z_before)) / G)`, modulo the modulus.
+This says nothing across slots: the sums of two layers may hold different bodies of one phone. Nor does it tie together two names that a maker has given one phone.
 
 **2. That is a function of a private round's total.** `x` and G are integers, so it equals `round((G x + z - floor(λ z_before)) / G)`. Give the adversary what is inside the brackets, for every draw that M's holder ever makes, opened or not.
 That covers terms that no phone would accept, whose offers are the operator's own, and noise that is opened alone. It can only gain. Wrapping, dropped buckets and the step are then post-processing.
@@ -40,12 +41,14 @@ A second draw under the same terms, after a restart, begins or continues another
 
 **4. Along a chain this is [the seven steps](privacy-accounting.md#the-proof).** Given the past, each sum is a discrete Gaussian shifted by an integer vector `d`, with `‖d[t]‖ ≤ L e[t] + sqrt(D) / (1 - λ)`.
 Here `e[t] = λ e[t-1]`, plus 1 in a turn, and D counts the padding too. Before the phone's first turn on a chain, `d` is 0. The norm `‖G x‖ ≤ L` holds for integers: the phone leaves 2^-16 for float32's error in the rotation, and `sqrt(n) / 2` for rounding.
+A *turn* is all of a phone's bodies that have the same terms, name and set of m layers. Each gives each of those layers a norm of at most `L / sqrt(m)`, and by step 1 at most one is opened on each. So however the operator mixes them, `‖G x‖ ≤ L`.
+Bodies that differ in the name or the layers are different turns at one place. By the triangle inequality each adds 1 to `e[t]`, and j of them shift the scores by at most j rows.
 
 **5. Several chains cost no more than one.** Every term of `Σ e[t]²` is positive, so leaving out the pairs of turns that lie on different chains only lowers it. Each chain has floors of its own, and k turns touch at most k chains. So a period of T rounds has
 
-    ρ ≤ (L S + sqrt(k D T) / (1 - λ))² / 2σ²  +  k (g B)² / 2σ²
+    ρ ≤ (L S + sqrt(k D T) / (1 - λ))² / 2σ²  +  K (g B)² / 2σ²
 
-where S² is `Σ e[t]²` for the phone's places, as if on one chain. The last term is the scores: a row of norm at most B, with fresh noise divided by g, by steps 1 and 2.
+where S² is `Σ e[t]²` for the phone's places, as if on one chain. The last term is the scores: a row of norm at most B, with fresh noise divided by g, by steps 1 and 2. K is the sum of j² over the places, which is k if no two turns share one.
 
 **6. The cluster's account is unchanged.** L is the period's length less what pays for the extra floors, so the line above is at most the stated ρ when turns are `gap` apart. For the first t rounds, an operator that keeps to the rules has one draw at each place, and the floors are those of one chain.
 A period can so go on while masks are switched on or off: that only ends a chain.
@@ -55,6 +58,7 @@ The bound then holds on every transcript, which is all that the supermartingale 
 
 **Several models.** A holder may see many models' budgets for the same phones, and it checks none of them: it could not, since it cannot know which phones were counted. A chain never crosses models, and each model's noise is its own, so their ρ add.
 Each manifest states only its model's. The phone's account ignores the model's name, which the operator writes, and so bounds the sum.
+A model that had a round without masks costs its whole budget besides, [on the operator's word](bugs/an-apps-bound-was-for-each-model.md).
 
 **Not covered.** Who took part, when and with which layers. A holder resumed twice from a snapshot of its memory, which forks a chain. An app that loses its file of turns starts from nothing. M's holder can be slow or wrong, and the sampler's timing is not hidden.
 
@@ -122,4 +126,6 @@ For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a ro
   Every test passed, since the checker made the same mistake. The narrow study gained 0.180 in place of 0.439. Under a budget the signs are now fixed. The prototype had modelled only the noise's size.
 - **Only a holder's identity vouched for its noise.** Replace a lost holder in mid-round, restart the others, and they refused the noise, which lost that maker's acknowledged updates. The *life* in an offer is now a public key that signs too.
   One case is left: a holder that restarts between its offer and its noise, and is then replaced within that round, while five others restart. Keeping its old key pinned until the publish avoids that.
+- **A turn was a set of terms.** Step 1 is about one layer, and step 4 took it for the whole update. A second reader [opened four bodies for one turn](bugs/one-turn-opened-many-bodies.md).
+- **The seat's key was taken for the holders' own pins,** which [dropped a new holder's phones](bugs/a-new-holders-noise-dropped-receipts.md). That fix does not end the case that is left above, where the pins change after the noise is stored.
 - **I first counted the floors once for a period.** An operator can put each turn on a chain of its own.

@@ -158,7 +158,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
             "the cluster has no kit: its operator must run `layerfold kit`");
     std::optional<Terms> terms;
     if (!invited.terms.empty()) terms.emplace(phone_.terms(invited)).bind(invited);
-    if (terms) account_.require_a_turn(*terms, false);
+    account_.require_a_turn(invited, terms, false);
     Manifest manifest = phone_.manifest(invited.base, invited.source, invited.precision);
     manifest.assets.clear();
     own.training_files = files_of(invited.base, manifest);
@@ -179,7 +179,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     TrainingHooks hooks{[&](const Scorer& score) { compare(invited, score); }, {}};
     if (terms)
         hooks.write = [&](auto&... trained) {
-            account_.require_a_turn(*terms, true);
+            account_.require_a_turn(invited, terms, true);
             write_masked_body(trained..., *terms,
                               {*masking_, own.profile.device_class, invited.compared, scales_of});
         };
@@ -215,6 +215,7 @@ Receipt Visit::upload(const Invited& invited) {
     enter("upload");
     try {
         phone_.require_privacy(invited), phone_.require_masks(invited);
+        if (invited.terms.empty()) account_.require_a_turn(invited, std::nullopt, true);
     } catch (const Failure&) {  // The app has become stricter since it made the update.
         if (auto receipt = phone_.receipt(own.update)) return *receipt;
         throw;

@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from layerfold.client import Client
+from layerfold.client import Client, NotPrivate
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.privacy import BudgetSettings
 from tests.trust.callers import published
 
 
@@ -44,3 +45,35 @@ async def test_a_mistake_in_the_models_is_named_before_any_request(models):
     async with Client("http://127.0.0.1:1", "token") as phone:
         with pytest.raises(LayerfoldError, match="up to"):
             await phone.check_in(Profile(2), models)
+
+
+async def test_max_epsilon_holds_across_models_and_restarts(start_cluster, tiny_checkpoint, tiny_settings):
+    """Two budgets of 4 come to 5.9, and three to 7.4."""
+    cluster, seen = await start_cluster(), None
+    for name in "de", "fr", "it":
+        await cluster.add_model(
+            name, tiny_checkpoint, replace(tiny_settings, privacy=BudgetSettings(epsilon=4))
+        )
+        await cluster.operator_of(name).status()
+
+    def phone_of(subject, **options):
+        token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=subject)
+        return Client(cluster.urls, token, **options)
+
+    async def train(subject, *names):
+        nonlocal seen
+        async with phone_of(subject, max_epsilon=6, seen_models=seen) as phone:
+            try:
+                await phone.submit(invitation := await phone.invitation(Profile(2), names), {}, 1)
+                return invitation.model
+            finally:
+                seen = phone.seen_models
+
+    assert [await train("a", "de"), await train("b", "fr")] == ["de", "fr"]
+    with pytest.raises(NotPrivate, match="own count"):
+        await train("c", "it")
+    assert await train("d", "it", "de") == "de"
+    async with phone_of("e") as careless, phone_of("e", max_epsilon=6, seen_models=seen) as strict:
+        with pytest.raises(NotPrivate, match="own count"):
+            await strict.submit(await careless.invitation(Profile(2), ["it"]), {}, 1)
+    assert (await cluster.operator_of("it").status()).round.counted == 0

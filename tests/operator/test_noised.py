@@ -99,3 +99,28 @@ async def test_a_budget_with_masks_outlasts_kills_a_rescue_and_a_restore(
     await restored.ready()
     await cli.text("resume", "--spent", rescued.privacy.epsilon)
     assert (await train(cluster, restored, "d")).privacy.period.rho_before > rescued.privacy.rho
+
+
+@pytest.mark.parametrize("other", ["layers", "name"])
+async def test_each_body_that_one_plan_could_open_is_a_turn(start_cluster, tiny_settings, tmp_path, other):
+    budget = BudgetSettings(epsilon=50, rounds=1, turns=1, layers=2)
+    cluster = await start_cluster(replace(tiny_settings, masks=MaskSettings(), privacy=budget), holders=3)
+
+    async def encode(name, at):
+        async with phone(cluster, cluster, name, turns_file=tmp_path / "turns") as client:
+            async with phone(cluster, cluster, name) as fresh:
+                invitation = await fresh.invitation(Profile(100))
+            await client.encode(replace(invitation, private_layers=(invitation.private_layers[at],)), {}, 1)
+
+    await encode("p", 0)
+    await encode("p", 0)
+    with pytest.raises(NotPrivate, match="own count"):
+        await (encode("p", 1) if other == "layers" else encode("renamed", 0))
+
+
+@pytest.mark.parametrize("change", ["masks.bits=8", "quorum=700"])
+async def test_no_setting_gets_a_useless_budget_past_the_guard(cli, start_cluster, tiny_settings, change):
+    settings = replace(tiny_settings, goal=1000, fleet=220_000, privacy=BudgetSettings(epsilon=8))
+    cli.use(await start_cluster(settings, holders=3, aggregator_settings={"proxy_ends_tls": True}))
+    assert "not changed" in await cli.error("settings", f"--set={change}")
+    await cli.text("settings", f"--set={change}", "--set=goal=2000", "--set=fleet=1000000")

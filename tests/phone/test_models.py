@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from layerfold.client import Client
 from layerfold.client.comparing import compare
 from layerfold.protocol import model_ids, tensors, tickets, tokens
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end
 from tests.kit.apps import TEXTS, by_both_hosts, endorse, loss_of, model, publish_kit
 from tests.kit.native import needs_library
@@ -119,3 +121,17 @@ async def test_both_clients_score_another_models_version_in_a_comparison(phone_i
     told = tensors.view(max(bodies, key=len)).metadata
     assert done.status == "ok" and losses[1] < losses[0]
     assert {n: float(told[f"score.{n}"][:9]) for n in (0, 1)} == pytest.approx(losses, abs=1e-4)
+
+
+async def test_max_epsilon_holds_across_models(phone_in):
+    """Two budgets of 4 come to 5.9, and three to 7.4."""
+    cluster, last = await phone_in({"goal": 4, "quorum": 2, "privacy": BudgetSettings(epsilon=4)})
+    for name, status in ("de", "ok"), ("fr", "ok"), ("it", "not_private"):
+        await added(cluster, name)
+        phone = await last.another(name)  # It need not wait for its next check-in.
+        if name != "de":
+            phone.folder.mkdir()
+            shutil.copy(last.folder / "turns", phone.folder)
+        assert (await phone.turn(models=[{"model": name}], max_epsilon=6)).status == status
+        last = phone
+    assert (await cluster.operator_of("it").status()).round.counted == 0

@@ -1,11 +1,14 @@
 """Masked rounds under a budget. The noise would hide a mistake, so the test opens each body by itself."""
 
+import json
 import shutil
 import sqlite3
 
+import msgspec
 import numpy as np
 import pytest
 import torch
+from aiohttp import web
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
@@ -14,6 +17,7 @@ from layerfold.masks.terms import SCORES, Round
 from layerfold.privacy import noised_scores
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
+from layerfold.protocol.reasons import Reason, Refusal
 from tests.client.front_end import front_end
 from tests.kit.apps import EXACT, TEXTS, loss_of, model
 from tests.kit.native import needs_library
@@ -87,3 +91,23 @@ async def test_it_sends_what_the_python_client_would_and_counts_its_own_turns(ph
         await model_of(cluster, number)
         last = phone
     assert done.status == "not_private" and "own count" in done.message, done
+
+
+async def test_a_body_of_other_layers_under_the_same_terms_is_another_turn(phone_in, tmp_path):
+    budget = BudgetSettings(epsilon=8, rounds=1, turns=1, layers=2)
+    cluster, phone = await phone_in(SETTINGS | {"privacy": budget}, holders=3)
+
+    async def ask_again(request, forward):
+        if request.method == "PUT":
+            await request.read()
+            problem = msgspec.to_builtins(Refusal(Reason.STALE, "come again").problem)
+            return web.json_response(problem, status=Reason.STALE.status)
+        answer = await forward()
+        if request.method == "POST":
+            answer.body = json.dumps(json.loads(answer.body) | {"private_layers": [layer]}).encode()
+        return answer
+
+    async with front_end(cluster.urls[0], ask_again) as url:
+        for layer in 3, 3, 2:
+            done = await phone.turn(urls=[url], texts=[], batches=BATCHES, max_epsilon=8)
+            assert done.status == ("refused" if layer == 3 else "not_private"), done

@@ -8,6 +8,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from layerfold.client import spending
 from layerfold.client.masking import Masking
 from layerfold.errors import LayerfoldError
 from layerfold.holder import noise as holder_noise
@@ -197,7 +198,7 @@ def test_epsilon_is_above_what_another_library_composes_from_the_terms_own_numbe
 def test_a_phone_refuses_turns_that_come_too_soon_or_too_often_and_remembers_them(tmp_path):
     def affords(round, takes_it=True):
         own = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), "", turns_file=tmp_path / "app" / "turns")
-        return own.affords(round, Bound(8, 1e-7), takes_it)
+        return spending.affords_turn(own, {}, Bound(8, 1e-7), account.turn(round, "de", "p", [0]), takes_it)
 
     assert all(affords(round_at(place), takes_it=False) for place in range(9))
     first = round_at(0)
@@ -207,3 +208,18 @@ def test_a_phone_refuses_turns_that_come_too_soon_or_too_often_and_remembers_the
     (tmp_path / "app" / "turns").write_text("[")
     with pytest.raises(LayerfoldError, match="saved turns"):
         affords(first)
+
+
+def test_turns_and_whole_budgets_share_one_bound_and_no_model_is_counted_twice():
+    own = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), ""), {}, Bound(8, 1e-7)
+
+    def masked(model, place):
+        return spending.affords_turn(*own, account.turn(round_at(place), model, "p", [0]), takes_it=True)
+
+    def unmasked(model, epsilon, is_fresh=True):
+        return spending.reserves_budget(*own, model, Bound(epsilon, 1e-7), is_fresh)
+
+    assert masked("de", 0) and not unmasked("fr", 8) and unmasked("de", 8)
+    assert not masked("fr", 10) and masked("de", 10) and not masked("de", 11)
+    assert unmasked("de", 7, is_fresh=False) and not unmasked("fr", 1)
+    assert unmasked("de", 7) and unmasked("fr", 1) and not unmasked("de", 8)

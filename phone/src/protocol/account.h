@@ -1,4 +1,4 @@
-// What this phone has spent in masked rounds, by its own count. Its twin is layerfold/masks/account.py.
+// What this phone has spent over all models, by its own count. Its twin is layerfold/masks/account.py.
 #pragma once
 #include "terms.h"
 
@@ -8,9 +8,9 @@ struct Account {
     std::string path;
     std::optional<Invited::Budget> most;  ///< Without it, nothing is counted.
 
-    /// Throws LF_NOT_PRIVATE if a turn under these terms would take the phone past `most`. If it `takes_it`,
-    /// the turn is saved in the file.
-    void require_a_turn(const Terms&, bool takes_it) const;
+    /// Throws LF_NOT_PRIVATE if this turn would take the phone past `most`. If it `takes_it`, the turn is
+    /// saved in the file. A round without masks has no `terms`, and costs its model's whole budget.
+    void require_a_turn(const Invited&, const std::optional<Terms>& terms, bool takes_it) const;
 };
 
 }  // namespace layerfold

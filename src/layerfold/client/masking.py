@@ -1,7 +1,6 @@
 """A phone's side of a masked round: which terms it accepts, and the body that it sends."""
 
 import re
-import threading
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.masks import account, body, envelope, noise, terms, vouchers
 from layerfold.masks.terms import NotMasked, Round
-from layerfold.privacy import accounting, noised_scores
+from layerfold.privacy import noised_scores
 from layerfold.protocol import scores, tickets, tokens
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.masking import LEAST_PHONES
@@ -26,8 +25,6 @@ from layerfold.protocol.scores import Score
 from layerfold.protocol.update import MAX_EXAMPLES, for_private_round
 from layerfold.protocol.weights import Floats
 from layerfold.support import files
-
-_TURNS_LOCK = threading.Lock()
 
 
 @dataclass
@@ -77,21 +74,16 @@ class Masking:
         )
         return round
 
-    def affords(self, round: Round, most: Bound, takes_it: bool = False) -> bool:
-        """Whether a turn in this round keeps the phone within `most`. If it `takes_it`, that is saved."""
-        path = self.turns_file and Path(self.turns_file)
-        with _TURNS_LOCK:
-            if path and path.exists():
-                self._turns = account.read(path.read_bytes())
-            turns = account.with_turn(self._turns, round)
-            if account.rho(turns) > accounting.rho_of(most.epsilon, most.delta):
-                return False
-            if takes_it:
-                if path:
-                    files.make_directory(path.parent)
-                    files.write(path, msgspec.json.encode(turns))
-                self._turns = turns
-        return True
+    def read_turns(self) -> list[account.Turn]:
+        if self.turns_file and (path := Path(self.turns_file)).exists():
+            self._turns = account.read(path.read_bytes())
+        return self._turns
+
+    def save_turns(self, turns: list[account.Turn]) -> None:
+        if self.turns_file:
+            files.make_directory((path := Path(self.turns_file)).parent)
+            files.write(path, msgspec.json.encode(turns))
+        self._turns = turns
 
     def encode(
         self,
@@ -127,11 +119,18 @@ class Masking:
         return body.encode(round, sender, contents)
 
 
+def turn_in(invitation: Invitation, round: Round) -> account.Turn:
+    ticket = _ticket(invitation)
+    phone = tickets.phone_key(ticket.maker, ticket.phone)
+    return account.turn(round, invitation.model, phone, invitation.private_layers)
+
+
 def fingerprint(
     invitation: Invitation, deltas: Mapping[int, Floats], examples: int, report: Mapping[int, Score | None]
 ) -> str:
     """Tells a retry from another update."""
-    hasher = blake3(repr((invitation.terms, sorted(deltas), examples, sorted(report.items()))).encode())
+    asked = invitation.terms, invitation.private_layers
+    hasher = blake3(repr((asked, sorted(deltas), examples, sorted(report.items()))).encode())
     for index in sorted(deltas):
         hasher.update(np.ascontiguousarray(deltas[index], np.float32).reshape(-1).view(np.uint8).data)
     return hasher.hexdigest()

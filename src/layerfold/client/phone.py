@@ -32,6 +32,7 @@ class Client(Phone):
     Save `seen_version`, `seen_release` and `keyring` between runs, so that none goes backward.
     An app that names models saves `seen_models` in place of the first two.
     With `max_epsilon`, a round whose privacy budget is looser, or that has none, raises `NotPrivate`.
+    So does one that would take all the phone's models together past it.
     With `masking` it takes part in masked rounds, and any other raises `NotMasked`.
     """
 

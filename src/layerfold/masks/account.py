@@ -1,12 +1,13 @@
-"""What one phone has spent in masked rounds, by its own count. No I/O.
+"""What one phone has spent over all models, by its own count. No I/O.
 
 The cluster's account assumes that a phone rests between its turns. An operator that lies can invite it in
-every round, or begin one period after another, and only the phone can know.
+every round, or begin one period after another, and only the phone can know. Without masks the phone must
+take the operator's word, so a model that had such a round costs its whole budget.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from typing import Annotated
 
 import msgspec
@@ -16,12 +17,17 @@ from layerfold.errors import LayerfoldError
 from layerfold.masks.terms import Round, Schedule
 from layerfold.privacy import accounting, gaussian, noised_scores
 
+_ROUNDING = 1e-9
+"""A saved rho may come from another machine's logarithm."""
+
 
 class Turn(Struct, frozen=True, array_like=True):
-    terms: str
-    """Their hash. Only one of a phone's bodies can be opened under them, so a second costs nothing."""
+    body: str
+    """The terms' hash, the phone's name and the layers. Of bodies alike in these only one opens on each
+    layer, so a second costs nothing. Any others can all be opened."""
     place: Annotated[int, Meta(ge=0)]
     schedule: Schedule
+    model: str = ""
 
 
 def _rho(plan: Schedule, places: Sequence[int]) -> float:
@@ -34,7 +40,8 @@ def _rho(plan: Schedule, places: Sequence[int]) -> float:
     # Each turn may be on a chain of noise of its own, with floors of its own.
     floors = accounting.flooring(plan.values * len(places), plan.rounds, decay)
     shifts = plan.length * math.sqrt(squares) + floors
-    scores = len(places) * (plan.score_grain * noised_scores.BOUND) ** 2
+    rows = sum(count**2 for count in Counter(places).values())  # Those of one place may share their noise.
+    scores = rows * (plan.score_grain * noised_scores.BOUND) ** 2
     return (shifts**2 + scores) / (2 * gaussian.VARIANCE)
 
 
@@ -45,10 +52,19 @@ def rho(turns: Sequence[Turn]) -> float:
     return sum(_rho(plan, sorted(own)) for plan, own in places.items())
 
 
-def with_turn(turns: Sequence[Turn], round: Round) -> list[Turn]:
+def turn(round: Round, model: str, phone: str, layers: Sequence[int]) -> Turn:
     budget = round.terms.budget
     assert budget
-    return list(dict.fromkeys([*turns, Turn(round.digest.hex(), budget.place, budget.schedule)]))
+    return Turn(f"{round.digest.hex()} {phone} {sorted(set(layers))}", budget.place, budget.schedule, model)
+
+
+def is_within(turns: Sequence[Turn], budgets: Mapping[str, float], most_rho: float) -> bool:
+    """`budgets` has the rho of each model that had a round without masks, which covers its turns too.
+
+    The operator writes the models' names, so the turns must also fit by themselves.
+    """
+    others = rho([one for one in turns if one.model not in budgets])
+    return max(rho(turns), others + sum(budgets.values()) * (1 - _ROUNDING)) <= most_rho
 
 
 def read(saved: str | bytes) -> list[Turn]:

@@ -8,13 +8,14 @@ from typing import Any, NamedTuple
 from msgspec import UNSET
 from numpy.typing import NDArray
 
+from layerfold.client import spending
 from layerfold.client.body import Body, Piece
 from layerfold.client.machine import fetching, upload
 from layerfold.client.machine.asking import Aggregators
 from layerfold.client.machine.seen import Marks, Seen, name_in, require_among
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Store
-from layerfold.client.masking import Masking, bound, fingerprint
+from layerfold.client.masking import Masking, bound, fingerprint, turn_in
 from layerfold.client.retry import Setback
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.masks import terms
@@ -137,7 +138,7 @@ class Phone:
 
     @property
     def seen_models(self) -> str:
-        """The highest version and release of every model, as text to save."""
+        """Every model's highest version and release, and its part of `max_epsilon`, as text to save."""
         return self._seen.text
 
     def _offers(self, models: Models) -> tuple[Offer, ...]:
@@ -146,7 +147,8 @@ class Phone:
         offers = {name_in(name): own.get(name) for name in names if name}
         if len(offers) > model_ids.MOST_OFFERED:
             raise LayerfoldError(f"a phone may offer up to {model_ids.MOST_OFFERED} models")
-        return tuple(self._seen.offer(*offer) for offer in offers.items())
+        first = {name: profile for name, profile in offers.items() if name not in self._seen.too_dear}
+        return tuple(self._seen.offer(*offer) for offer in (first or offers).items())
 
     async def check_in(self, profile: Profile, models: Models = ()) -> Invitation | ComeBack:
         """Offer these models, or else the first. An invitation's `model` is the one that wants the phone."""
@@ -174,26 +176,38 @@ class Phone:
             own = (offer.profile for offer in offers if model_ids.name_of(offer.model) == answer.model)
             self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
         self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
-        self._require_privacy(answer)
-        if isinstance(answer, ComeBack) or not self._needs_masks(answer):
+        too_dear, self._seen.too_dear = self._seen.too_dear, []
+        if isinstance(answer, ComeBack):
             return answer
         try:
-            await self._require_a_turn(round := await self.terms(answer), takes_it=False)
+            return await self._accept(answer)
+        except NotPrivate:
+            self._seen.too_dear = [*(() if answer.model in too_dear else too_dear), answer.model]
+            raise
+
+    async def _accept(self, answer: Invitation) -> Invitation | ComeBack:
+        await self._require_privacy(answer, is_fresh=True)
+        if not self._needs_masks(answer):
+            return answer
+        try:
+            await self._require_a_turn(answer, round := await self.terms(answer), takes_it=False)
             return bound(answer, round)
         except Refusal as refusal:
             if refusal.reason is not Reason.NOT_FOUND:
                 raise
             return ComeBack("round_closing", answer.next_check_in_s, answer.next_check_in_s)
 
-    async def _require_a_turn(self, round: terms.Round, takes_it: bool) -> None:
+    async def _require_a_turn(self, invitation: Invitation, round: terms.Round, takes_it: bool) -> None:
         assert self.masking
         if (most := self._required) and not await self._world.aside(
-            self.masking.affords, round, most, takes_it
+            spending.affords_turn,
+            self.masking,
+            self._seen.budgets,
+            most,
+            turn_in(invitation, round),
+            takes_it,
         ):
-            raise NotPrivate(
-                f"by this phone's own count, round {round.terms.round} would take it past an epsilon of "
-                f"{most.epsilon:g}"
-            )
+            raise _past(most, invitation)
 
     def _needs_masks(self, given: Invitation | str) -> bool:
         is_required = self.masking is not None and self.masking.is_required
@@ -204,7 +218,8 @@ class Phone:
         if not (self.masking and (name := invitation.terms)):
             why = "has no masks, and this app requires them" if self.masking else "needs `masking`"
             raise terms.NotMasked(f"round {invitation.round} {why}")
-        if (key := f"{name} {invitation.base.manifest} {invitation.ticket}") not in self._terms:
+        asked = invitation.private_layers, invitation.budget
+        if (key := f"{name} {invitation.base.manifest} {invitation.ticket} {asked}") not in self._terms:
             data = await self._small_file(invitation, name, terms.MOST_BYTES)
             self._terms = {
                 key: self.masking.accept(invitation, data, self._anchor.cluster, self._world.unix_s())
@@ -226,19 +241,24 @@ class Phone:
         if invitation.compare:
             self._compared = dict.fromkeys(invitation.compare.versions, model)
 
-    def _require_privacy(self, given: Invitation | ComeBack | str) -> None:
+    async def _require_privacy(self, given: Invitation | str, is_fresh: bool = False) -> None:
         if self._required and isinstance(given, str) and not _is_private(given):
             raise NotPrivate("the ticket's round has no privacy budget, and this app requires one")
         if not (self._required and isinstance(given, Invitation)):
             return
         most, budget = self._required, given.budget
-        is_within = budget and budget.epsilon <= most.epsilon and budget.delta <= most.delta
-        if not (is_within and given.private_layers):
+        is_within = budget and budget.epsilon <= most.epsilon and 0 < budget.delta <= most.delta
+        if not (budget and is_within and given.private_layers):
             found = f"epsilon {budget.epsilon:g} at delta {budget.delta:g}" if budget else "no privacy budget"
             raise NotPrivate(
                 f"round {given.round} has {found}, and this app requires at most {most.epsilon:g} "
                 f"at {most.delta:g}"
             )
+        budgets = self._seen.budgets
+        if (given.model in budgets or not self._needs_masks(given)) and not await self._world.aside(
+            spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh
+        ):
+            raise _past(most, given)
 
     async def invitation(self, profile: Profile, models: Models = ()) -> Invitation:
         """Check in at the times that the servers name, until invited."""
@@ -466,7 +486,7 @@ class Phone:
         examples: int,
         scores: Mapping[int, Score | None],
     ) -> bytes:
-        self._require_privacy(invitation)
+        await self._require_privacy(invitation)
         key = await self._world.aside(fingerprint, invitation, deltas, examples, scores)
         if key not in self._masked.setdefault(model := invitation.base.model, {}):
             round, manifest = await self.terms(invitation), await self.manifest(invitation)
@@ -478,7 +498,7 @@ class Phone:
             assert self.masking
             given = invitation, round, manifest.layout, gains, deltas, examples, scores
             body = await self._world.aside(self.masking.encode, *given)
-            await self._require_a_turn(round, takes_it=True)
+            await self._require_a_turn(invitation, round, takes_it=True)
             self._masked[model] = {key: self._masked[model].get(key, body)}
         return self._masked[model][key]
 
@@ -510,7 +530,7 @@ class Phone:
 
         After a `Refusal` that is final, the update was not counted. After `Unavailable` it may have been.
         """
-        self._require_privacy(invitation)
+        await self._require_privacy(invitation)
         self._anchor.require_key()
         if not isinstance(body, Body):
             body = await self._world.aside(Body, [Piece(memoryview(body))])
@@ -584,6 +604,13 @@ def _encode(
         compared = invitation.compare.versions if invitation.compare else ()
         scores = {key: (scores or {}).get(key) for key in (BASE, *(ref.version for ref in compared))}
     return encode_update(layout, deltas, examples, invitation.recipe.known_wire, scores)
+
+
+def _past(most: Bound, invitation: Invitation) -> NotPrivate:
+    return NotPrivate(
+        f"by this phone's own count over all models, round {invitation.round} of {invitation.model} would "
+        f"take it past an epsilon of {most.epsilon:g}"
+    )
 
 
 def _is_private(invitation: Invitation | str) -> bool:

@@ -17,6 +17,10 @@ class Seen(msgspec.Struct):
     """By scope. A model that takes a deleted one's name starts again at version 0."""
     ids: dict[str, str] = {}
     """By name, the last that was signed."""
+    budgets: dict[str, float] = {}
+    """By name, the rho that is set aside for a model without masks. A namesake takes over what it spent."""
+    too_dear: list[str] = []
+    """The names that the app's bound has just refused. Such a model needs phones most, so it gives way."""
 
     @classmethod
     def of_text(cls, saved: str | None) -> "Seen":
