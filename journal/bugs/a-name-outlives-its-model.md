@@ -13,3 +13,6 @@ A model testing the commands for several models found six wrong answers. Three h
 
 Also, one model's lost file stopped the backup of all. The others are now saved, and the command still fails.
 The tests are in `tests/operator/test_several_models.py` and `test_experiments.py`.
+
+A deleted model's receipts, which name phones, stayed in backups for ever, since only a model that is copied expired its own. Its last retention now ends them by date. One model's folder can no longer be restored as if it were a cluster.
+And a first model whose manifest was gone stopped `makers revoke` and `pause` for all, because every command waited for that model's round. Shared changes now need only the ledger.

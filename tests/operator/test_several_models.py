@@ -3,7 +3,9 @@
 import asyncio
 import glob
 import os
+import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -356,3 +358,37 @@ async def test_a_rescue_that_finds_nothing_of_a_model_counts_its_whole_budget(
     await cluster.aggregators[0].start()
     await cluster.ready()
     assert (await overview(cli))["privacy"]["epsilon"] == pytest.approx(8)
+
+
+async def test_a_key_is_revoked_in_all_although_the_first_model_cannot_be_read(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster())
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    [key] = (await cluster.operator.makers())["maker-0"]
+    await cluster.aggregators[0].stop()
+    next(cluster.storage[0].data_dir.glob("blobs/v0/*-manifest*")).unlink()
+    await cluster.aggregators[0].start()
+    await cluster.ready()
+    assert "maker-0" not in await cli.json("makers", "revoke", "maker-0", key)
+    await cli.text("pause")
+    assert await states(cli) == {"default": "paused", "de": "paused"}
+    assert not any("maker-0" in one.makers for one in await of_each(cluster, records.CONFIG, records.Config))
+
+
+async def test_a_deleted_models_receipts_leave_the_backups_when_their_time_is_up(
+    cli, start_cluster, tiny_checkpoint, tiny_settings, monkeypatch
+):
+    cli.use(cluster := await start_cluster())
+    de = await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    await play(cluster, "de")
+    earlier = (await cli.json("backup", "safe"))["index"]
+    assert "one model's part" in await cli.error("restore", f"safe/models/{model_ids.scope_of(de.model)}")
+    await cluster.delete_model(de.model)
+    for days, are_kept in ((6, True), (8, False)):
+        monkeypatch.setattr(
+            "layerfold.operator.backup.time", Mock(time=Mock(return_value=time.time() + days * 86_400))
+        )
+        await cli.text("backup", "safe")
+        assert any(Path("safe/models").rglob("*-receipts.*")) == are_kept
+    await cli.text("restore", earlier, "--check")

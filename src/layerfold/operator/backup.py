@@ -97,6 +97,8 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                         parts[name], others = Part(scope, Path(done.index).name), [*others, done]
                 except Missing as error:
                     broken[name] = error
+            for scope in scopes.models(seen).deleted:
+                await asyncio.to_thread(_expire_by_date, folder.of_model(scope), began_at)
             accounts = await models.accounts(ledger, blobs)
 
             def with_others(index: Index) -> Index:
@@ -112,6 +114,17 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
             return _with_others(first, others)
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {path}: {error}") from None
+
+
+def _expire_by_date(folder: Folder, date_s: float) -> None:
+    """A deleted model's last retention goes on ending the receipts in its backups."""
+    if newest := next(reversed((listing := folder.listing()).indexes), None):
+        index = read_index(newest)
+        due_at = date_s - index.config.retention.receipt_days * 86_400
+        versions = [
+            replace(e, has_receipts=e.has_receipts and e.published_at > due_at) for e in index.versions
+        ]
+        folder.expire_receipts(replace(index, versions=versions, taken_at=date_s), listing.published_at)
 
 
 def _require_own(folder: Folder, listing: Listing, secrets: records.Secrets) -> None:

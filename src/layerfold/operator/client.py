@@ -121,7 +121,7 @@ class OperatorClient:
 
     async def makers(self) -> dict[str, list[str]]:
         """Each with the ids of its keys."""
-        return (await self.status(history=0)).makers
+        return await self._get("/v1/admin/makers", dict[str, list[str]])
 
     async def add_key(self, maker: str, public_hex: str) -> None:
         await self._command("PUT", _key_path(maker, public_hex))

@@ -16,7 +16,7 @@ from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import record
 from layerfold.privacy.blinding import new_salt
-from layerfold.protocol import channels, numbering, records, tokens, weights
+from layerfold.protocol import channels, model_ids, numbering, records, tokens, weights
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
@@ -108,6 +108,8 @@ async def restore(
     The cluster starts paused, and ships nothing, because the backup cannot know which keys and releases have
     been withdrawn since, nor what privacy was promised and spent.
     """
+    if model_ids.scope_of(backup.index.versions[-1].ref.model):
+        raise LayerfoldError("that is one model's part of a backup: restore the folder that holds models/")
     refuse_if_it_has_a_model(await ledger.read(records.ROUND, records.RESCUE))
     for each_one in (backup, *backup.models.values()):
         require_own_keys(trusted(operator_key), each_one.index.config.makers, each_one.index.secrets.keyring)

@@ -20,7 +20,7 @@ from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.scheme import Guest
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.tracker import Bare, State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.turn_counts import TurnCounts
 from layerfold.privacy import lost_rounds
@@ -47,13 +47,15 @@ class Candidate(NamedTuple):
     """If its token has been found genuine."""
 
 
-def _verified(state: State, token: str) -> tokens.Caller:
+def _verified(state: State | Bare, token: str) -> tokens.Caller:
     config, secrets = state.view.config, state.view.secrets
     cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
     return tokens.verify(token, config.makers, config.operators, cluster)
 
 
-def authenticate(state: State, token: str, *roles: tokens.Role, for_any_model: bool = False) -> tokens.Caller:
+def authenticate(
+    state: State | Bare, token: str, *roles: tokens.Role, for_any_model: bool = False
+) -> tokens.Caller:
     """With no `roles`, any will do."""
     caller = _verified(state, token)
     if caller.role in tokens.MAKERS_ROLES and lost_rounds.holds_the_round(state.view.config.loss):

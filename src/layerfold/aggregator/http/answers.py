@@ -14,7 +14,7 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.host import Host
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.tracker import Bare, State
 from layerfold.errors import Unavailable, public_words
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
@@ -116,6 +116,11 @@ def bearer(request: web.Request) -> str:
 async def caller(request: web.Request, *roles: tokens.Role) -> tuple[State, tokens.Caller]:
     """A linearizable read, and who is calling according to it."""
     state = await request[AGGREGATOR].tracker.fresh_soon()
+    return state, authenticate(state, bearer(request), *roles)
+
+
+async def bare_caller(request: web.Request, *roles: tokens.Role) -> tuple[Bare, tokens.Caller]:
+    state = await request[AGGREGATOR].tracker.fresh_even_without_files()
     return state, authenticate(state, bearer(request), *roles)
 
 

@@ -95,6 +95,7 @@ def _routes_of(aggregator: Aggregator) -> list[tuple[str, str, Handler]]:
         ("POST", "/v1/admin/rounds/{number}/end", operators.end_round),
         ("PATCH", "/v1/admin/settings", operators.settings),
         ("PATCH", "/v1/admin/retention", operators.retention),
+        ("GET", "/v1/admin/makers", operators.makers),
         ("PUT", "/v1/admin/makers/{maker}/keys/{key}", operators.add_key),
         ("DELETE", "/v1/admin/makers/{maker}/keys/{key}", operators.revoke_key),
         ("PUT", "/v1/admin/holders/{name}", operators.seat_holder),

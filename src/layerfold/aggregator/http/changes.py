@@ -3,16 +3,23 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
 from msgspec import Raw
 
-from layerfold.aggregator.http.answers import AGGREGATOR, caller, json_answer, json_body, read_body
-from layerfold.aggregator.state.tracker import State
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.aggregator.http.answers import (
+    AGGREGATOR,
+    bare_caller,
+    caller,
+    json_answer,
+    json_body,
+    read_body,
+)
+from layerfold.aggregator.state.tracker import Bare, State
+from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.protocol import commands, names, records, tokens
 from layerfold.protocol.commands import Done
 from layerfold.protocol.reasons import Reason, Refusal
@@ -25,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 Make = Callable[[State], Awaitable[tuple[Transaction | None, object]]]
 S = TypeVar("S", bound=msgspec.Struct)
+Seen = TypeVar("Seen", bound=State | Bare)
 _ATTEMPTS = 20
 _PATIENCE_S = 12.0
 """An `OperatorClient` waits 15 s for a server."""
@@ -57,7 +65,7 @@ def patched(old: S, changes: dict[str, Any]) -> S:
         return config.convert(config.merged(msgspec.to_builtins(old), changes), type(old), "not changed")
 
 
-def _values(state: State, transaction: Transaction) -> dict[str, dict[str, Any]]:
+def _values(state: State | Bare, transaction: Transaction) -> dict[str, dict[str, Any]]:
     """Only of the records that hold nothing secret."""
     found: dict[str, dict[str, Any]] = {}
     for key, name, old in (
@@ -93,7 +101,7 @@ async def _commands(request: web.Request, key: str) -> _Recent:
 
 
 async def marks(request: web.Request) -> web.Response:
-    _, who = await caller(request, "operator", "scorer", "shipper")
+    _, who = await bare_caller(request, "operator", "scorer", "shipper")
     if who.role == "shipper":
         return json_answer(commands.Marks((await _commands(request, records.ORDERS + who.maker)).mark, 0))
     found = await asyncio.gather(*(_commands(request, key) for key in (records.COMMANDS, records.SCORINGS)))
@@ -111,17 +119,37 @@ async def make_change(request: web.Request, make: Make, *subjects: str, kind: st
 
     Commands that share one of their `subjects` cannot change places.
     """
+    return await _change(request, lambda: caller(request, *_ROLES[kind]), make, subjects, kind)
+
+
+async def make_shared_change(
+    request: web.Request, make: Callable[[Bare], Awaitable[tuple[Transaction, object]]], subject: str
+) -> Raw:
+    """The same for one that concerns every model."""
+    return await _change(
+        request, lambda: bare_caller(request, "operator"), make, (subject,), records.COMMANDS
+    )
+
+
+async def _change(
+    request: web.Request,
+    read: Callable[[], Awaitable[tuple[Seen, tokens.Caller]]],
+    make: Callable[[Seen], Awaitable[tuple[Transaction | None, object]]],
+    subjects: tuple[str, ...],
+    kind: str,
+) -> Raw:
     tracker, began_s = request[AGGREGATOR].tracker, now_s()
     own = None
     asked = names.digest(f"{request.method} {request.path} ".encode() + await read_body(request))
     for _ in range(_ATTEMPTS):
-        state, operator = await caller(request, *_ROLES[kind])
+        state, operator = await read()
         key = kind + operator.maker if kind == records.ORDERS else kind
         given, last = commands.parse(request.headers.get(commands.HEADER)), await _commands(request, key)
         if done := next((one for one in last.done if one.id == given.id), None):
             # The server that stored it may not have lived to log it.
             logs.event(logger, "operator" if own else "operator_repeated", **done.logged)
-            await tracker.fresh()
+            with suppress(Missing):
+                await tracker.fresh()
             return done.answer
         if given.follows != last.mark:
             raise commands.overtaken(given, subjects, asked, last.done)
@@ -154,6 +182,7 @@ async def make_change(request: web.Request, make: Make, *subjects: str, kind: st
             raise
         if landed:
             logs.event(logger, "operator", **own.logged)
-            await tracker.fresh()
+            with suppress(Missing):
+                await tracker.fresh()
             return own.answer
     raise Unavailable("other changes keep getting in first")

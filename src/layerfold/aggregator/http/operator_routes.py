@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import bearer, json_answer, json_body
-from layerfold.aggregator.http.changes import changes_in, make_change, patched
+from layerfold.aggregator.http.answers import bare_caller, bearer, json_answer, json_body
+from layerfold.aggregator.http.changes import changes_in, make_change, make_shared_change, patched
 from layerfold.aggregator.reports import evaluations
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.tracker import Bare, State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits
@@ -58,14 +58,14 @@ class OperatorRoutes:
     async def _share(
         self,
         request: web.Request,
-        change: Callable[[State], records.Config],
+        change: Callable[[Bare], records.Config],
         field: Literal["makers", "holders", "paused"],
         answer: Callable[[records.Config], object],
         subject: str,
     ) -> web.Response:
         """Change the first model's config, and give every other the same `field`, in one transaction."""
 
-        async def make(state: State) -> tuple[Transaction, object]:
+        async def make(state: Bare) -> tuple[Transaction, object]:
             every, first = await self._every_model(request, state, records.CONFIG), change(state)
             if len(json.encode(first)) > len(json.encode(state.view.config)):
                 every_model.require_room(first, len(every.seen))
@@ -79,10 +79,10 @@ class OperatorRoutes:
                 changes.setdefault(scope, transactions.configure(seen, config))
             return every.as_one(changes), answer(first)
 
-        return json_answer(await make_change(request, make, subject))
+        return json_answer(await make_shared_change(request, make, subject))
 
     async def _every_model(
-        self, request: web.Request, state: State, key: str | Span
+        self, request: web.Request, state: Bare, key: str | Span
     ) -> every_model.EveryModel:
         if authenticate(state, bearer(request)).models:
             raise Refusal(Reason.FORBIDDEN, "this concerns every model, and the token is only for some")
@@ -91,7 +91,7 @@ class OperatorRoutes:
         return await every_model.read(self._aggregator.tracker.ledger, key)
 
     async def pause_all(self, request: web.Request) -> web.Response:
-        def change(state: State) -> records.Config:
+        def change(state: Bare) -> records.Config:
             return replace(state.view.config, paused=True)
 
         return await self._share(request, change, "paused", lambda _: {"paused": True}, "pause")
@@ -156,10 +156,14 @@ class OperatorRoutes:
 
         return await self._configure(request, change, lambda config: config.retention, "retention")
 
+    async def makers(self, request: web.Request) -> web.Response:
+        state, _ = await bare_caller(request, "operator", "scorer", "viewer")
+        return json_answer({maker: sorted(keys) for maker, keys in state.view.config.makers.items()})
+
     async def add_key(self, request: web.Request) -> web.Response:
         maker, public = request.match_info["maker"], request.match_info["key"]
 
-        def change(state: State) -> records.Config:
+        def change(state: Bare) -> records.Config:
             return with_maker_key(state.view.config, maker, public, state.view.secrets.keyring)
 
         def answer(_: records.Config) -> object:
@@ -170,7 +174,7 @@ class OperatorRoutes:
     async def revoke_key(self, request: web.Request) -> web.Response:
         maker, key_id = request.match_info["maker"], request.match_info["key"]
 
-        def change(state: State) -> records.Config:
+        def change(state: Bare) -> records.Config:
             # A mistyped id must not look like a revocation.
             if key_id not in state.view.config.makers.get(maker, ()):
                 raise Refusal(Reason.NOT_FOUND, f"{maker!r:.80} has no key {key_id!r:.80}")
@@ -182,7 +186,7 @@ class OperatorRoutes:
     async def seat_holder(self, request: web.Request) -> web.Response:
         name, seat = request.match_info["name"], await json_body(request, Seat)
 
-        def change(state: State) -> records.Config:
+        def change(state: Bare) -> records.Config:
             require_safe(check_name("a holder", name), seat.url, self._aggregator.settings.cluster_tls)
             seats = state.view.config.holders | {name: seat}
             if len(seats) > MOST_HOLDERS:
@@ -197,7 +201,7 @@ class OperatorRoutes:
     async def unseat_holder(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
 
-        def change(state: State) -> records.Config:
+        def change(state: Bare) -> records.Config:
             seats = dict(state.view.config.holders)
             if not seats.pop(name, None):
                 raise Refusal(Reason.NOT_FOUND, f"no key holder is named {name!r:.80}")
@@ -208,7 +212,7 @@ class OperatorRoutes:
     async def forget(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
 
-        async def make(state: State) -> tuple[Transaction, object]:
+        async def make(state: Bare) -> tuple[Transaction, object]:
             every, changes = await self._every_model(request, state, under(records.ABSENT)), {}
             for scope, seen in every.seen.items():
                 known = seen.decoded_under(records.ABSENT, Absence)
@@ -220,7 +224,7 @@ class OperatorRoutes:
                 await self._aggregator.tracker.ledger.write(every.as_one(dict([changes.popitem()])))
             return every.as_one(changes), {"forgotten": name}
 
-        return json_answer(await make_change(request, make, f"aggregator {name}"))
+        return json_answer(await make_shared_change(request, make, f"aggregator {name}"))
 
     async def evaluation(self, request: web.Request) -> web.Response:
         evaluation = await json_body(request, Evaluation)

@@ -42,7 +42,7 @@ class _NoLedger(NamedTuple):
 
 
 async def _for_any_model(request: web.Request, *roles: tokens.Role) -> tokens.Caller:
-    state = await request[AGGREGATOR].tracker.fresh_soon()
+    state = await request[AGGREGATOR].tracker.fresh_even_without_files()
     return authenticate(state, bearer(request), *roles, for_any_model=True)
 
 

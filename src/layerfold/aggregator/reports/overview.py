@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ _FILES_S, _ASKED_FOR_S = 1.5, 8.0
 """How long manifests are waited for: beside a status, and when the overview is all that was asked for."""
 _UNCHANGED_S = 60.0
 _AT_ONCE = 8
+_JOINING_S = 60.0
 
 
 def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
@@ -40,7 +42,10 @@ def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
     if who.role in MAKERS_ROLES:
         channels = seen.decoded(records.CHANNELS, dict[str, Channel]) or {}
         shipping = channels.get(who.maker, Channel()).in_force(shipping, who.maker)
-    is_stalled = own and (state := own.tracker.state) and diagnosis.is_stalled(*state, now_s())
+    if own and (state := own.tracker.state) and state.view.members:
+        is_stalled = diagnosis.is_stalled(*state, now_s())
+    else:
+        is_stalled = time.time() - opened.opened_at > _JOINING_S
     return ModelRow(
         model_ids.name_of(opened.base.model),
         opened.base.model,

@@ -22,7 +22,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.scheme import AnyScheme
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of, round_in
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.holder.client import Holders
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.records import commit_key
@@ -59,6 +59,12 @@ class State(NamedTuple):
 
     view: View
     book: Book
+
+
+class Bare(NamedTuple):
+    """A state with no book, for what needs only the ledger."""
+
+    view: View
 
 
 class _Reply(NamedTuple):
@@ -141,6 +147,16 @@ class Tracker:
         self.rouse()
         spacing_s = self._settings.poll_s / (4 if self.has_lost_a_member else 1)
         return self._own(await self.fresh(0.0 if self._take_prompt_read() else spacing_s))
+
+    async def fresh_even_without_files(self) -> Bare:
+        """One model's lost file must not keep a key from being revoked in all."""
+        try:
+            return Bare((await self.fresh_soon()).view)
+        except Missing:
+            view = View((await self._read([under(records.LIVE)], transactions.nothing())).snapshot)
+            if view.seal not in (None, self._fingerprint):
+                raise
+            return Bare(view)
 
     @property
     def has_lost_a_member(self) -> bool:
