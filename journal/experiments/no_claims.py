@@ -4,11 +4,11 @@ It is not safe. Run it with `python -m journal.experiments.no_claims 2`.
 """
 
 from benchmarks import ledger_load
-from layerfold.aggregator.counting.claims import Claims
+from layerfold.aggregator.counting.claims import Claims, _Tried
 
 
-async def granted(*_) -> bool:
-    return True
+async def granted(*_) -> _Tried:
+    return _Tried(True)
 
 
 Claims._write = granted
