@@ -46,3 +46,7 @@ From [the large round](large-round.md): seconds from an upload's start to its re
 | Now, privacy on | 8.1 | 9.0 |
 
 So the slowest still miss 6 s, on eight crowded cores. Commits became more frequent between the rows too, and the parts were not timed apart. Phones of 0.4.0 still wait out both silences.
+
+A slow server now [answers in time](dark-site-on-machines.md#a-slow-receipt-sent-its-phone-round-the-dark-servers), so a receipt's limit went from 5 s to 4. We then traced each request of the slow phones, in a round of 10,000 on five cores.
+Those that we read took 5.0 to 5.6 s from their start: 4.4 at the frozen server, up to 0.5 for the look-up and up to 0.7 to be counted. The slowest took 6.8 s, and one of 6.3 had been cut and resumed before the freeze.
+In [whole rounds](large-round.md#the-restart-and-the-close-profiled) on those cores the slowest took 8.7 and 15.4 s.

@@ -36,8 +36,40 @@ The first run's p99 could not have met the aim: with 48 updates waiting, commits
 Several changes lie between the columns, and this benchmark did not time them apart.
 
 **Two aims were missed.** The restart took 15 s on sixteen cores with no phones waiting. Here ten processes start on eight cores, beside thousands of real clients that keep trying.
-That is a guess at the cause: the restart was not profiled.
 
 **A wrong guess.** We expected the servers to need most of the cores. The phones took 10 ms each, against the servers' 6.
 
 **Unexplained.** One of three rounds of 300 phones took as long as its deadline, under the admission of that time. Its logs were not kept.
+
+## The restart and the close, profiled
+
+We kept the disks of a cluster that was killed with 200,000 receipts, and started copies of them.
+
+**The restart is the comparison of the ledger's copies.** Each of three nodes reads three, so each etcd member, on its one thread, serves 600,000 claims. That was 17 s of 30.
+We had expected Python's checksums to be the cost. They took 2 s, and etcd 13, half of it in its gateway to JSON. Pages now go by gRPC.
+Reading that in Python is slower than reading JSON, so a witness's page is read only if its bytes differ from the node's own.
+
+**The close is the leader's passes over the receipts:** 0.6 core-s for the shards, 0.4 for the lists' hashes, and 0.3 to 0.6 for each of the rates and the learning state.
+Much of those two was one sort of every layer's norm by two keys, done three times. A radix sort of the groups, and then a sort of each, takes 20 to 35 ms where that took 165 to 199, with the same results.
+
+In turns, with no phones, on five cores that also ran a soak and tests. The two changes do not touch each other's columns.
+
+| | etcd's core-s until ready | All ready, s | Seal to published, s |
+|---|---|---|---|
+| Before | 11.9, 13.1, 13.2 | 26, 36, 34 | 4.4, 3.9, 4.8 |
+| After | 6.7, 7.6, 7.7 | 23, 29, 26 | 3.9, 3.9, 2.6 |
+
+The old code was once ready in 17 s on those cores, so the other work counts for more than the change. Whole rounds then ran on the same five, at about half the pace. Both verified, and **both miss the same aims as before.**
+
+| | Phones a second | Receipts' p99, and the longest wait, s | Open at the freeze: longest, s | Core-ms a phone | Seal to published, s | Restart, s |
+|---|---|---|---|---|---|---|
+| Privacy off | 240 | 2.6, 10.8 | 8.7 | 6.6 | 3.1 | 25.2 |
+| Privacy on, beside a soak, and at its end the whole test suite | 210 asked, and about 200 kept | 3.4, 16.5 | 15.4 | 6.5 | 5.3 | 29.4 |
+
+In the first, etcd started after 5 s, the nodes were ready after 22, and the first receipt came 3 s later. Waiting phones retry on the same cores throughout. No round has yet had a machine to itself.
+
+| Not built | Would gain | Why not |
+|---|---|---|
+| Serve once one witness agrees | A third of the reads | It changes who is told of damage, for perhaps 3 s. |
+| etcd's own hash of its keys | Nearly all of them | It checks no record's checksum, and cannot say which copy is the damaged one. |
+| Hash phones and write statements as commits are read | About 0.4 s of the close | About 36 MB in each bookkeeper. |

@@ -68,6 +68,7 @@ With a site of three dark, old and new in turn on seeds 1 to 3, all verified. Th
 So the goal and the close are met, and **the p99 of 3 s in only one run of three**. The machine's load average was 45 as the worst one ended, and that run was not traced. The same seed, traced later, had 3.06 s.
 There is little room. At a wave's crest a commit is 4.3 MB, and with a third of the nodes down it is sent three times over, which is 1.1 s of the aggregator's link. A phone may wait for two.
 In a traced run the p99 was 2.5 s at the server and 2.97 s at the phone. Requests are therefore no longer heard in batches while commits are long, and the median went from 1.7 or 1.8 s to 1.6 in two runs of the three.
+With [a duplicate no longer holding up its commit](dark-site-on-machines.md), the three seeds gave 2.81, 3.04 and 2.94 s.
 
 The short round that showed the slow start now counts 3,606 of 3,600, at 11, 46 and 57 a second in its first three ten seconds. With commits padded to 1.25 s, 8,015 of 8,000 are counted, at 10, 97 and 105 a second, with a p99 of 2.5 s.
 
@@ -109,7 +110,7 @@ Their commits swung between 1 and 15 s, with a p99 of 22.5 s against limits of 5
 | **The cheapest, kept until it is refuted** | 3.9, **19.7**, 4.1, 3.4, 5.4, 4.3, 5.0 |
 
 Second rounds had 3.4 to 5.9 s. The tests use the first seed. The second is a miss, which we did not trace. Commits that turn slow at any size, to 2 or 4 s or once to 7, fill the round in the same time as before.
-If all turn to 7 s, 378 of 600 are counted, with the rule and without it.
+If all turn to 7 s, 378 of 600 are counted, with the rule and without it. Lean commits are seldom full: none of 210 was in a private round of small updates, nor any [on separate machines](dark-site-on-machines.md).
 
 ## It is not smaller
 

@@ -42,7 +42,17 @@ One run then had rounds of a few phones, with TLS, one storage node on SQLite, a
 
 From round 2,061 that is 0.2 kB a round for an aggregator, and nothing for the node, but for passing peaks of up to 136 MB. Descriptors were level.
 
-**Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries.
+**A fourth look.** A soak's closing audit crawled, and a profile had 85% of an aggregator's loop in the cache of files. That was bounded by bytes alone, and each fetch looked through all of it.
+The soak's readers ask for manifests at random, so the more versions there were, the more different ones it held for its two minutes. It now keeps 64 older files at most, and takes 21% of a less busy loop.
+
+| kB a round, from 1,000 to 2,000, one run each | Aggregator | Storage node | etcd |
+|---|---|---|---|
+| Before | 3.1 | 3.2 | 4.4 |
+| After | 0.8 | 1.8 | 3.1 |
+
+Nothing changed in the last two, so their columns show the noise. What is left of the first is the size of the leader's entry for a version, which goes with its receipts after seven days. We did not trace it to that.
+
+**Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries, and `tests/simulation/test_file_cache.py` for the cache.
 
 **Cost.** A trim takes each heap's lock, and its pages are faulted in again when they are needed. That was not timed.
 
