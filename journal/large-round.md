@@ -71,5 +71,5 @@ In the first, etcd started after 5 s, the nodes were ready after 22, and the fir
 | Not built | Would gain | Why not |
 |---|---|---|
 | Serve once one witness agrees | A third of the reads | It changes who is told of damage, for perhaps 3 s. |
-| etcd's own hash of its keys | Nearly all of them | It checks no record's checksum, and cannot say which copy is the damaged one. |
+| etcd's own hash of its keys | Nearly all of them | It checks no record's checksum, which is all that can decide between two copies. |
 | Hash phones and write statements as commits are read | About 0.4 s of the close | About 36 MB in each bookkeeper. |
