@@ -144,6 +144,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Choosing a masked bucket's step before its phones are known](masks-steps.md)
 - [Masked rounds through a cluster](masked-rounds.md)
 - [Learning from buckets, and steering phones into them](masked-steering.md)
+- [A masked round that could publish with nothing applied](masked-quorum.md)
+- [What a masked round costs, and its memory](masked-cost.md)
 - [Tickets that a backup cannot forge](private-tickets.md)
 - [Refusing a budget that cannot teach](useless-budgets.md)
 

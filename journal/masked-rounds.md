@@ -49,12 +49,12 @@ The first run of all failed on the checker's rule that an unended round has a la
 The aims were 1.6 times, a p99 of 2.5 s and a close 4 s longer. The p99 missed, and so did the crowded pair's cost. To spare the disk, the first masked column had `LOG_OVER_SUMS` at 5 and not 8, which stores more.
 Both are first rounds, so phones fetched the terms and no scales, and they sent no scores.
 
-Seven tenths of the extra cost is storing and the work around it. Masked sums do not shrink, and there are nine a layer, so a commit always holds its bodies: 38 GB a round. The holders are a sixth.
+Seven tenths of the extra cost is storing and the work around it. Masked sums do not shrink, and there are nine a layer, so a commit always holds its bodies: 38 GB a round. The holders are a sixth. [Later figures](masked-cost.md) are from a quiet machine.
 
 ## What went wrong on the way
 
 - **With `learning.weights = "examples"`, a first round dropped every bucket as too faint.** Its step suited phones of 4,096 examples, and they had one. Masked rounds now bound a phone's weight at four usual ones under every rule.
 - **Phones that cannot mask went through the lottery** and were turned away after it, so in a mixed fleet they would have won most of a round's places for nothing. They are now sent away first. I reasoned that, and did not measure it.
 - **A model testing the manual found a stall in it.** Its way out takes seats away and gives them back, and by then the next round had terms that every app refused. An empty round with outdated terms now ends by itself. Drawing them again would have changed a final verdict on a body within one round.
-  It also closed a round on one heavy phone and eleven light ones, whose receipts already showed that no holder would open them. Q now leaves such a maker out. One that is even as a whole can still have a lopsided bucket.
+  It also closed a round on one heavy phone and eleven light ones, whose receipts already showed that no holder would open them. Q now leaves such a maker out. [That was not enough](masked-quorum.md).
 - **The benchmark's phones reuse four masked payloads and their negatives.** One bucket in 400 then had a key too long for 64 independent phones, and was dropped. The pool now has small keys, which costs the servers the same.
