@@ -42,6 +42,7 @@ I timed each stage in a round of 1,500 phones, on four cores that also ran other
 | An aggregator's memory, GB | 2.4 | 3.2 |
 
 What is left is 9 core-seconds in the two aggregators, of which unmasking has 2.1 and the optimiser 2.8.
+At 5,000 phones it is 11 core-seconds, which took 6.2 s on the two or three cores that were free. **I could not repeat the quiet pairs, so the aim is not shown to be met.**
 
 ## Against Flower's SecAgg+
 
@@ -66,3 +67,5 @@ A round's full cells take 120 kB a phone, or 23 GB at 200,000 phones, and `memor
 
 Each maker's newest cell stays in the pool, since a mapped file that keeps changing is written back again and again. Answers between aggregators that do not fit in the pool go the same way. Only ciphertext does.
 Those files are trusted as swap is, with no checksum. If the disk is full the cells stay in memory, because the other choice is to stop counting.
+
+One round of 5,454 phones ran with `memory_gb=3` and no downloads. The aggregators had 83 and 22 such files, the larger one peaked at 2.3 GB, and every total was right. 200,000 phones are not measured.

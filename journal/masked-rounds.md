@@ -24,10 +24,14 @@ So keys are given up only when the round is ended and every holder that still ha
 An update that is folded twice makes its bucket garbage, and garbage is dropped as a hostile phone's. **So a counting bug would look like correct behaviour.** `layerfold chaos --masked` therefore keeps each phone's keys, and has each holder note every share before it answers.
 The checker works out each bucket's key, its sum of codes and its fate, and refuses a `too_long` that the phones' own secrets do not bear out. A planted double fold and a planted second plan are both caught.
 
-Makers' credits are never served, so it can check a step only as a blend of the buckets' means, and only under the `mean` optimiser. A restore and a rescue are tested apart from it, without the holders' notes.
+Makers' credits are never served, so it can check a step only as a blend of the buckets' means, and only under the `mean` optimiser.
 
 Seeds 0 to 19 passed, at 60 s each: 9,545 receipts, 264 versions and 213 faults. Of those, 93 struck holders, and 25 wiped four of nine in the middle of a close. Two runs at a time shared four busy cores, so rounds were few, and the longest time without a receipt was 28 s.
 The first run of all failed on the checker's rule that an unended round has a layer at Q. A bucket's fate shows only after the seal, so under masks that rule now counts makers with enough phones.
+
+Later the checker's rule [became strict](masked-quorum.md), holders got new identities, and each run came to end with a rescue and a restore, both in the middle of a close and while the operator asks for second plans. Seeds 0 to 19 ran again, on three busy cores:
+15,386 receipts, 368 versions, 266 faults and no violation. There were 19 rescues, 19 restores, 27 new identities, and 18 closes with four holders wiped.
+**Seed 16 failed.** `minority_keeps_restarting` wants 12 rounds in 45 s, and got 11. They came steadily, every 3 to 5 s, from 19 servers that shared those cores. Its record has no violation, and I left the limit alone.
 
 ## What it costs
 
