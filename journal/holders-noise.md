@@ -128,4 +128,6 @@ For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a ro
   One case is left: a holder that restarts between its offer and its noise, and is then replaced within that round, while five others restart. Keeping its old key pinned until the publish avoids that.
 - **A turn was a set of terms.** Step 1 is about one layer, and step 4 took it for the whole update. A second reader [opened four bodies for one turn](bugs/one-turn-opened-many-bodies.md).
 - **The seat's key was taken for the holders' own pins,** which [dropped a new holder's phones](bugs/a-new-holders-noise-dropped-receipts.md). That fix does not end the case that is left above, where the pins change after the noise is stored.
+- **Both checkers forgot the modulus.** One simulated storm failed in 11 of 62 runs, by 0.3 deviations on every weight, which looked like lost updates. One value of noise was 5.49 deviations out and had wrapped, as about one in 10^7 is meant to.
+  That explained the error to three digits. The checkers now wrap too, within the same tolerance, and refuse a wrap below 4.5 deviations.
 - **I first counted the floors once for a period.** An operator can put each turn on a chain of its own.

@@ -10,6 +10,8 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from layerfold.masks import body
+from layerfold.masks.arithmetic import MODULUS
 from layerfold.masks.envelope import NOISE, split_marks
 from layerfold.protocol import records
 from layerfold.protocol.masking import MaskSettings
@@ -77,6 +79,18 @@ class NoisedWorld(masked_world.MaskedWorld):
         )
         return frame.restore(drawn(secret, layer).astype(np.float32))
 
+    def _wrapped(self, round, layer, maker, sent):
+        """What the modulus takes off a bucket. About one value in 10^7 is beyond its range."""
+        frame, grain = round.frame(self.layout, layer, b""), round.terms.makers[maker][layer].grain
+        secret, taken = self.opened_noise(round.terms.round, layer, maker)
+        back = drawn(taken, layer) * round.terms.budget.schedule.decay / 1024 if taken else 0
+        whole = (drawn(secret, layer) - back) / grain
+        for deltas in sent:
+            whole += body.of_delta(round, maker, None, layer, frame, deltas[layer], len(deltas)).plain
+        wraps = np.rint(whole / MODULUS)
+        assert np.abs(wraps).sum() <= 1 and (np.abs(whole[wraps != 0]) > 4.5 * whole.std()).all()
+        return frame.restore((wraps * grain * MODULUS).astype(np.float32))
+
     def _momentum(self, manifest, layer):
         return decode_state(self.storage.find(manifest.layers[layer].state.name)).get("private_momentum", 0)
 
@@ -104,6 +118,9 @@ class NoisedWorld(masked_world.MaskedWorld):
             for secret, taken in (self.opened_noise(manifest.version, index, maker) for maker in noised):
                 total += self._in_the_weights(secret, index)
                 total -= self._in_the_weights(taken, index) * period.decay / 1024 if taken else 0
+            for maker in noised:
+                sent = [deltas for one, deltas in own if one == maker and maker not in whys]
+                total -= self._wrapped(round, index, maker, sent)
             for deltas in kept:
                 length = (period.norm << period.shift) / math.sqrt(len(deltas))
                 total += length * deltas[index] / (np.linalg.norm(deltas[index]) or 1)

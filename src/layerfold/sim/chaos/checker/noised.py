@@ -1,5 +1,6 @@
 """Masked rounds under a budget: each step has every maker's noise once, and no draw is taken back twice."""
 
+import copy
 import functools
 import math
 from collections import Counter
@@ -23,7 +24,7 @@ from layerfold.sim.chaos.checker.buckets import (
     _unrotated,
 )
 from layerfold.sim.chaos.checker.history import History, Violation
-from layerfold.sim.chaos.checker.privacy import VARIANCE
+from layerfold.sim.chaos.checker.privacy import VARIANCE, Privacy
 from layerfold.sim.chaos.record import Given
 
 _NOISE = "noise:"
@@ -85,21 +86,33 @@ class NoisedBuckets(Buckets):
             yield "is not the sum of the codes in its opened buckets"
         if not outcome.applied or terms["budget"]["schedule"]["first_version"] not in self._judged:
             return  # In the second case its momentum dates from before the record.
-        total, decay = np.zeros(_PADDED), terms["budget"]["schedule"]["decay"] / 1024
+        decay = terms["budget"]["schedule"]["decay"] / 1024
         grain = next(iter(terms["makers"].values()))[index]["grain"]
+        # A rare value of noise wraps around the modulus. One within a step of the edge may or may not have.
+        totals, edges = np.zeros((2, _PADDED)), np.array([[-1], [1]]) / 2 ** terms["bits"]
         for marks in given:
-            total += grain * _opened(_members(marks, sent))
+            bucket = float(grain) * _opened(_members(marks, sent))
             for draw in filter(None, map(self._draws.get, _each(marks))):
-                total += _drawn(draw.secret, index) - (
-                    decay * _drawn(draw.before, index) if draw.before else 0
-                )
-        layer, read = after.layout.layers[index], self._history.record.read
-        total = _unrotated(total, "00" * 32, index)[: layer.size] / math.sqrt(len(given))
+                taken = decay * _drawn(draw.before, index) if draw.before else 0
+                bucket = bucket + _drawn(draw.secret, index) - taken
+            wraps = np.rint(bucket / (grain * _MODULUS) + edges)
+            if (wraps.any(axis=0) & (np.abs(bucket) < 4.5 * bucket.std())).any():
+                yield "has a bucket whose range is too narrow for its noise"
+            totals += bucket - wraps * grain * _MODULUS
+        layer, read, privacy = after.layout.layers[index], self._history.record.read, self._history.privacy
         old, new = (
             arithmetic.read_weights(layer, read(one.layers[index].float32.name)) for one in (before, after)
         )
-        error = np.abs(old + self._history.privacy.step(after, index, total) - new) - np.spacing(np.abs(new))
+
+        def error(stepper: Privacy, total: Doubles) -> float:
+            total = _unrotated(total, "00" * 32, index)[: layer.size] / math.sqrt(len(given))
+            off = np.abs(old + stepper.step(after, index, total) - new) - np.spacing(np.abs(new))
+            return float(np.linalg.norm(off.clip(0)))
+
+        total = totals[0]
+        if (total != totals[1]).any():
+            total = min(totals, key=lambda one: error(copy.deepcopy(privacy), one.copy()))
         # Only the cut of the noise's own codes is unknown. Momentum keeps under a quarter of its deviation.
         cut = grain * _MODULUS / 2 ** terms["bits"] / math.sqrt(12 * VARIANCE)
-        if np.linalg.norm(error.clip(0)) > outcome.rate * cut / 4 * (math.sqrt(layer.size) + 6):
+        if error(privacy, total) > outcome.rate * cut / 4 * (math.sqrt(layer.size) + 6):
             yield "is not the step that its phones and each maker's noise give"
