@@ -126,7 +126,7 @@ For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a ro
   Every test passed, since the checker made the same mistake. The narrow study gained 0.180 in place of 0.439. Under a budget the signs are now fixed. The prototype had modelled only the noise's size.
 - **Only a holder's identity vouched for its noise.** Replace a lost holder in mid-round, restart the others, and they refused the noise, which lost that maker's acknowledged updates. The *life* in an offer is now a public key that signs too.
   One case is left: a holder that restarts between its offer and its noise, and is then replaced within that round, while five others restart. Keeping its old key pinned until the publish avoids that.
-- **A turn was a set of terms.** Step 1 is about one layer, and step 4 took it for the whole update. A second reader [opened four bodies for one turn](bugs/one-turn-opened-many-bodies.md).
+- **A turn was a set of terms.** Step 1 is about one layer, and step 4 took it for the whole update. A model testing masks with a budget [opened four bodies for one turn](bugs/one-turn-opened-many-bodies.md).
 - **The seat's key was taken for the holders' own pins,** which [dropped a new holder's phones](bugs/a-new-holders-noise-dropped-receipts.md). That fix does not end the case that is left above, where the pins change after the noise is stored.
 - **Both checkers forgot the modulus.** One simulated storm failed in 11 of 62 runs, by 0.3 deviations on every weight, which looked like lost updates. One value of noise was 5.49 deviations out and had wrapped, as about one in 10^7 is meant to.
   That explained the error to three digits. The checkers now wrap too, within the same tolerance, and refuse a wrap below 4.5 deviations.

@@ -60,6 +60,7 @@ class Noised(Operator):
 
         opener = Opener(self.round, index, self.frames[index], self.shares(index))
         total, judged = opener.open_noised(self.plan().buckets[index], total_of)
+        assert all(one.norms is None for one in judged), "no noise covers a bucket's lengths"
         return total, [one.fate for one in judged]
 
 

@@ -141,6 +141,16 @@ async def test_a_round_stays_open_while_one_phone_outweighs_its_bucket(world):
 
 
 @simulated
+async def test_a_lopsided_bucket_is_dropped_and_named_if_the_others_have_the_quorum(world):
+    await world.start()
+    await fill(world)
+    await world.published(1)
+    await fill(world, 1, "heavy", examples=32)
+    await fill(world, 7)
+    assert fates(await world.published(2)) == (True, 3, [("acme", "lopsided", 5)])
+
+
+@simulated
 async def test_a_lopsided_bucket_of_an_even_maker_does_not_count_for_the_quorum(world):
     await world.start(servers=1, goal=12, quorum=12)
     await fill(world, 12)

@@ -1,11 +1,15 @@
 """Random runs, and proof that they can fail."""
 
 from collections import Counter
+from functools import partial
+from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.uploads.path import Uploads
 from layerfold.protocol import records
 from layerfold.storage.coding import rule
+from tests.kit import senders
 from tests.kit.seeds import hunt
 from tests.simulation.storm import LINK_FAULTS, EndingStorm, run_seed
 from tests.simulation.world import simulate
@@ -36,6 +40,14 @@ def test_ending_and_reverting_in_a_storm_gives_up_no_update():
         if seed >= 9 and totals["replays"]:
             break
     assert totals["reverts"] and totals["replays"] and totals["wipe"]
+
+
+def test_storms_keep_every_promise_to_phones_that_say_how_long_they_wait(monkeypatch):
+    """Both clients do, so a slow commit goes on after its request has been answered."""
+    monkeypatch.setattr(senders, "upload", partial(senders.upload, says_it_waits_s=1))
+    with mock.patch.object(Uploads, "_see_out", autospec=True, side_effect=Uploads._see_out) as handed_on:
+        totals = sum(map(run_seed, range(6)), Counter())
+    assert totals["acknowledged"] and handed_on.called
 
 
 def test_a_seed_repeats_exactly():
