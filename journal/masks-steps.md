@@ -33,3 +33,9 @@ No honest bucket was too long or too faint in any round, the first included. Buc
 
 Smaller buckets are the cheap way to precision. The cut's error grows with a maker's phones however they are divided, but the step shrinks with the bucket. They cost no bytes on the wire. They cost more cells in an aggregator's memory, and
 each phone hides among fewer. A first round's error is mostly that of sending unit vectors, and so hardly falls with the bits.
+
+## A real model through a cluster
+
+Nine makers need thousands of phones a round, and four cores could train 64 on SmolLM2-135M. The rounding is relative to a bucket, so I gave all 64 one maker and the same five blocks, which makes buckets of the usual size. [The pair](../benchmarks/learning.md#what-masks-cost) ended 0.0014 apart.
+At round 24 the gap was 0.0086 and rising, and I took 8 bits for a miss. But the masked run stayed about one round behind, and a round is worth less as the curve flattens. The last ten versions' 0.0037 is the fairer figure.
+Nine bits would quarter the error for an eighth more bytes, which by my estimate takes [the cost](masked-cost.md) to about 1.6 times. I did not run them.
