@@ -244,3 +244,13 @@ async def test_phones_get_the_keys_though_the_first_model_has_lost_its_files(fle
     await fleet.cluster.aggregators[0].start()
     info = (await de.insist("GET", "/v1/info")).json
     assert info["manifest_key"] and not info["files_url"]
+
+
+async def test_a_token_for_a_model_that_the_server_has_yet_to_hear_of_is_not_forbidden(fleet):
+    for name in ("de", "fr", "it"):
+        token, offered = (
+            (await fleet.add(name)).token("p", models=[name]),
+            [{"model": "default"}, {"model": name}],
+        )
+        answers = await asyncio.gather(*(fleet.first.check_in(token, at, models=offered) for at in (0, 1)))
+        assert not any(answer.json.get("final") for answer in answers)

@@ -33,10 +33,10 @@ from tests.simulation.world import counted, simulate, simulated, why_late
 def planted(owner, name, kind=ZeroDivisionError, when=lambda *_: True):
     sound = getattr(owner, name)
 
-    def failing(*arguments):
+    def failing(*arguments, **named):
         if when(*arguments):
             raise kind("planted")
-        return sound(*arguments)
+        return sound(*arguments, **named)
 
     async def failing_later(*arguments):
         return await failing(*arguments)

@@ -26,6 +26,12 @@ class Offered(NamedTuple):
         return got if isinstance(got, ComeBack) else partial(self.invite, got)
 
 
+def allows_any(token: str, offers: Sequence[Offered]) -> bool:
+    """True only if that is certain with no read."""
+    caller = next((one.desk.proven(token) for one in offers if one.desk.has_state), None)
+    return bool(caller and any(caller.may_use(one.name) for one in offers))
+
+
 def answer(token: str, offers: Sequence[Offered]) -> ComeBack | Later:
     """Only one model says when to come back, since each holds a phone to the time that it has told."""
     if len(offers) == 1:

@@ -111,7 +111,7 @@ class Closer:
             self._shares.close()
             self._reducer = self._shares = None
         if view.round.phase == "closing":
-            quiet_s = self._quiet.unchanged_s(book.number, view.sequences)
+            quiet_s = self._quiet.unchanged_s(view.revision_of(records.ROUND), view.sequences)
             fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
             if not (leads and rules.may_seal(view, quiet_s, self._flush_s, fenced_in_s)):
                 return leads and await self._plan(state)

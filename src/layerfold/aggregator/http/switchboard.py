@@ -61,7 +61,7 @@ class Switchboard:
     async def _route_after_a_read(self, call: Call, connection: Connection | None) -> object:
         try:
             await self._promptly(self._host.fresh)
-            routed = self._route(call, connection)
+            routed = self._route(call, connection, has_read=True)
         except Exception as error:
             if connection and call.method in ("PUT", "PATCH"):
                 connection.linger()
@@ -69,7 +69,7 @@ class Switchboard:
         assert routed
         return routed.got if isinstance(routed.got, ComeBack) else await routed.got()
 
-    def _route(self, call: Call, connection: Connection | None) -> Routed | None:
+    def _route(self, call: Call, connection: Connection | None, has_read: bool = False) -> Routed | None:
         token, name = call.token, call.query.get("model", "")
         work: Work
         match call.method, *call.path.split("/"):
@@ -78,7 +78,7 @@ class Switchboard:
             case _ if connection and connection.is_from_plain_port:
                 return None
             case "POST", "", "v1", "check-in":
-                return self._check_in(token, decoded(call.body, CheckIn))
+                return self._check_in(token, decoded(call.body, CheckIn), has_read)
             case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
                 work = (its := self._of_ticket(token)).upload(call, digest, connection)
             case "GET", "", "v1", "updates", digest if digest:
@@ -118,7 +118,7 @@ class Switchboard:
             raise _Unserved(Refusal(Reason.NO_LONGER_KNOWN, "this ticket's model was deleted or lost"))
         return self.models[scope]
 
-    def _check_in(self, token: str, request: CheckIn) -> Routed:
+    def _check_in(self, token: str, request: CheckIn, has_read: bool) -> Routed:
         if not request.models:
             return Routed(self.first.offered("", request).answer(token), self.first.refusals)
         offered, known = {}, {self._host.known(offer.model or model_ids.UNNAMED) for offer in request.models}
@@ -130,8 +130,14 @@ class Switchboard:
                     offer.profile or request.profile, seen, request.masks, request.last_turn, others
                 )
                 offered[scope] = self.models[scope].offered(offer.model, alone)
-        if not offered:
-            refusals = (self._host.refusal(offer.model) for offer in request.models)
-            raise _Unserved(min(refusals, key=lambda refusal: refusal.reason.final))
+        if None in known and not offers.allows_any(token, list(offered.values())):
+            unknown = (
+                one.model
+                for one in request.models
+                if self._host.known(one.model or model_ids.UNNAMED) is None
+            )
+            refusal = min(map(self._host.refusal, unknown), key=lambda one: one.reason.final)
+            if not (offered and has_read and refusal.reason.final):
+                raise _Unserved(refusal)
         got = offers.answer(token, list(offered.values()))
         return Routed(got, self.models[next(iter(offered))].refusals)
