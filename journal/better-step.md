@@ -1,6 +1,7 @@
 # Whitening both sides of a matrix
 
 The default rule keeps 80% of FedAdam's gain at [full size](full-size.md). We wanted its loss in two thirds of the rounds, which is a lead of 0.086 at round 667.
+**We got 78% of the rounds on the stand-in, and a loss on pythia-70m. The aim is missed, and the default is unchanged.**
 Figures are held-out nats a token, of the averaged weights, one run each. Gaps under 0.005 are ties.
 [`learning_variants.py`](experiments/learning_variants.py) and [`step_lab.py`](experiments/step_lab.py) run them.
 
@@ -58,10 +59,13 @@ These have the default recipe's importance and codes, and the product's code.
 |---|---|---|---|---|---|---|---|---|
 | Muon | 4.470 | 4.299 | 4.209 | 4.151 | 4.061 | 4.001 | 3.957 | 3.917 |
 | Whitened from the first step, on Muon's floors | 4.350 | 4.192 | 4.118 | 4.086 | | | | |
-| **From step 51, with a floor of 1.5 anchors** | 4.468 | 4.273 | 4.155 | 4.085 | 3.994 | | | |
+| **From step 51, with a floor of 1.5 anchors** | 4.468 | 4.273 | 4.155 | 4.085 | 3.994 | 3.942 | 3.902 | |
 
 The first lost half of its lead as the floor rose, so we stopped it. Its search had found rates of up to 0.048, at which a step is half as long as some matrices. Noise in a flat direction does its harm slowly, and feedback sees it late.
 So Muon now does the search, which also leaves a model's first 50 rounds as they were. On the quarter model that form leads by 0.064 at round 300. With rates pinned at 1 or 2 anchors it led by 0.010 and 0.053.
+
+Its lead peaked at 0.070 in round 250 and was 0.055 at 500, where we stopped it. Muon needs 642 rounds for that loss. We tuned no floor at this size.
+Some of the lead may be the floor's alone: on the quarter model, [rates held at their anchors](ablations.md) give Muon 0.020.
 
 A block's step takes 0.17 core-s against 0.055, which is 2.8 more for the model, shared among the aggregators' threads. At width 512 it is 1.0 against 0.3. The state grows by 7.7 bytes a weight. We did not time a whole close past step 50.
 
@@ -83,7 +87,7 @@ The rest is a guess. The stand-in must learn new languages with blocks that are 
 
 | Width 16, the gain of | Muon | Shampoo |
 |---|---|---|
-| 5,000 phones by round 600 | 0.800 | 0.812 |
+| 5,000 phones by round 600 | 0.799 | 0.812 |
 | 1,280 phones by round 200 | 0.585 | 0.595 |
 | Those under [limited reach](ablations.md) * | 0.665 | 0.665 |
 | The others, when a maker pushes against the trace, and along it * | 100%, 89% | 99%, 92% |

@@ -84,7 +84,7 @@ Alone it leads by 0.01, which is 5% of the rounds, and needs no state. That is u
 
 ## What to try next, in order
 
-1. Tune the full FedAdam at 0.001 and 0.004. Until then no share of its gain is final.
+1. Finish FedAdam at 0.004, which reached 4.274 and 4.116 at rounds 100 and 150. So 80% probably flatters us. At a quarter of the width, 0.003, 0.006 and 0.012 ended at 3.892, 3.810 and 3.778.
 2. Whole runs with a slope of 2 or 0, with and without balancing. The coverage is the one lever whose lead grew.
 3. The norms' gains. In block 0 they moved under 0.05, against FedAdam's 0.8, since a vector's step is a quarter of a small rate.
 4. Weight decay on the top blocks, whose small matrices grow fifteen times, and a longer average.

@@ -13,7 +13,7 @@ _EARLIER_DEFAULTS = {"first_clip": 1, "reach_power": 4, "coverage_slope": 2}
 
 
 class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # Shampoo saves the stand-in a quarter of its rounds. It is off because it lost on pythia-70m. Try it on a
+    # Shampoo saves the stand-in a fifth of its rounds. It is off because it lost on pythia-70m. Try it on a
     # model with much to learn, from 1,000 phones a round (journal/better-step.md).
     optimiser: Literal["mean", "momentum", "adam", "muon", "shampoo"] = "muon"
     """`mean` adds `rate` times the weighted mean, so `recipe.rate` sets the size of its step. With the
