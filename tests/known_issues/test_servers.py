@@ -1,12 +1,23 @@
 """Bugs of the aggregators that are still open."""
 
+import asyncio
+import contextlib
+
+import aiohttp
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks import soak
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.operator import rekey
+from layerfold.protocol import keyring, model_ids, receipts
+from layerfold.sim import shapes
+from layerfold.storage import connect
 from tests.kit.arrivals import SMALL
+from tests.kit.several import play
 from tests.kit.wire import share_held_by_stalled_readers
+from tests.trust.callers import call
 
 
 def known(reason):
@@ -34,3 +45,39 @@ async def test_readers_that_stall_in_turn_after_megabytes_leave_others_a_tenth_o
 @pytest.mark.xfail(run=False, reason="the C heap grows: `python benchmarks/soak.py --rounds 1500`")
 async def test_an_aggregators_memory_levels_off(tmp_path):
     assert soak.kb_per_round(await soak.soak(tmp_path, 1500))["aggregator"] < 1
+
+
+@known("`settings` knows nothing of the aggregators' memory")
+async def test_an_aggregator_can_restart_under_any_settings_that_were_taken(cli, start_cluster):
+    cluster = await start_cluster(
+        checkpoint=shapes.filled(shapes.of_sizes([800_000] * 8), 0),
+        makers=[f"maker-{number}" for number in range(40)],
+        holders=3,
+        aggregator_settings={"memory_gb": 1},
+    )
+    cli.use(cluster)
+    await cli.run("settings", "--set", "masks.bits=12", "--set", "goal=1000")
+    await cli.text("end-round")
+    await cluster.aggregators[0].stop()
+    await cluster.aggregators[0].start()
+    status, said = 0, ""
+    async with asyncio.timeout(120):
+        while status != 200 and "memory_gb" not in str(said):
+            await asyncio.sleep(0.1)
+            with contextlib.suppress(aiohttp.ClientError):
+                status, said = await call(cluster.urls[0] + "/readyz", "GET", "")
+    assert status == 200, said
+
+
+@known("a new keyring has the last rounds only of the models that are left")
+async def test_a_new_keyring_vouches_for_a_deleted_models_receipts(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    cluster = await start_cluster()
+    de = await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    receipt, *_ = await play(cluster, "de")
+    await cluster.delete_model(de.model)
+    async with connect(cluster.storage_urls) as storage:
+        ring = await rekey.endorse(storage.ledger, Ed25519PrivateKey.generate(), "", new_keys=True)
+    key = ring.receipt_key(receipt.round, model_ids.scope_of(de.model))
+    assert keyring.is_signed(key, receipt.signature, receipts.statement(receipt).encode())
