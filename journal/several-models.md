@@ -59,3 +59,17 @@ Links are measured as before, and a full one still takes a model that holds less
 Our first rule, "under the mean of what is open", has no bound: of two flooded models one is always under it.
 
 Memory goes in proportion to each model's least need. An even split would starve one large model beside 31 tiny ones. Older models reserve it first, so one that does not fit stays out and the process stays within `memory_gb`.
+
+## At full size
+
+One run each, alone on 32 cores, with 4 aggregators and 3 storage nodes. A first try, with both side by side, a faster pace and waves, overloaded the machine and gave no figure.
+
+| 200,000 phones | Result |
+|---|---|
+| One model | Verified in 540 s, for 1,437 core-seconds, with a p99 of 2.3 s. |
+| 32 models | On pace, at about 1.6 times the cores, until the kill. **It then never recovered:** 135,226 receipts in 650 s, 154 fences, and storage nodes at 5 cores in place of 0.3. |
+
+Reading a log that is in pieces also listed the whole folder, which takes 10 ms with 15,000 files. The kill started 32 replays. We take it that those starved the commits, whose incarnations retired and needed replays in turn.
+A node now keeps an index of that folder.
+
+Beside a flooded model of the Tallow shape (`benchmarks/flooded_model.py`), a small one's round took 82 s against 80 alone, with a p99 of 1.5 s against 1.6.

@@ -87,8 +87,8 @@ class Disk:
         self._room_lock = threading.Lock()
         self._pinned: dict[str, int] = {}
         """A descriptor of each folder that `prepare` made sure of, so that no other can get its inode."""
-        self._files_of_sums: dict[str, list[str]] = {}
-        """As this process wrote them. With many models, listing them for each deletion is too dear."""
+        self._files_of_sums, self._index_lock = dict[str, frozenset[str]](), threading.Lock()
+        """With many models, listing the folder for each read or deletion would take the whole node."""
         self.set_aside: set[str] = set()
         """Blobs that failed their last check. Each stays until a sound copy replaces it, or it is garbage.
 
@@ -101,6 +101,8 @@ class Disk:
             if not os.path.isdir(folder):
                 os.makedirs(folder)
             self._pinned[folder] = os.open(folder, os.O_RDONLY)
+        for name in self.names(None):
+            self._index(name, is_here=True)
         for name in os.listdir(self._incoming):
             with contextlib.suppress(OSError):  # It costs only its space, and `probe` shows a bad disk.
                 os.unlink(f"{self._incoming}/{name}")
@@ -151,7 +153,7 @@ class Disk:
                 os.rename(temporary, f"{folder}/{name}")
                 self.set_aside.discard(name)
                 if folder == self._sums:
-                    self._files_of_sums.setdefault(pieces.blob_of(name), []).append(name)
+                    self._index(name, is_here=True)
         except BaseException:
             for temporary in temporaries:
                 _remove(temporary)
@@ -176,7 +178,9 @@ class Disk:
 
     def stored(self, blobs: Collection[str]) -> list[str]:
         """The names of the files that hold these blobs or their pieces."""
-        wanted, found = set(blobs), []
+        known = {blob: files for blob in blobs if (files := self._files_of_sums.get(blob))}
+        found = [name for files in known.values() for name in files if os.path.lexists(self._path(name))]
+        wanted = set(blobs).difference(map(pieces.blob_of, found))
         for folder in set(map(self._folder_of, wanted)):
             found += [name for name in _listing(folder) if pieces.blob_of(name) in wanted]
         return found
@@ -233,9 +237,7 @@ class Disk:
         return name.endswith(hasher.hexdigest())
 
     def delete(self, blobs: Collection[str]) -> None:
-        """A piece that an earlier process wrote may be left for the sweep."""
-        known = {blob: files for blob in blobs if (files := self._files_of_sums.get(blob))}
-        self.delete_files(set(self.stored(set(blobs) - known.keys())).union(*known.values()))
+        self.delete_files(self.stored(blobs))
 
     def delete_files(self, stored: Iterable[str]) -> None:
         """One who is still reading a sum may get other bytes, which the hash in its name gives away."""
@@ -253,7 +255,7 @@ class Disk:
                 if error.errno not in (errno.ENOENT, *_DAMAGE):
                     raise
             self.set_aside.discard(name)
-            self._files_of_sums.pop(pieces.blob_of(name), None)
+            self._index(name, is_here=False)
         self.drop_old_spares()
 
     def drop_old_spares(self) -> None:
@@ -301,6 +303,14 @@ class Disk:
         finally:
             with self._room_lock:
                 self._promised_bytes -= size_bytes
+
+    def _index(self, name: str, is_here: bool) -> None:
+        with self._index_lock:
+            files = self._files_of_sums.get(blob := pieces.blob_of(name), frozenset())
+            if files := files | {name} if is_here else files - {name}:
+                self._files_of_sums[blob] = files
+            else:
+                self._files_of_sums.pop(blob, None)
 
     def _temporary(self) -> str:
         return f"{self._incoming}/{secrets.token_hex(8)}"
