@@ -70,6 +70,8 @@ One run each, alone on 32 cores, with 4 aggregators and 3 storage nodes. A first
 | 32 models | On pace, at about 1.6 times the cores, until the kill. **It then never recovered:** 135,226 receipts in 650 s, 154 fences, and storage nodes at 5 cores in place of 0.3. |
 
 Reading a log that is in pieces also listed the whole folder, which takes 10 ms with 15,000 files. The kill started 32 replays. We take it that those starved the commits, whose incarnations retired and needed replays in turn.
-A node now keeps an index of that folder.
+In a second such run, 83% and 90% of a node's samples were in that listing. So the fix above, which covered deletions and sweeps, had missed reads.
+
+A node now keeps an index of that folder. With only that change, the 32 models verified 200,329 updates in 596 s, and the worst p99 was 2.76 s. They cost 2,156 core-seconds, or **1.50 times** one model, on another machine of the same kind. The aim of 1.3 is missed.
 
 Beside a flooded model of the Tallow shape (`benchmarks/flooded_model.py`), a small one's round took 82 s against 80 alone, with a p99 of 1.5 s against 1.6.
