@@ -44,12 +44,17 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     scratch_dir: str | None = None
     """For slow and cut uploads. The default is the system's temporary folder."""
     files_url: Annotated[str, Meta(pattern=r"^(https?://[^/?#\s]|/)[^?#\s]*$")] = OWN_FILES
-    """Where phones download from: a CDN's address, or this server's."""
+    """Where phones download from: a CDN's address, or this server's. Phones fall back to the aggregators only
+    for a manifest. Behind a CDN each round sends a few phones first, and the first round after a start grows
+    from a ninth of the goal. So name any cache here, or the first round that overloads it is spoiled."""
     sealed_url: Annotated[str, Meta(pattern=r"^$|^https?://[^/?#\s][^?#\s]*$")] = ""
-    """Where phones first try for [sealed files](docs/operations.md#sealed-files): a CDN, or
-    `plain_listen`."""
+    """Where phones first try for [sealed files](docs/operations.md#sealed-files): a CDN, or `plain_listen`.
+    Only the latest two versions and those released or compared are sealed, which takes as much memory again
+    as the files that are served. After any failure a phone goes to `files_url`, as phones of 0.4.0 always
+    do."""
     cdn_file_mb: Positive = 450
-    """The largest file that the CDN caches. Phones fetch larger ones in parts."""
+    """The largest file that the CDN caches. Phones fetch larger ones in parts, though apps of 0.4.0 split no
+    single layer or frozen file."""
     plain_listen: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
     """HOST:PORT that serves those files without TLS, and nothing else. That takes most of the cost out of
     downloads, a round's largest part. It is off because Android and iOS refuse cleartext unless the app makes
@@ -79,8 +84,9 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     and up to 6 s once no aggregator has had a request for 90 s. A scrape with a token is one. An invitation,
     `latest` and `release` wait for a read."""
     bookkeepers: Positive = 3
-    """How many aggregators [read every commit](docs/architecture.md#following-the-ledger). Each holds the
-    round's receipts in memory. Give all the same value."""
+    """How many aggregators read every commit and hold the round's receipts in memory. The others take the
+    counts from the leader, up to about 4 s late, so that the ledger's load does not grow with the square of
+    the aggregators (journal/bookkeepers.md). Give all the same value."""
     fence_after_s: Period = 2.5
     """An aggregator that is silent this long, or half a second more, is fenced. Until then its phones cannot
     be counted elsewhere. In an idle cluster it may take 20 s, or this long from the next request."""
@@ -103,7 +109,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Uploads in progress at once."""
     memory_gb: Annotated[float, Meta(ge=0, le=100_000)] = 0
     """[All of its memory](docs/operations.md#memory). Give all the same value, and set it if the host runs
-    other servers. The default is four fifths of the machine's, container's or unit's."""
+    other servers. The default is four fifths of the machine's, container's or unit's. With less, commits are
+    smaller, a close takes fewer layers at once, and files that the round does not train from may wait.
+    Outside the bound are up to 320 KiB a connection, and the sums of a second aggregator that dies in one
+    close. `layerfold_memory_overflow_bytes` rises when it needs more than it had planned."""
     memory_mb: Positive = 1440
     """The most of that for transfers, besides one update that is too large for it. When it runs short, the
     slowest uploads go to files."""

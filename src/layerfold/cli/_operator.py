@@ -24,7 +24,9 @@ _PUBLISH_PATIENCE_S = 120.0
 KeyOption = Annotated[
     Path | None, typer.Option(help="The private key. Default: the one that the operator's settings name.")
 ]
-SettingsOption = Annotated[Path | None, typer.Option("--settings", help="A TOML file of round settings.")]
+SettingsOption = Annotated[
+    Path | None, typer.Option("--settings", help="A TOML file of round settings. --set wins over it.")
+]
 SetOption = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="NAME=VALUE", help="A round setting, such as learning.rate=0.5."),

@@ -11,11 +11,17 @@ ConfigOption = Annotated[
         "--config",
         "-c",
         envvar="LAYERFOLD_CONFIG",
-        help="The operator's settings file. Default: operator.toml, then .layerfold/operator.toml.",
+        help="The operator's settings file. Default: the one that LAYERFOLD_CONFIG names, "
+        "then operator.toml, then .layerfold/operator.toml.",
     ),
 ]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
-YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Go ahead without asking, as a script must.")]
+YesOption = Annotated[
+    bool,
+    typer.Option(
+        "--yes", "-y", help="Go ahead without asking. With no terminal, a question fails and changes nothing."
+    ),
+]
 NameOption = Annotated[
     str | None, typer.Option("--name", metavar="MODEL", help="Which model, if the cluster has several.")
 ]

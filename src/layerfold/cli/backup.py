@@ -32,7 +32,13 @@ def backup(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Copy the kept versions, receipts, settings and signing keys, while rounds run."""
+    """Copy the kept versions, receipts, settings and signing keys, while rounds run.
+
+    It also takes the scores, the latest optimiser state and the makers' public keys, but not the open round.
+    A folder takes one cluster, and one `backup` at a time. Earlier backups in it still restore.
+    It deletes only receipts that the retention has ended, and never those that a restore left behind.
+    If storage has lost a file of a model other than the first, it saves the other models and fails.
+    """
     from layerfold.operator.backup import back_up
 
     summary = with_storage(load(config), lambda ledger, blobs: back_up(ledger, blobs, folder, versions))
@@ -51,7 +57,13 @@ def restore(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Fill an empty cluster from a backup. Its latest weights return under a new, higher number."""
+    """Fill an empty cluster from a backup. Its latest weights return under a new, higher number.
+
+    It verifies the backup first, and can be run again if it is cut short.
+    From a folder it takes the highest version. The operator's key becomes the one in your settings.
+    The new number is the Unix time in milliseconds.
+    A clock behind the backup or an earlier restore is refused.
+    """
     from layerfold.operator.backup import Backup
     from layerfold.operator.restore import restore as restore_into
     from layerfold.operator.restore import restored_settings

@@ -43,6 +43,9 @@ def certs(
     """Make certificates, keys and settings for a list of hosts, one folder a host.
 
     Run it again to add hosts, and at least once a year: it renews each certificate that is over a month old.
+
+    It keeps your settings, but drops the comments of a file that it changes.
+    When an aggregator's host gets another role, its keys go to set-aside/.
     """
     from layerfold.operator import deployment
 

@@ -37,7 +37,7 @@ def register(app: typer.Typer) -> None:
 def pause(name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """Stop inviting phones and closing rounds. Phones that hold a ticket can still upload.
 
-    Without --name it pauses every model.
+    The deadline stands still until `resume`. Without --name it pauses every model.
     """
 
     async def work(client: "OperatorClient") -> str:
@@ -139,7 +139,11 @@ def settings(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the next round's settings as TOML, after changing those given. The open round keeps its own."""
+    """Show the next round's settings as TOML, after changing those given. The open round keeps its own.
+
+    A bad name or value changes nothing, and nor does an ambiguous number such as 5.000 or 1,500.
+    Like `init`, it asks first if learning.rate would be over 10, under any optimiser but `mean`.
+    """
     import msgspec
     import tomli_w
 

@@ -21,7 +21,10 @@ def demo(
         bool, typer.Option("--masked", help="Mask every update, with nine key holders. The model is tiny.")
     ] = False,
 ) -> None:
-    """Train a model on a local cluster, kill a server mid-round, and check that nothing was lost."""
+    """Train a model on a local cluster, kill a server mid-round, and check that nothing was lost.
+
+    It fails unless the loss fell, a late update was refused and every total can be recomputed.
+    """
     require_torch("demo")
     from layerfold.sim.demo.run import SCRIPTS, run
 

@@ -26,8 +26,9 @@ def export(
     precision: Annotated[
         Literal["exact", "original", "int8"],
         typer.Option(
-            help="`original` rounds trained weights to the types that the model came in. "
-            "`int8` writes those that phones decode from a release in 8 bits."
+            help="`original` rounds trained weights to the types that the model came in, "
+            "which loses any change below about 0.2% of a bfloat16 weight. "
+            "`int8` writes, in float32, those that phones decode from a release in 8 bits."
         ),
     ] = "exact",
     without_ledger: Annotated[
@@ -42,7 +43,14 @@ def export(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a version as a Hugging Face folder."""
+    """Write a version as a Hugging Face folder.
+
+    The folder appears whole or not at all, and is synced to the disk.
+    An empty folder that cannot be replaced, such as a mount point, is filled instead, the weights last.
+
+    Without the ledger, read a majority of the nodes: one may lack versions, or have only pieces of them.
+    A version from the last few seconds may not be marked on the disks. The one before it is then written.
+    """
     from msgspec.structs import replace
 
     from layerfold import storage

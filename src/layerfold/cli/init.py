@@ -51,17 +51,29 @@ def init(
     ] = None,
     layers: Annotated[
         list[str] | None,
-        typer.Option(metavar="PATTERN", help="Such as 'transformer.h.{n}'. Repeat it from input to output."),
+        typer.Option(
+            metavar="PATTERN",
+            help="Such as 'transformer.h.{n}': a layer for each number, or one layer if there is no {n}. "
+            "Repeat it from input to output.",
+        ),
     ] = None,
     head: Annotated[list[str] | None, typer.Option(metavar="PATTERN", help="The output head.")] = None,
-    freeze: Annotated[list[str] | None, typer.Option(metavar="PATTERN", help="Never train these.")] = None,
+    freeze: Annotated[
+        list[str] | None,
+        typer.Option(metavar="PATTERN", help="Never train these. It wins over --layers and --head."),
+    ] = None,
     tie: Annotated[
-        list[str] | None, typer.Option(metavar="ALIAS=NAME", help="A second name for a tensor.")
+        list[str] | None,
+        typer.Option(
+            metavar="ALIAS=NAME",
+            help="A second name for a tensor. If the file has both, they must be equal. Ties may chain.",
+        ),
     ] = None,
     file: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="GLOB", help="Another file of the model's folder, which phones can then download."
+            metavar="GLOB",
+            help="Another file of the model's folder for phones to download, but never weights.",
         ),
     ] = None,
     makers: Annotated[
@@ -77,7 +89,17 @@ def init(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Load a model as version 0, and open its first round. With --name, add it to a running cluster."""
+    """Load a model as version 0, and open its first round. With --name, add it to a running cluster.
+
+    A PATTERN matches a tensor's name from its start up to a dot. `*` is any text, and `{n}` a number.
+    A pattern that matches nothing is an error.
+
+    With PyTorch and transformers, it runs a causal model for a few seconds to see what 6 bits would harm.
+    Phones get the worst matrices as bfloat16: up to 3% of the blocks' values, and 4.4% more bytes.
+    That check covers whole models whose blocks hold 10 million to a billion values.
+    It takes 4 bytes of memory a value, with at most 65,536 tokens of the vocabulary.
+    If it cannot run, `init` says so and goes on.
+    """
     from msgspec.structs import replace
 
     from layerfold.holder.link import require_safe

@@ -44,7 +44,7 @@ def register(app: typer.Typer) -> None:
 
 
 def generate(path: Path, as_json: JsonOption = False) -> None:
-    """Write a private key to PATH, and its public key to PATH.pub."""
+    """Write an Ed25519 private key to PATH, and its public key to PATH.pub, as PEM. It overwrites no key."""
     from layerfold.support import files
     from layerfold.trust import keys
 
@@ -61,7 +61,10 @@ def generate(path: Path, as_json: JsonOption = False) -> None:
 
 
 def adopt(config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Make the settings' operator_key the only operator key. This needs storage, not the old key."""
+    """Make the settings' operator_key the only operator key. This needs storage, not the old key.
+
+    That ends all operators', viewers' and scorers' tokens.
+    """
     from layerfold.operator import catalogue
     from layerfold.trust import keys
 
@@ -82,7 +85,10 @@ def endorse(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Have the root key vouch for the cluster's signing key and certificate authority, as they are."""
+    """Have the root key vouch for the cluster's signing key and certificate authority, as they are.
+
+    Keep the files ROOT_KEY.number and ROOT_KEY.clusters with the key.
+    """
     _endorse(root, cluster, config, as_json, new_keys=False, new_root=new_root, never_leaked=never_leaked)
 
 
@@ -198,7 +204,10 @@ def token(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Sign a token and print it. A viewer may read the status, and a scorer may also record scores."""
+    """Sign a token and print it. A viewer may read the status, and a scorer may also record scores.
+
+    A shipper may change its maker's channel, and an operator may use every operator's route.
+    """
     from layerfold.protocol import model_ids, tokens
     from layerfold.trust import keys
 

@@ -40,7 +40,10 @@ def list_makers(config: ConfigOption = None, as_json: JsonOption = False) -> Non
 
 
 def add(maker: str, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Trust a key beside any that the maker has. The first key makes it a maker."""
+    """Trust a key beside any that the maker has. The first key makes it a maker.
+
+    It works before `init` too. Two makers' names may not differ only in case.
+    """
     from layerfold.trust import keys
 
     name, public = keys.check_name("a maker", maker), keys.load_public_key(public_key)
@@ -72,7 +75,10 @@ def rotate(
 
 
 def revoke(maker: str, key_id: str, config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """Stop trusting a key. Updates that were counted stay counted."""
+    """Stop trusting a key. Updates that were counted stay counted.
+
+    Its tokens are refused at once, and its phones' tickets within three times `poll_s`.
+    """
 
     async def work(client: Makers) -> Listing:
         if key_id not in (known := await _key_ids(client, maker)):

@@ -62,7 +62,11 @@ def delete(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Delete a model for good, with its versions and receipts. What it spent of privacy stays counted."""
+    """Delete a model for good, with its versions and receipts. What it spent of privacy stays counted.
+
+    The first model cannot be deleted.
+    A name that is used again begins with what it spent before, and makers that held its channel still do.
+    """
     from layerfold.operator import catalogue, models
     from layerfold.protocol import channels, records
 
@@ -100,7 +104,12 @@ def adopt(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Publish another model's weights under this one's next number, and train on from them."""
+    """Publish another model's weights under this one's next number, and train on from them.
+
+    It ends the open round as `revert` does. The models need equal layouts, configurations and tokenizers.
+    The version is copied through this machine, which must reach the storage nodes.
+    `compare` needs the same for another model's version.
+    """
     from layerfold.operator import copies, score_report
     from layerfold.privacy import across_models
     from layerfold.protocol.privacy import shown

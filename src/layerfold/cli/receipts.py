@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.protocol.messages import Receipt
 
-MakerOption = Annotated[str, typer.Option()]
+MakerOption = Annotated[str, typer.Option(help="The maker's name.")]
 ServerOption = Annotated[
     list[str] | None, typer.Option(metavar="URL", help="An aggregator. Default: the operator's settings.")
 ]
@@ -71,7 +71,11 @@ def check_receipts(
     root_key: Annotated[str, typer.Option(help="The cluster's root public key: a PEM file, or in hex.")],
     as_json: JsonOption = False,
 ) -> None:
-    """Check offline that each receipt that a maker's phones were given is in the published round's record."""
+    """Check offline that each receipt that a maker's phones were given is in the published round's record.
+
+    A receipt that was kept without its signature passes if the record has it.
+    It exits with 1 if any receipt fails, or may have lost its part of a total with a disk.
+    """
     import msgspec
 
     from layerfold.protocol import formats, keyring, receipts
@@ -163,7 +167,7 @@ def figures(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show one maker's own phones and scores in recent rounds. This needs that maker's private key."""
+    """Show one maker's own phones and scores in the last ten rounds. This needs that maker's private key."""
     from layerfold.operator import score_report
     from layerfold.operator.tables import table
 

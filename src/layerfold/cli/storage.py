@@ -14,7 +14,9 @@ if TYPE_CHECKING:
 
 Name = Annotated[str, typer.Argument(help="The node's name.")]
 Url = Annotated[str, typer.Argument(help="Where the new node is already running.")]
-Patience = Annotated[float, typer.Option("--wait", min=0, help="Seconds to wait for the nodes to refill.")]
+Patience = Annotated[
+    float, typer.Option("--wait", min=0, help="Seconds to wait for the nodes to refill, to within 10 s.")
+]
 
 nodes = typer.Typer(
     help="List, add, replace and retire storage nodes and ledger nodes.", no_args_is_help=True
@@ -74,7 +76,12 @@ def list_nodes(config: ConfigOption = None, json: JsonOption = False) -> None:
 def add(
     name: Name, url: Url, wait: Patience = 600, config: ConfigOption = None, json: JsonOption = False
 ) -> None:
-    """Add a running node, and wait until it has refilled."""
+    """Add a running node, and wait until it has refilled.
+
+    Its own settings say whether it is a ledger node. Nothing changes if it cannot find the cluster.
+    To grow a cluster of one node, leave new nodes out of the operator's `storage` until they are added.
+    A cluster on SQLite cannot grow, so back it up and restore it into one with etcd.
+    """
     from layerfold.storage import membership
 
     _show_after(lambda cluster: membership.add(cluster, name, url, wait), config, json)
@@ -89,7 +96,12 @@ def replace(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Swap a node for one at another address. A new disk at the same address needs no command."""
+    """Swap a node for one at another address. A new disk at the same address needs no command.
+
+    An old node that works leaves last, unless it holds the ledger with under 128 MiB free.
+    If the name stays, the old node restarts as NAME.leaving, so the others must be a majority or all up.
+    If it is the only node, it needs 128 MiB free, and the new one's `nodes` must list it as "NAME.leaving".
+    """
     from layerfold.storage import membership
 
     _show_after(lambda cluster: membership.replace(cluster, old, name, url, wait), config, json)
@@ -97,7 +109,11 @@ def replace(
 
 @nodes.command()
 def retire(name: Name, wait: Patience = 600, config: ConfigOption = None, json: JsonOption = False) -> None:
-    """Take a node out. When this returns, it can be stopped and its disk erased."""
+    """Take a node out. When this returns, it can be stopped and its disk erased.
+
+    The node may be dead, but this fails if it is silent while some blob is on no other node.
+    Every kept version is hashed first, so a long history needs a longer --wait.
+    """
     from layerfold.storage import membership
 
     _show_after(lambda cluster: membership.retire(cluster, name, wait), config, json)
@@ -115,6 +131,12 @@ def move_ledger(
     """Move the ledger off the storage nodes, to machines of its own, while rounds run.
 
     Name four machines, and `nodes add` the fifth. With over six storage nodes, retire the rest meanwhile.
+
+    Both kinds of node vote on the way, so a move is refused unless a minority of each can safely be lost.
+    From one storage node, name 1 or 2 machines. From two, name 2 to 4, and from three, 3 or 4.
+    From four storage nodes, name 3 to 6 machines. From five or six, name 4.
+    At a few steps such a loss stops rounds until `declare-lost`, but never from 2 or 4 nodes to 4 machines.
+    Nodes that you retired for the move should keep running, and be added again after it.
     """
     from layerfold.storage import membership
 
@@ -130,6 +152,7 @@ def declare_lost(
 ) -> None:
     """Let waiting nodes start without these. Anything that only they held is lost.
 
+    Nothing is lost if at least half of the disks are sound.
     It waits for the ledger to start, and can be run again.
     """
     from layerfold.cli._operator import load

@@ -25,7 +25,15 @@ def end_round(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Close a round with what it has, under the quorum that it opened with. Layers below it carry over."""
+    """Close a round with what it has, under the quorum that it opened with. Layers below it carry over.
+
+    It works while rounds are paused.
+    It gives up stored updates only if every storage node answers and too few sound pieces are left.
+    That takes the loss of more than a minority of disks. It then prints the receipts that are not honoured.
+
+    A layer or a learning state whose step fails carries over, or starts afresh if it cannot be read.
+    The manifest lists it in `round.failed`.
+    """
 
     async def work(client: "OperatorClient") -> tuple["Manifest", list["Unhonoured"]]:
         ending = number or (await client.version()).version + 1

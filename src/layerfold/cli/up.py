@@ -38,7 +38,11 @@ def up(
     tls: Annotated[bool | None, typer.Option(help="Use TLS everywhere, with a CA of its own.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Run a whole cluster on this machine until Ctrl-C. Run it again to carry on from the same disks."""
+    """Run a whole cluster on this machine until Ctrl-C. Run it again to carry on from the same disks.
+
+    It makes keys for an operator and nine makers. Delete its directory to start afresh.
+    In Python, `layerfold.local.LocalCluster` does the same.
+    """
     from layerfold.local import LocalCluster
 
     replicated = (storage_nodes or 0) > 1 or bool(ledger_nodes)

@@ -61,14 +61,24 @@ def release(
     ] = None,
     share: Annotated[str | None, typer.Option(help="Only to this share of phones: 5% or 0.05.")] = None,
     precision: Annotated[
-        Literal["average", "int8"], typer.Option(help="`average` is float32. `int8` has 27% of its bytes.")
+        Literal["average", "int8"],
+        typer.Option(help="`average` is float32. `int8` has 27% of its bytes. Apps of 0.4.0 get float32."),
     ] = "average",
     yes: YesOption = False,
     name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show or set the version that phones should use. Training carries on from the latest."""
+    """Show or set the version that phones should use. Training carries on from the latest.
+
+    With --maker or --share it is a trial, which needs a release of another version under it.
+    A new trial or release replaces the trial. A larger share keeps the same phones, and adds more.
+    Every change raises the release's number. With no version, it lists the last 20 changes.
+
+    It asks first if a maker's last comparison of these weights found them worse, or cannot be read.
+    Results last as long as the weights, under any number and in backups too.
+    Releasing the trial's version to everyone also asks as `promote` does.
+    """
     if version is None and (makers or share or precision != "average"):
         raise LayerfoldError("--maker, --share and --precision need a version to release")
     fraction = 1.0 if share is None else fraction_of(share)
@@ -100,7 +110,10 @@ def fraction_of(share: str) -> float:
 def promote(
     yes: YesOption = False, name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False
 ) -> None:
-    """Release the version that is on trial to every phone."""
+    """Release the version that is on trial to every phone.
+
+    It asks first as `release` does, or if the last comparison with the release is unfinished or unclear.
+    """
     model = OneModel(config, name, is_changed=True)
     shipping = model.ask(lambda client: client.shipping())
     if shipping.trial:
@@ -109,7 +122,10 @@ def promote(
 
 
 def rollback(name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False) -> None:
-    """End the trial, or if there is none, go back to the release before this one."""
+    """End the trial, or if there is none, go back to the release before this one.
+
+    It can go back through the last 20 released versions, but not past a restore or a rescue.
+    """
     model = OneModel(config, name, is_changed=True)
     _show_shipping(model, as_json, model.ask(lambda client: client.roll_back()))
 
@@ -117,7 +133,7 @@ def rollback(name: NameOption = None, config: ConfigOption = None, as_json: Json
 def pin(
     version: Version, name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False
 ) -> None:
-    """Keep a version's weights, whatever the retention."""
+    """Keep a version's weights, whatever the retention. At most 100 can be pinned."""
     model = OneModel(config, name, is_changed=True)
     _show_shipping(model, as_json, model.ask(lambda client: client.pin(version)))
 
@@ -129,7 +145,7 @@ def unpin(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Leave a pinned version to the retention again."""
+    """Leave a pinned version to the retention again. It asks first if that deletes anything."""
     model = OneModel(config, name, is_changed=True)
     if version not in model.ask(lambda client: client.shipping()).pins:
         raise LayerfoldError(f"version {version} is not pinned")
@@ -168,7 +184,12 @@ def revert(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Train on from an older version, whose weights are published again under the next number."""
+    """Train on from an older version, whose weights are published again under the next number.
+
+    It asks first, since it ends the open round, even a paused one.
+    That round's updates keep their receipts, and are counted but not applied.
+    Clips, prices and rates go back to that version's, and the optimiser starts afresh.
+    """
     model = OneModel(config, name, is_changed=True)
     model.ask(lambda client: client.version(version))
     confirm(
@@ -193,7 +214,11 @@ def retention(
         str | None, typer.Option(metavar="N|all", help="How many of the newest versions keep their weights.")
     ] = None,
     thin: Annotated[
-        bool | None, typer.Option(help="Before those, also keep every second version, then every fourth...")
+        bool | None,
+        typer.Option(
+            help="Also keep the newest N multiples of 2, of 4, of 8 and so on. "
+            "At N = 100 that is about 550 of a year's 52,560 versions."
+        ),
     ] = None,
     receipt_days: Annotated[
         str | None, typer.Option(metavar="DAYS", help="How long receipts can be looked up.")
@@ -203,7 +228,12 @@ def retention(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show or change what is kept. What falls outside it is deleted for good."""
+    """Show or change what is kept. What falls outside it is deleted for good.
+
+    It asks first if anything would be deleted, which then takes seconds.
+    It spares pinned versions, and those that `release` lists or `rollback` can return to, in any channel.
+    Only the two newest versions keep the optimiser's state.
+    """
     from layerfold.operator import shipping_report
     from layerfold.protocol.settings import Retention
     from layerfold.support.config import convert

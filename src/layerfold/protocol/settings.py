@@ -28,7 +28,9 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     quorum_wait_s: Seconds = 60.0
     """How much longer a round that could close waits for layers below Q."""
     invite_s: Seconds = 360.0
-    """Invitations are spread over this time. 0 invites the whole cohort at once."""
+    """Invitations are spread over this time, or less if the last round's phones were slow. 0 invites the
+    whole cohort at once. Uploads are then taken as they come and downloads never give way, however long
+    receipts take."""
     phone_s: Seconds = 180.0
     """How long nearly all phones need from invitation to receipt."""
     return_rate: Share = 0.85
@@ -36,8 +38,9 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     max_layers: Count = 8
     """The most layers in one update."""
     max_maker_share: Share = 0.5
-    """The most that one maker may have of the invitations and the goal, [with
-    exceptions](docs/architecture.md#admission), and of the weight in a layer's step."""
+    """The most that one maker may have of the invitations and the goal, and of the weight in a layer's step.
+    Its places are never fewer than Q, or than an even share among the makers with a phone counted in this
+    round. The limit on places is lifted while a round is due with no layer at Q."""
     fleet: Annotated[int, Meta(ge=0, le=10**10)] = 0
     """About how many phones are enrolled. Off loopback a [privacy budget](docs/privacy.md) needs it. 0 if
     nobody has said."""

@@ -74,6 +74,8 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """Allows etcd 3.6 and later. It is for a cluster that already runs one, since its data cannot go back."""
     start_without_silent_s: Annotated[float, Meta(gt=0)] | None = None
     """After this long, a majority that is back from a full stop starts without the silent nodes.
+    Each node then notes every second how far the others have come, in `reached.json`. They still wait, and
+    say why, if one that answers is empty or has less than it had, or if too few have what a silent one had.
 
     Off, since an old disk that no survivor can recognise would then lose writes. Turn it on where no disk is
     ever put back from a copy while a node is silent. See journal/start-without-silent.md, and
@@ -87,7 +89,8 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     scrub_mb_per_s: Annotated[float, Meta(gt=0)] = 10.0
     """How fast every blob is hashed again."""
     scrub_interval_s: Annotated[float, Meta(gt=0)] = 6 * 3600.0
-    """How often every blob is hashed again."""
+    """How often a node hashes every blob again, looks for every file that the ledger needs, reads etcd's log,
+    and compares its whole ledger with the others'."""
 
     @property
     def map(self) -> StorageMap:
