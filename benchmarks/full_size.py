@@ -1,6 +1,6 @@
 """The stand-in with 1,024 phones for 1,000 rounds, under the default recipe and beside full-model FedAdam.
 
-    python benchmarks/full_size.py STATES --train ours   # or shampoo, fedadam_0.002, and so on
+    python benchmarks/full_size.py STATES --train ours   # or fedadam_0.002, and so on
     python benchmarks/full_size.py STATES
 
 A run keeps its state in the folder STATES every three minutes, so stop it at any time and repeat the command.
@@ -33,8 +33,7 @@ SETTLED, LAST = 300, 200
 _SIZE = {"text": "large", "rounds": 1000, "threads": 4, "score_every": 50, "scored_windows": 512}
 EQUAL_UPLOADS = 164
 """Full-model phones that send as many layers as 1,024 do that choose."""
-_OURS = _SIZE | {"codes": True}
-RUNS = {"ours": _OURS, "shampoo": _OURS | {"learning": {"optimiser": "shampoo"}}} | {
+RUNS = {"ours": _SIZE | {"codes": True}} | {
     f"{name}_{rate}": _SIZE | FEDADAM | {"fixed_rate": rate, "phones": phones}
     for name, phones in (("fedadam", 1024), ("equal", EQUAL_UPLOADS))
     for rate in (0.0005, 0.001, 0.002, 0.004)

@@ -53,7 +53,7 @@ The first needs to know what each tensor is for, and together with three times t
 
 ## At full size
 
-These have the default recipe's importance and codes, and the product's code.
+These have the default recipe's importance and codes, and the step of `shampoo.py`.
 
 | Round | 50 | 100 | 150 | 200 | 300 | 400 | 500 | 600 |
 |---|---|---|---|---|---|---|---|---|
@@ -96,6 +96,10 @@ The rest is a guess. The stand-in must learn new languages with blocks that are 
 
 ## The choice
 
-The default had to lead by 0.02 on both models, so **Muon stays the default, and `shampoo` is a setting**. It needs no migration, since missing state starts at zero.
+The default had to lead by 0.02 on both models, so **Muon stays, and whitening is not in the product**.
+
+We first kept it as a setting, off by default, and took that out again before any release. Nobody could tell beforehand which kind of model theirs is, and a wrong guess cost more (0.09) than a right one gained (0.07).
+It had never run under masks, and we had not timed a close with it. It also needed code in the servers, the memory plan and both checkers, whose tolerance it loosened ten times.
+[`shampoo.py`](experiments/shampoo.py) has the step as it was, and `benchmarks/results/shampoo.jsonl` the full-size curve.
 
 To try next, in order: a ceiling of three anchors on the rate, with covariances warmed before step 51; the power 0.5 on pythia-70m; that model with thousands of phones; and whitening only the blocks with 100 phones, which would save two thirds of the cost.

@@ -27,8 +27,9 @@ from benchmarks import full_size
 from benchmarks.study import checkpoint, suite
 from benchmarks.study.rounds import Training
 from benchmarks.study.run import FEDADAM, Run
+from journal.experiments import shampoo
 from journal.experiments.step_lab import Knobs
-from layerfold.learning import optimiser, policy, rates, steering, weighting, whitening
+from layerfold.learning import optimiser, policy, rates, steering, weighting
 from layerfold.protocol.weights import split
 from layerfold.support import config
 
@@ -143,19 +144,6 @@ def _balanced(power, most=4.0):
     return _stepping(direction)
 
 
-def _whitened_search():
-    """Shampoo from the first step, on Muon's floors."""
-
-    def direction(settings, layer, mean, state, steps):
-        if layer.kind == "head":
-            return _direction(settings, layer, mean, state, steps)
-        momentum = optimiser._blend(state.get("momentum"), mean, keep := optimiser._muon_momentum(steps))
-        ahead = optimiser._blend(momentum, mean, keep)
-        return ahead, {"momentum": momentum, **optimiser._whiten(layer, ahead, mean, state, steps)}
-
-    return _stepping(direction)
-
-
 def _ridge(of_mean, of_own):
     """Part of the ridge goes by each row's own variance."""
 
@@ -163,10 +151,10 @@ def _ridge(of_mean, of_own):
         matrix = np.zeros((side, side), np.float32)
         matrix[np.tri(side, dtype=bool)] = triangle
         matrix.ravel()[:: side + 1] += of_mean + of_own * matrix.diagonal()
-        whitening._invert_factor(matrix)
+        shampoo._invert_factor(matrix)
         return matrix
 
-    return [mock.patch.object(whitening, "_whitener", whitener)]
+    return [mock.patch.object(shampoo, "_whitener", whitener)]
 
 
 def _pinned(multiple):
@@ -193,7 +181,7 @@ def _floors(multiple):
 
 VARIANTS = {
     "today": {},
-    "shampoo": {"learning": {"optimiser": "shampoo"}},
+    "shampoo": shampoo.patches,
     "no_importance": {"choice": "priced"},
     "no_prices": {"learning": {"steering_gain": 0}},
     "no_factors": lambda: [mock.patch.object(weighting, "factors", lambda *_, **__: {})],
@@ -206,7 +194,7 @@ VARIANTS = {
     "half_floors": lambda: _floors(0.5),
     "same_phones": {"choice": "all", "phones": full_size.EQUAL_UPLOADS},
     "slope_2": {"learning": {"coverage_slope": 2}},
-    "whitened_search": _whitened_search,
+    "whitened_search": partial(shampoo.steps_from, 0),
     "high_ridge": lambda: _ridge(0.3, 0),
     "own_ridge": lambda: _ridge(0.002, 0.2),
     **{f"pinned_{each}": partial(_pinned, each) for each in (0.5, 1, 1.5, 2, 3)},

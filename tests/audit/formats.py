@@ -169,17 +169,13 @@ def term(values, multiplier, shift):
     return np.rint(values * F32(multiplier)).astype(np.int64) << shift
 
 
-def as_matrices(layer, values):
-    shapes = [tensor["shape"] for tensor in layer["tensors"]]
-    pieces = np.split(values, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
-    rows = [next((size for size in shape if size > 1), 1) for shape in shapes]
-    return [piece.reshape(count, -1) for piece, count in zip(pieces, rows, strict=True)]
-
-
 def by_strips(layer, values, change):
     """A layer's values, with `change` applied to each strip that is not all zeros."""
+    shapes = [tensor["shape"] for tensor in layer["tensors"]]
+    pieces = np.split(values, np.cumsum([math.prod(shape) for shape in shapes])[:-1])
     changed = []
-    for x in as_matrices(layer, values):
+    for piece, shape in zip(pieces, shapes, strict=True):
+        x = piece.reshape(next((size for size in shape if size > 1), 1), -1)
         tall = x.shape[0] > x.shape[1]
         x = x.T if tall else x
         x = np.concatenate([change(s) if s.any() else s for s in np.array_split(x, math.ceil(len(x) / 512))])
@@ -211,55 +207,18 @@ def cut_momentum(layer, momentum, mean):
     return by_strips(layer, np.arange(1, len(mean) + 1), lambda numbers: cut(numbers - 1))
 
 
-def rule_for(optimiser, layer, steps):
-    if optimiser not in ("muon", "shampoo"):
-        return optimiser
-    if layer["kind"] == "head":
-        return "adam"
-    if steps <= 50:
-        return "muon"
-    count = sum(math.prod(tensor["shape"]) for tensor in layer["tensors"])
-    sides = [n for x in as_matrices(layer, np.empty(count)) if min(x.shape) > 1 for n in x.shape]
-    return optimiser if all(n <= 2048 for n in sides) and sum(n * n for n in sides) <= 5 * count else "muon"
-
-
-def whiten(x, g, known, steps):
-    """A matrix's D, and its next L and R."""
-    r, c = x.shape
-    if r > c:
-        d, known = whiten(x.T, g.T, known, steps)
-        return d.T, known
-    if r == 1 and x.any():
-        return orthogonalise(x, False), known
-    if not (x.any() and g.any()):
-        return 0 * x, known
-    (left, right), a, g = known or (0, 0), max(0.05, 2 / (steps - 49)) if known else 1, g.astype(float)
-    s = g.T @ np.linalg.inv(left + 0.05 * np.eye(r)) @ g
-    right = (1 - a) * right + a * c * s / np.trace(s)
-    after = np.linalg.inv(right + 0.05 * np.eye(c))
-    s = g @ after @ g.T
-    left = (1 - a) * left + a * r * s / np.trace(s)
-    d = np.linalg.inv(left + 0.05 * np.eye(r)) @ x @ after
-    d[(x == 0).all(axis=1), :] = d[:, (x == 0).all(axis=0)] = 0
-    return (d * 0.9 * math.sqrt(r) / np.linalg.norm(d)).astype(F32), (left, right)
-
-
 def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1, rising=1):
     """The optimiser's D, and its next state."""
-    optimiser, known = (
-        rule_for(optimiser, layer, steps),
-        state.get("covariances", [None] * len(layer["tensors"])),
-    )
-    state = {name: state[name] * shrinking**power for name, power in (("m", 1), ("v", 2)) if name in state}
-    if optimiser in ("muon", "shampoo") and "m" in state:
+    state = {name: each * shrinking ** (2 if name == "v" else 1) for name, each in state.items()}
+    if (optimiser, layer["kind"]) == ("muon", "block") and "m" in state:
         state = {"m": cut_momentum(layer, state["m"], mean)}
     mean = mean * F32(damping)
     if optimiser == "mean":
         return mean, {}
-    new = min(0.2, max(0.05, 10 / steps)) if optimiser in ("muon", "shampoo") else 0.1
+    new = min(0.2, max(0.05, 10 / steps)) if (optimiser, layer["kind"]) == ("muon", "block") else 0.1
     old = 1 - new
     m = old * state.get("m", 0) + new * mean
-    if optimiser == "adam":
+    if optimiser == "adam" or (optimiser == "muon" and layer["kind"] == "head"):
         v = state.get("v", 0)
         if rising > 1 and np.any(v):
             grown = np.square(mean, dtype=float).sum() * (1 - 0.99 ** (steps - 1)) / v.sum(dtype=float)
@@ -269,10 +228,6 @@ def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1, risi
         ratio = (m / (1 - 0.9**steps)) / (spread + 0.03 * spread.mean() + 1e-15)
         return np.clip(ratio, -3, 3), {"m": m, "v": v}
     u = old * m + new * mean
-    if optimiser == "shampoo":
-        parts = zip(as_matrices(layer, u), as_matrices(layer, mean), known, strict=True)
-        moves, known = zip(*(whiten(*part, steps) for part in parts), strict=True)
-        return flat(moves), {"m": m, "covariances": known}
     if optimiser == "muon":
         u = by_strips(layer, u, lambda strip: orthogonalise(strip, steps > 50))
     return u, {"m": m}

@@ -169,13 +169,13 @@ def check_average(where, layer, before, after, is_averaged, files, report):
         report.seen["averages"] += 1
 
 
-def is_near_step(old, new, step, share=1e-3):
-    """A large weight at a tie can outweigh that share, so a tenth of it beyond their rounding also passes."""
+def is_near_step(old, new, step):
+    """Within 0.1%. A large weight at a tie can outweigh that, so 0.01% beyond their rounding also passes."""
     length, off = np.linalg.norm(step.astype(np.float64)), old.astype(np.float64) + step - new
     gap = abs(np.nextafter(new, np.copysign(np.inf, off).astype(F32)) - new)
     return (
-        np.linalg.norm((new - (old + step)).astype(np.float64)) <= share * length
-        or np.linalg.norm((abs(off) - gap / 2).clip(0)) <= share / 10 * length
+        np.linalg.norm((new - (old + step)).astype(np.float64)) <= 1e-3 * length
+        or np.linalg.norm((abs(off) - gap / 2).clip(0)) <= 1e-4 * length
     )
 
 
@@ -200,8 +200,7 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
         stated.get("rising", 1),
     )
     step = F32(stated["rate"]) * step
-    share = 1e-2 if formats.rule_for(optimiser, layer, after["steps"]) == "shampoo" else 1e-3
-    is_right = np.array_equal(new, old + step) if optimiser == "mean" else is_near_step(old, new, step, share)
+    is_right = np.array_equal(new, old + step) if optimiser == "mean" else is_near_step(old, new, step)
     report.require(is_right, "weights", where, optimiser, "is off by", abs(new - (old + step)).max())
     report.seen[f"steps by {optimiser}"] += 1
     return state

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from layerfold.sim.chaos import model
@@ -141,7 +140,7 @@ def test_a_step_taken_twice_or_without_its_state_is_not_explained():
 
     layer, rng = model.checkpoint(0).layout.layers[1], np.random.default_rng(0)
     old, first, second = rng.standard_normal((3, layer.size), np.float32)
-    for kind in ("momentum", "adam", "muon", "shampoo"):
+    for kind in ("momentum", "adam", "muon"):
         settings = model.LearningSettings(optimiser=kind)
         middle, state = step(settings, layer, old, first, {}, 0, 0.1)
         right, later = step(settings, layer, middle, second, state, 1, 0.1)
@@ -153,27 +152,22 @@ def test_a_step_taken_twice_or_without_its_state_is_not_explained():
             assert optimiser.explains(middle, new, second, 0.1) is expected
 
 
-@pytest.mark.parametrize("kind", ["muon", "shampoo"])
-def test_late_steps_and_their_averages_are_explained_and_a_stale_average_is_not(kind):
+def test_late_steps_and_their_averages_are_explained_and_a_stale_average_is_not():
     from layerfold.learning import optimiser as product
     from layerfold.learning.rates import Rule
 
     layer, rng = model.checkpoint(0).layout.layers[1], np.random.default_rng(0)
-    settings, checker, state = (
-        model.LearningSettings(optimiser=kind),
-        Optimiser({"optimiser": kind}, layer),
-        {},
-    )
+    settings, checker, state = model.LearningSettings(), Optimiser({"optimiser": "muon"}, layer), {}
     old = shipped = rng.standard_normal(layer.size, np.float32)
     for steps in range(60):
         mean, damping = rng.standard_normal(layer.size, np.float32), 0.1 if steps % 7 else 1.0
         new, state, *_ = product.step(settings, layer, old, mean, state, steps, Rule(0.1, damping=damping))
         average = product.averaged(settings, shipped, new, steps)
         assert checker.explains(old, new, mean, 0.1, damping)
-        assert is_average(kind, steps + 1, shipped, new, average) and (average is None) == (steps < 50)
-        assert not any(is_average(kind, steps + 1, shipped, new, wrong) for wrong in (shipped, new))
+        assert is_average("muon", steps + 1, shipped, new, average) and (average is None) == (steps < 50)
+        assert not any(is_average("muon", steps + 1, shipped, new, wrong) for wrong in (shipped, new))
         old, shipped = new, new if average is None else average
-    assert is_average(kind, 10**6, shipped, new, product.averaged(settings, shipped, new, 10**6 - 1))
+    assert is_average("muon", 10**6, shipped, new, product.averaged(settings, shipped, new, 10**6 - 1))
 
 
 def test_it_imports_none_of_the_servers_logic():

@@ -12,13 +12,12 @@ from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
-from layerfold.protocol.weights import decode_state, encode_file, encode_layer, view_layer
+from layerfold.protocol.weights import encode_layer, view_layer
 from layerfold.sim.chaos.checker.optimisers import Optimiser
 from layerfold.support import threads
 from tests.audit import formats
 
-OPTIMISERS = ["mean", "momentum", "adam", "muon", "shampoo"]
-MUON, SHAMPOO = LearningSettings(optimiser="muon"), LearningSettings(optimiser="shampoo")
+OPTIMISERS = ["mean", "momentum", "adam", "muon"]
 
 
 def layer_of(*shapes, kind="block"):
@@ -34,8 +33,8 @@ def step(*arguments):
     return optimiser.step(*arguments[:-1], Rule(arguments[-1]))[:2]
 
 
-def first_move(name, layer, mean, steps=0):
-    return step(LearningSettings(optimiser=name), layer, np.zeros_like(mean), mean, {}, steps, 1.0)[0]
+def first_move(name, layer, mean):
+    return step(LearningSettings(optimiser=name), layer, np.zeros_like(mean), mean, {}, 0, 1.0)[0]
 
 
 def test_mean_adds_the_rate_times_the_mean_bit_for_bit():
@@ -109,7 +108,7 @@ def test_muon_equals_the_iteration_on_low_rank_and_ill_conditioned_matrices(shap
 def test_after_the_search_busy_neurons_move_less_and_the_step_is_as_long(scale):
     busy = normal((16, 64)) * np.float32([5] * 8 + [1] * 55 + [0]) * np.float32(scale)
     for mean in busy, busy.T:
-        arguments = MUON, layer_of(mean.shape), np.zeros(1024, np.float32), mean.ravel(), {}
+        arguments = LearningSettings(), layer_of(mean.shape), np.zeros(1024, np.float32), mean.ravel(), {}
         early, late = (step(*arguments, steps, 1.0)[0].reshape(mean.shape) for steps in (49, 50))
         early, late = (np.linalg.norm(each, axis=mean.shape.index(16)) for each in (early, late))
         assert early[:8].min() > early[8:].max() and late[:8].max() < late[8:63].min() and late[63] == 0
@@ -122,43 +121,37 @@ def test_muon_takes_a_large_matrix_in_strips():
     np.testing.assert_allclose(first_move("muon", layer_of((514, 600)), mean), strips, atol=1e-6)
 
 
-@pytest.mark.parametrize("name", ["muon", "shampoo"])
-def test_the_head_is_left_to_adam(name):
+def test_muon_leaves_the_head_to_adam():
     head, mean = layer_of((6, 10), kind="head"), normal(60)
-    assert np.array_equal(first_move(name, head, mean), first_move("adam", head, mean))
+    assert np.array_equal(first_move("muon", head, mean), first_move("adam", head, mean))
 
 
-@pytest.mark.parametrize("late", [0, 60])
 @pytest.mark.parametrize("name", OPTIMISERS)
-def test_every_tensor_moves_with_its_mean_whatever_its_rank(name, late):
+def test_every_tensor_moves_with_its_mean_whatever_its_rank(name):
     layer = layer_of((), (0, 4), (5,), (1, 1), (3, 1), (2, 3, 4), (4, 4))
     mean = normal(layer.size)
     mean[-16:] = 0
-    moved = first_move(name, layer, mean, late)
+    moved = first_move(name, layer, mean)
     for start, end in [(0, 1), (1, 6), (6, 7), (7, 10), (10, 34)]:
         assert moved[start:end] @ mean[start:end] > 0
     assert not moved[-16:].any()
 
 
-@pytest.mark.parametrize("late", [0, 60])
 @pytest.mark.parametrize("name", OPTIMISERS)
-def test_a_step_changes_none_of_its_arguments(name, late):
+def test_a_step_changes_none_of_its_arguments(name):
     weights, mean, momentum, variance = arrays = np.abs(normal((4, 60)))
     before = arrays.copy()
     state = {"momentum": momentum, "variance": variance}
-    moved, kept = step(
-        LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, state, 3 + late, 0.1
-    )
+    moved, kept = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, state, 3, 0.1)
     assert np.array_equal(arrays, before)
     assert {each.dtype for each in (moved, *kept.values())} == {np.dtype(np.float32)}
 
 
-@pytest.mark.parametrize("late", [0, 60])
 @pytest.mark.parametrize("name", OPTIMISERS)
 @pytest.mark.parametrize(("value", "rate"), [(np.nan, 1.0), (np.inf, 1.0), (1e30, 1e60)])
-def test_a_step_that_is_not_finite_keeps_the_weights(name, value, rate, late):
+def test_a_step_that_is_not_finite_keeps_the_weights(name, value, rate):
     weights, mean = normal(60), np.full(60, value, np.float32)
-    moved, state = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, {}, late, rate)
+    moved, state = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, {}, 0, rate)
     assert np.array_equal(moved, weights)
     assert state == {}
 
@@ -176,52 +169,40 @@ def test_the_average_of_a_constant_is_that_constant():
     assert average.tobytes() == constant.tobytes()
 
 
-def second_move(settings, layer, first, second, steps):
+def second_move(layer, first, second, steps):
     zeros = np.zeros(layer.size, np.float32)
-    state = step(settings, layer, zeros, first.ravel(), {}, steps, 1.0)[1]
-    return step(settings, layer, zeros, second.ravel(), state, steps + 1, 1.0)[0]
+    state = step(LearningSettings(), layer, zeros, first.ravel(), {}, steps, 1.0)[1]
+    return step(LearningSettings(), layer, zeros, second.ravel(), state, steps + 1, 1.0)[0]
 
 
-@pytest.mark.parametrize("settings", [MUON, SHAMPOO])
 @pytest.mark.parametrize("steps", [5, 500])
 @pytest.mark.parametrize("shapes", [[(8, 16)] * 4, [(4, 8, 16)], [(32, 16)], [(8, 64)], [(512,)]])
-def test_an_expert_that_gets_no_more_tokens_rests_however_the_experts_are_stored(shapes, steps, settings):
+def test_an_expert_that_gets_no_more_tokens_rests_however_the_experts_are_stored(shapes, steps):
     first, second = normal((2, 4, 128))
     second[1] = 0
-    moved = second_move(settings, layer_of(*shapes), first, second, steps).reshape(4, 128)
+    moved = second_move(layer_of(*shapes), first, second, steps).reshape(4, 128)
     assert np.abs(moved[1]).max() < 1e-7 and np.linalg.norm(moved[[0, 2, 3]], axis=1).min() > 0.05
-
-
-def test_shampoo_soon_steps_as_if_there_had_been_no_far_larger_deltas():
-    layer, zeros, states = layer_of((16, 64)), np.zeros(1024, np.float32), [{}, {}]
-    for steps in range(500, 561):
-        mean = normal(1024) + normal(1024, steps)
-        means = mean, 1000 * normal(1024, 1) if steps == 500 else mean
-        taken = [step(SHAMPOO, layer, zeros, *own, steps, 1.0) for own in zip(means, states, strict=True)]
-        (calm, jolted), states = zip(*taken, strict=True)
-    assert calm @ jolted > 0.7 * np.linalg.norm(calm) * np.linalg.norm(jolted)
 
 
 def test_the_memory_of_far_larger_deltas_does_not_steer_for_long():
     layer, zeros = layer_of((16, 64)), np.zeros(1024, np.float32)
     state = {"momentum": 1000 * normal(1024, 1)}
     for steps in range(500, 540):
-        moved, state = step(MUON, layer, zeros, normal(1024), state, steps, 1.0)
+        moved, state = step(LearningSettings(), layer, zeros, normal(1024), state, steps, 1.0)
     assert moved @ normal(1024) > 0.7 * np.linalg.norm(moved) * np.linalg.norm(normal(1024))
 
 
-@pytest.mark.parametrize("name", ["muon", "shampoo"])
-def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls(name):
+def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
     layer, state, audited = layer_of((6, 10), (10, 6), (7,), (2, 3, 4)), {}, {}
-    checker, zeros = Optimiser({"optimiser": name}, layer), np.zeros(layer.size, np.float32)
+    checker, zeros = Optimiser({"optimiser": "muon"}, layer), np.zeros(layer.size, np.float32)
     for steps in range(70):
         mean = normal(layer.size, steps) * np.float32(0.01 if steps % 5 == 4 else 1)
         mean[: steps % 7 * 22], damping = 0, 0.1 if steps % 3 else 1
         moved, state = optimiser.step(
-            LearningSettings(optimiser=name), layer, zeros, mean, state, steps, Rule(1.0, damping=damping)
+            LearningSettings(), layer, zeros, mean, state, steps, Rule(1.0, damping=damping)
         )[:2]
         assert checker.explains(zeros, moved, mean, 1.0, damping)
-        due, audited = formats.direction(name, to_builtins(layer), mean, audited, steps + 1, damping)
+        due, audited = formats.direction("muon", to_builtins(layer), mean, audited, steps + 1, damping)
         assert np.linalg.norm(moved - due) < 1e-3 * np.linalg.norm(due)
 
 
@@ -247,7 +228,7 @@ def weights_after(name, rates, below_q_in=None, sent=None):
     return weights
 
 
-@pytest.mark.parametrize("name", ["adam", "muon", "shampoo"])
+@pytest.mark.parametrize("name", ["adam", "muon"])
 @pytest.mark.parametrize("below_q_in", [None, 10], ids=["at once", "after a round below Q"])
 def test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been(name, below_q_in):
     lowered = weights_after(name, [1e-3] * 10 + [3e-5] * 10, below_q_in)
@@ -266,14 +247,13 @@ def test_raising_the_phones_rate_leaves_adams_steps_about_as_long(before, sent):
 
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("first", [1.0, np.inf])
-@pytest.mark.parametrize("longest", [4500, 300], ids=["muon", "shampoo"])
-def test_threads_change_no_bit_of_a_step_or_its_files(monkeypatch, first, longest):
-    layer, results = layer_of((40, longest), (longest, 40), (530, 520), (99,)), []
+def test_threads_change_no_bit_of_a_step_or_its_files(monkeypatch, first):
+    layer, results = layer_of((40, 4500), (4500, 40), (530, 520), (99,)), []
     old, mean = normal(layer.size, 1), normal(layer.size, 2)
     mean[0] = first
     for least_bytes in 0, np.inf:
         monkeypatch.setattr(threads, "_WORTH_THREADS_BYTES", least_bytes)
-        new, state = step(SHAMPOO, layer, old, mean, {"momentum": old}, 60, 0.1)
+        new, state = step(LearningSettings(), layer, old, mean, {"momentum": old}, 60, 0.1)
         files, data = encode_layer(1, layer, new, state.get("momentum"), old)
         assert view_layer(layer, data[files.average.name]).tobytes() == old.tobytes()
         results.append(files)
@@ -281,64 +261,6 @@ def test_threads_change_no_bit_of_a_step_or_its_files(monkeypatch, first, longes
 
 
 def test_a_strip_that_is_taken_in_parts_steps_as_the_checker_says():
-    layer, settings = layer_of((40, 4500), (4500, 3), (5000,)), MUON
+    layer, settings = layer_of((40, 4500), (4500, 3), (5000,)), LearningSettings()
     moved = first_move("muon", layer, mean := normal(layer.size))
     assert Optimiser(to_builtins(settings), layer).explains(np.zeros_like(mean), moved, mean, 1.0)
-
-
-def checker_after_search(layer):
-    checker = Optimiser({"optimiser": "shampoo"}, layer)
-    checker._steps = 50
-    return checker
-
-
-def test_shampoo_searches_by_muon():
-    layer, mean = layer_of((6, 10)), normal(60)
-    for steps in 49, 50:
-        moves = (first_move(name, layer, mean, steps) for name in ("muon", "shampoo"))
-        assert np.array_equal(*moves) == (steps < 50)
-
-
-def test_shampoo_points_at_the_minimum_where_noise_is_largest_along_the_curvature():
-    layer, (zeros, wanted), cosines = layer_of((12, 48)), (np.zeros(576, "f4"), normal((12, 48), 999)), {}
-    left, right = (np.linalg.qr(normal((n, n), n))[0] * np.geomspace(1, 0.15, n) for n in (12, 48))
-    for name in "muon", "shampoo":
-        state, moved = {}, zeros
-        for steps in range(50, 350):
-            mean = left @ (left.T @ wanted @ right + normal((12, 48), steps)) @ right.T
-            arguments = layer, moved, mean.astype("f4").ravel(), state, steps, 1.0
-            moved, state = step(LearningSettings(optimiser=name), *arguments)
-        cosines[name] = moved @ wanted.ravel() / np.linalg.norm(moved) / np.linalg.norm(wanted)
-    assert cosines["shampoo"] > cosines["muon"] + 0.1 > 0.6
-
-
-@pytest.mark.parametrize("shapes", [[(600, 2049)], [(4, 100), (8, 8)]], ids=["long", "thin"])
-def test_shampoo_leaves_a_block_to_muon_if_its_covariances_would_be_too_large(shapes):
-    layer = layer_of(*shapes)
-    moved = first_move("shampoo", layer, mean := normal(layer.size), 50)
-    assert np.array_equal(moved, first_move("muon", layer, mean, 50))
-    assert checker_after_search(layer).explains(0 * mean, moved, mean, 1.0)
-    assert formats.rule_for("shampoo", to_builtins(layer), 51) == "muon"
-
-
-@pytest.mark.parametrize("scale", [1e-30, 1.0, 1e30])
-def test_shampoo_steps_as_the_checker_says_on_low_rank_and_ill_conditioned_means(scale):
-    layer = layer_of((70, 250))
-    for matrix in hard_matrices(70, 250):
-        rounding = 3e-5 * np.sqrt(np.mean(matrix**2)) * normal(layer.size, 7)  # That of a round's sums.
-        mean = ((matrix.ravel() + rounding) * scale).astype(np.float32)
-        checker, state = checker_after_search(layer), {}
-        for steps in range(50, 53):
-            moved, state = step(SHAMPOO, layer, 0 * mean, mean, state, steps, 1.0)
-            assert checker.explains(0 * mean, moved, mean, 1.0)
-
-
-def test_shampoo_goes_on_from_a_file_of_muons_state_and_muon_from_shampoos():
-    layer, state, audited = layer_of((6, 10), (10, 6), (7,)), {}, {}
-    for steps, name in enumerate(["muon"] * 2 + ["shampoo"] * 3 + ["muon", "shampoo"], 700):
-        mean = normal(layer.size, steps)
-        moved, state = step(LearningSettings(optimiser=name), layer, 0 * mean, mean, state, steps, 1.0)
-        state = decode_state(bytes(encode_file(optimiser.stored(state))))
-        due, audited = formats.direction(name, to_builtins(layer), mean, audited, steps + 1)
-        assert np.linalg.norm(moved - due) < 1e-3 * np.linalg.norm(due)
-        assert len(state) == (3 if name == "shampoo" else 1)

@@ -376,11 +376,3 @@ def test_makers_that_stopped_training_a_layer_lose_their_say_on_its_clip():
     for _ in range(90):
         state = policy(state).advance(sound([1], norm=1) + sound([0], "a", 1), {})
     assert policy(state).clip(0) == pytest.approx(3) and policy(state).concerns() == []
-
-
-@pytest.mark.parametrize(("optimiser", "anchors"), [("muon", 0.7), ("shampoo", 1.5)])
-def test_a_whitened_block_has_its_whole_floor_however_little_the_text(optimiser, anchors):
-    paces = dict.fromkeys(range(6), Pace(1e-5, 1.0, 200, 0.1))
-    state = msgspec.structs.replace(initial_state(LAYOUT), optimiser="muon", paces=paces)
-    rules = policy(state, optimiser=optimiser).rules([receipt(range(6))])
-    assert rules[0].least == pytest.approx(0.1 * anchors)

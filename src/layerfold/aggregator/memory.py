@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
-from layerfold.learning.optimiser import method
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.records import MOST_MODELS
 from layerfold.support import pages, spill
@@ -20,8 +19,6 @@ _USABLE_SHARE = 0.97
 """Of the pool. The rest is gaps."""
 _STEP_BYTES, _FETCH_BYTES, _NOISE_BYTES = 38, 12, 40
 """For each value of a layer: to step it, to fetch a share and give one, and to noise or unmask it."""
-_WHITENING_BYTES = 32
-"""What Shampoo's covariances add to the first of those."""
 _WIDE_TIMES = 3
 """A sum that is not on the 4-bit grid soon has a 64-bit part too."""
 _WIRE_BYTES = {"float32": 4, "bfloat16": 2, "masked": 2, "int4": 0.6}
@@ -52,7 +49,6 @@ class _Needs(NamedTuple):
     sums_bytes: int
     wide_times: int
     layer_values: int
-    step_bytes: int
     body_bytes: int
     """The largest that the recipe asks for."""
     outsize_bytes: int
@@ -71,15 +67,14 @@ class _Needs(NamedTuple):
         """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
         log_bytes = self.log_bytes(parts)
         counting = (_BODIES_SHARE + 0.1) * parts.transfers_bytes + self.outsize_bytes + 3 * log_bytes
-        fetch_bytes = _FETCH_BYTES * self.wide_times * self.layer_values
-        closing = self.step_bytes * parts.layers_at_once + fetch_bytes * parts.fetches_at_once
+        a_value = _STEP_BYTES * parts.layers_at_once + _FETCH_BYTES * self.wide_times * parts.fetches_at_once
         always = (
             self.wide_times * self.sums_bytes
             + self.replay_bytes(parts)
             + parts.files_bytes
             + parts.ahead_bytes
         )
-        return math.ceil((always + max(counting, closing)) / _USABLE_SHARE)
+        return math.ceil((always + max(counting, a_value * self.layer_values)) / _USABLE_SHARE)
 
     def total_bytes(self, parts: Parts) -> int:
         noise = self.is_noised * _NOISE_BYTES * parts.layers_at_once * self.layer_values
@@ -116,7 +111,6 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
         sums_bytes,
         _WIDE_TIMES if book.scheme.has_wide_sums else 1,
         sizes[0],
-        _step_bytes(book),
         int(
             _WIRE_BYTES["masked" if book.scheme.has_terms else wire] * sum(sizes[: book.settings.max_layers])
         ),
@@ -147,13 +141,6 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
     return _grown(common_bytes + share_bytes, needs, least, ample)
 
 
-def _step_bytes(book: Book) -> int:
-    return max(
-        layer.size * (_STEP_BYTES + _WHITENING_BYTES * (method(book.settings.learning, layer) == "shampoo"))
-        for layer in book.base.layout.layers
-    )
-
-
 def _common_bytes(settings: AggregatorSettings) -> int:
     return _PROGRAM_BYTES + 2 * settings.kernel_bytes
 
@@ -174,7 +161,7 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
                 parts = more if needs.total_bytes(more) <= memory_bytes else parts
     borrowed = min(
         ample.layers_at_once - parts.layers_at_once,
-        needs.replay_bytes(parts) // needs.step_bytes,
+        needs.replay_bytes(parts) // (_STEP_BYTES * needs.layer_values),
     )
     commit_bytes = math.inf if parts.commit_bytes == ample.commit_bytes else max(1, parts.commit_bytes)
     return Plan(

@@ -10,9 +10,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from layerfold.learning import _passes, probe, whitening
+from layerfold.learning import _passes, probe
 from layerfold.learning._passes import product as product
-from layerfold.learning.rates import BY_MATRIX, SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
+from layerfold.learning.rates import SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.pace import Pace
@@ -73,7 +73,7 @@ def step(
     """
     with np.errstate(all="ignore"), contextlib.suppress(np.linalg.LinAlgError):
         state = state if rule.shrinking == 1 else _shrunk(state, rule.shrinking)
-        remembered = _borne_out(layer, mean, state) if method(settings, layer) in BY_MATRIX else state
+        remembered = _borne_out(layer, mean, state) if method(settings, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
         moved, kept = _direction(settings, layer, mean, remembered, steps)
@@ -112,13 +112,8 @@ def stored(state: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
 
 
 def method(settings: LearningSettings, layer: Layer) -> str:
-    """Muon and Shampoo suit hidden matrices only: a head's rows are words of very different frequency."""
-    if settings.optimiser not in BY_MATRIX:
-        return settings.optimiser
-    if layer.kind == "head":
-        return "adam"
-    shapes = [_as_matrix(tensor.shape) for tensor in layer.tensors]
-    return settings.optimiser if whitening.is_affordable(shapes) else "muon"
+    """Muon suits hidden matrices only: a head's rows belong to words of very different frequency."""
+    return "adam" if (settings.optimiser, layer.kind) == ("muon", "head") else settings.optimiser
 
 
 def _squares(strip: Floats) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -154,10 +149,7 @@ def _swing(mean: Floats, momentum: Floats | None) -> float:
 def _shrunk(state: Mapping[str, Floats], factor: float) -> Mapping[str, Floats]:
     """Old momentum would drown the new means, and then old variance would all but stop the layer."""
     powers = {"momentum": 1, "variance": 2}
-    return {
-        name: values * np.float32(factor ** powers[name]) if name in powers else values
-        for name, values in state.items()
-    }
+    return {name: values * np.float32(factor ** powers.get(name, 0)) for name, values in state.items()}
 
 
 def _risen(state: Mapping[str, Floats], mean: Floats, steps: int, most: float) -> Mapping[str, Floats]:
@@ -171,7 +163,7 @@ def _risen(state: Mapping[str, Floats], mean: Floats, steps: int, most: float) -
 def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mapping[str, Floats]:
     """The state without the momentum that phones no longer ask for.
 
-    A step of fixed length undoes a momentum's decay, so an expert with no more tokens would move for ever.
+    Orthogonalising undoes a momentum's decay, so an expert that gets no more tokens would move for ever.
     """
     if "momentum" not in state:
         return state
@@ -182,7 +174,7 @@ def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mappi
         length, asked = math.sqrt(_squares(old)[0].sum()), math.sqrt(by_row.sum())
         if length > LONGEST_MEMORY * asked:
             old *= np.float64(LONGEST_MEMORY * asked / length)
-    return {**state, "momentum": momentum}
+    return {"momentum": momentum}
 
 
 def _direction(
@@ -190,7 +182,7 @@ def _direction(
 ) -> tuple[Floats, dict[str, Floats]]:
     if settings.optimiser == "mean":
         return mean.copy(), {}
-    keep = _muon_momentum(steps) if method(settings, layer) in BY_MATRIX else MOMENTUM
+    keep = _muon_momentum(steps) if method(settings, layer) == "muon" else MOMENTUM
     momentum = _blend(state.get("momentum"), mean, keep)
     if method(settings, layer) == "adam":
         spread, ratio = (recycled_array(len(mean), np.float32) for _ in range(2))
@@ -202,27 +194,10 @@ def _direction(
         np.clip(np.divide(ratio, spread, out=ratio), -3, 3, out=ratio)
         return ratio, {"momentum": momentum, "variance": variance}
     ahead = _blend(momentum, mean, keep)
-    # Feedback overrates a whitened step, whose noise does its harm slowly. So Muon finds the anchors.
-    if method(settings, layer) == "shampoo" and steps >= SEARCH_STEPS:
-        return ahead, {"momentum": momentum, **_whiten(layer, ahead, mean, state, steps - SEARCH_STEPS)}
-    if method(settings, layer) in BY_MATRIX:
+    if settings.optimiser == "muon":
         work = _orthogonalise if steps < SEARCH_STEPS else _orthogonalise_evenly
         side_by_side([partial(work, strip) for strip in strips(layer, ahead)], ahead.nbytes)
     return ahead, {"momentum": momentum}
-
-
-def _whiten(
-    layer: Layer, ahead: Floats, mean: Floats, state: Mapping[str, Floats], steps: int
-) -> dict[str, Floats]:
-    """Changes `ahead` in place, and gives each matrix's covariances."""
-    jobs, means = {}, _matrices(layer, mean)
-    for name, matrix in _matrices(layer, ahead).items():
-        if len(matrix) == 1:
-            _orthogonalise(matrix)
-        else:
-            key = f"covariances of {name}"
-            jobs[key] = partial(whitening.whiten, matrix, means[name], state.get(key), steps)
-    return dict(zip(jobs, side_by_side(list(jobs.values()), ahead.nbytes), strict=True))
 
 
 def _muon_momentum(steps: int) -> float:
@@ -238,20 +213,13 @@ def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
     return blended
 
 
-def _as_matrix(shape: tuple[int, ...]) -> tuple[int, int]:
-    rows = next((length for length in shape if length > 1), 1)
-    return rows, math.prod(shape) // rows
-
-
-def _matrices(layer: Layer, flat: Floats) -> dict[str, Floats]:
-    """A view of each tensor that has values, as a matrix that is no taller than it is wide."""
-    found = {name: one.reshape(_as_matrix(one.shape)) for name, one in split(layer, flat).items() if one.size}
-    return {name: one if one.shape[0] <= one.shape[1] else one.T for name, one in found.items()}
-
-
 def strips(layer: Layer, flat: Floats) -> Iterator[Floats]:
-    for matrix in _matrices(layer, flat).values():
-        yield from np.array_split(matrix, -(-len(matrix) // MAX_STRIP_ROWS))
+    """Views of each tensor as matrices that are no taller than they are wide."""
+    for tensor in split(layer, flat).values():
+        if tensor.size:
+            matrix = tensor.reshape(next((length for length in tensor.shape if length > 1), 1), -1)
+            wide = matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T
+            yield from np.array_split(wide, -(-len(wide) // MAX_STRIP_ROWS))
 
 
 def _orthogonalise(strip: Floats) -> None:

@@ -42,8 +42,7 @@ class Policy:
         self._phone_rate, self._phone_steps = settings.recipe.rate, settings.recipe.steps
         self._max_share = settings.max_maker_share
         self._learning = learning = settings.learning
-        both = {state.optimiser, learning.optimiser}
-        self._paces = state.paces if len(both) == 1 or both == set(rates.BY_MATRIX) else {}
+        self._paces = state.paces if state.optimiser == learning.optimiser else {}
 
         self._controllers = state.controllers if learning.steering_gain else {}
         zeros = [0.0] * len(layout.layers)
@@ -211,11 +210,7 @@ class Policy:
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
         plenty = self._plenty(cohort, rates.FLOOR_ROUNDS)
-        # Muon found the anchors. A whitened step jolts the loss less, so it bears the whole floor.
-        return [
-            rates.floor(layer, pace, anchor, 1.0 if method(self._learning, layer) == "shampoo" else plenty)
-            for layer, pace, anchor in zip(self._layers, paces, anchors, strict=True)
-        ]
+        return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
         """Each layer's most rate, as a share of the fastest block's.

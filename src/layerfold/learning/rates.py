@@ -27,8 +27,6 @@ class Range(NamedTuple):
     most: float
 
 
-BY_MATRIX = ("muon", "shampoo")
-"""The optimisers that give each of a block's matrices a step of fixed length."""
 EARLY_GAIN = 2.5
 """Over the number of steps. At 4, pre-trained models with little to learn overshoot and lose by it."""
 MOST_GAIN = 0.7
@@ -61,7 +59,7 @@ FADE_POWER = 2.0
 
 def range_of(method: str, layer: Layer) -> Range:
     """Muon and Adam move every direction or every weight at once, so a larger layer starts lower."""
-    if method in BY_MATRIX:
+    if method == "muon":
         longest = max(length for tensor in layer.tensors for length in (*tensor.shape, 100))
         return Range(1e-6, 3 / longest, 0.2)
     if method == "adam":

@@ -13,11 +13,9 @@ _EARLIER_DEFAULTS = {"first_clip": 1, "reach_power": 4, "coverage_slope": 2}
 
 
 class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    # Shampoo saves the stand-in a fifth of its rounds. It is off because it lost on pythia-70m. Try it on a
-    # model with much to learn, from 1,000 phones a round (journal/better-step.md).
-    optimiser: Literal["mean", "momentum", "adam", "muon", "shampoo"] = "muon"
+    optimiser: Literal["mean", "momentum", "adam", "muon"] = "muon"
     """`mean` adds `rate` times the weighted mean, so `recipe.rate` sets the size of its step. With the
-    others, each layer finds its own rate. [`shampoo`](docs/learning.md#shampoo) suits some models."""
+    others, each layer finds its own rate."""
     rate: Annotated[float, Meta(gt=0, le=1000)] = 1.0
     """Multiplies every rate. Feedback undoes that, so except under `mean` it only moves the first rate, the
     floor and the bounds. An untrained model can start at 10. After round 50, a value under 1 calms the

@@ -11,8 +11,7 @@ from layerfold.protocol.settings import RoundSettings
 
 _SHAPES = ((3, 2), (61, 17), (1, 1), (9, 31), (5, 5), (33, 8))
 """The second is just large enough to be packed, and ends in part of a group."""
-OPTIMISERS = ["mean", "muon", "mean", "adam", "mean", "momentum"]
-OPTIMISERS += ["mean", "muon", "mean", "adam", "mean", "shampoo"]
+OPTIMISERS = ("mean", "muon", "mean", "adam", "mean", "momentum")
 """Taken in turn by seed. Half are `mean`, whose versions the checker can recompute to the bit."""
 LEAST_PHONES = 4
 """In a bucket. A round has only a dozen phones of its largest maker."""

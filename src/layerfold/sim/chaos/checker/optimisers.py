@@ -13,19 +13,17 @@ Doubles = NDArray[np.float64]
 
 TOLERANCE = 1e-3
 """Of the step's length. The servers work in float32, and their matrix products round as they please."""
-WHITENED_TOLERANCE = 1e-2
-"""Shampoo lengthens a mean's faintest directions, and the rounding in them."""
 
 
 class Optimiser:
     """Follows one layer. Its state comes from recomputed means alone: the servers' is never served."""
 
     def __init__(self, settings: Mapping[str, Any], layer: Layer) -> None:
-        self._kind = _kind(settings["optimiser"], layer)
+        kind = settings["optimiser"]
+        self._kind = "adam" if (kind, layer.kind) == ("muon", "head") else kind
         self._layer = layer
         self._steps, self._rising = 0, 1.0
         self._momentum = self._variance = np.zeros(layer.size)
-        self._covariances: dict[tuple[int, str], Doubles] = {}
 
     def knows_state(self, steps: int) -> bool:
         return bool(self._kind == "mean" or steps == self._steps)
@@ -38,20 +36,16 @@ class Optimiser:
         """Take the step, and say whether it leads from `old` to `new`."""
         if self._kind == "mean":
             return (old + np.float32(rate) * mean).tobytes() == new.tobytes()
-        if self._kind in ("muon", "shampoo"):
+        if self._kind == "muon":
             pairs = matrices(self._layer, self._momentum), matrices(self._layer, mean.astype(np.float64))
             self._momentum = np.concatenate(
                 [by_strip(_limited, *pair).ravel() for pair in zip(*pairs, strict=True)]
             )
-        step = rate * self._direction(damping * mean.astype(np.float64))
-        return is_step(old, new, step, WHITENED_TOLERANCE if self._is_whitened() else TOLERANCE)
-
-    def _is_whitened(self) -> bool:
-        return self._kind == "shampoo" and self._steps > 50
+        return is_step(old, new, rate * self._direction(damping * mean.astype(np.float64)))
 
     def _direction(self, mean: Doubles) -> Doubles:
         self._steps += 1
-        new = min(0.2, max(0.05, 10 / self._steps)) if self._kind in ("muon", "shampoo") else 0.1
+        new = min(0.2, max(0.05, 10 / self._steps)) if self._kind == "muon" else 0.1
         old = 1 - new
         self._momentum = old * self._momentum + new * mean
         if self._kind == "adam":
@@ -65,43 +59,8 @@ class Optimiser:
         ahead = old * self._momentum + new * mean
         if self._kind == "momentum":
             return ahead
-        if self._is_whitened():
-            pairs = zip(matrices(self._layer, ahead), matrices(self._layer, mean), strict=True)
-            return np.concatenate([self._whitened(index, *pair).ravel() for index, pair in enumerate(pairs)])
         strip = _even if self._steps > 50 else _orthogonal
         return np.concatenate([by_strip(strip, matrix).ravel() for matrix in matrices(self._layer, ahead)])
-
-    def _whitened(self, index: int, ahead: Doubles, mean: Doubles) -> Doubles:
-        rows, columns = mean.shape
-        if rows > columns:
-            return self._whitened(index, ahead.T, mean.T).T
-        if rows == 1:
-            return _orthogonal(ahead)
-        if not (mean.any() and ahead.any()):
-            return 0 * ahead
-
-        def ridged(side: str, length: int) -> Doubles:
-            return self._covariances.get((index, side), 0.0) + 0.05 * np.eye(length)
-
-        def remember(side: str, seen: Doubles) -> None:
-            seen, new = seen * len(seen) / seen.trace(), max(0.05, 2 / (self._steps - 49))
-            self._covariances[index, side] = (1 - new) * self._covariances.get(
-                (index, side), seen
-            ) + new * seen
-
-        remember("R", mean.T @ np.linalg.solve(ridged("L", rows), mean))
-        inverse = np.linalg.inv(ridged("R", columns))
-        remember("L", mean @ inverse @ mean.T)
-        step = np.linalg.solve(ridged("L", rows), ahead @ inverse) * np.outer(ahead.any(1), ahead.any(0))
-        return np.asarray(step * 0.9 * rows**0.5 / np.linalg.norm(step))
-
-
-def _kind(optimiser: str, layer: Layer) -> str:
-    if optimiser in ("muon", "shampoo") and layer.kind == "head":
-        return "adam"
-    sides = np.array([each.shape for each in matrices(layer, np.empty(layer.size)) if 1 not in each.shape])
-    is_costly = (sides > 2048).any() or (sides**2).sum() > 5 * layer.size
-    return "muon" if optimiser == "shampoo" and is_costly else optimiser
 
 
 def is_average(optimiser: str, steps: int, old: Floats, weights: Floats, new: Floats | None) -> bool:
@@ -115,10 +74,10 @@ def is_average(optimiser: str, steps: int, old: Floats, weights: Floats, new: Fl
     )
 
 
-def is_step(old: Floats, new: Floats, step: Doubles, tolerance: float = TOLERANCE) -> bool:
+def is_step(old: Floats, new: Floats, step: Doubles) -> bool:
     wanted = old + step
     error = np.maximum(np.abs(wanted - new) - np.spacing(np.abs(wanted).astype(np.float32)), 0)
-    return bool(np.linalg.norm(error) <= tolerance * np.linalg.norm(step))
+    return bool(np.linalg.norm(error) <= TOLERANCE * np.linalg.norm(step))
 
 
 def matrices(layer: Layer, values: Doubles) -> list[Doubles]:

@@ -1,17 +1,26 @@
-"""Divides a matrix's step by the covariances of its means' rows and columns. `docs/learning.md` states it.
+"""KL-Shampoo, which divides a matrix's step by the covariances of its means' rows and columns.
 
 A round's mean is mostly noise, which is largest where the loss curves most. So this is close to Newton's
-step, where Muon goes half as far and on one side only. `journal/better-step.md` has the cheaper forms that
-lost the gain.
+step, where Muon goes half as far and on one side only. It led on the stand-in and lost on pythia-70m
+(journal/better-step.md). `learning_variants.py` runs it as the variant `shampoo`.
+
+With X the momentum ahead, G the mean, both of r rows and c columns, and t the step from 51 on:
+
+    a = max(0.05, 2 / (t - 49)), or 1 while L and R are zero
+    S = Gᵀ (L + 0.05 I)⁻¹ G        R = (1 - a) R + a c S / trace(S)
+    S = G (R + 0.05 I)⁻¹ Gᵀ        L = (1 - a) L + a r S / trace(S)        with the new R
+    D = (L + 0.05 I)⁻¹ X (R + 0.05 I)⁻¹, scaled to a length of 0.9 √r
 """
 
 import math
 from collections.abc import Sequence
+from unittest import mock
 
 import numpy as np
 
+from layerfold.learning import optimiser, rates
 from layerfold.learning._passes import product
-from layerfold.protocol.weights import Floats
+from layerfold.protocol.weights import Floats, split
 from layerfold.support.pages import recycled_array
 
 DECAY = 0.95
@@ -24,6 +33,54 @@ LONGEST_SIDE = 2048
 MOST_VALUES_PER_WEIGHT = 5
 """In a layer's covariances, of which half are stored. A usual block has under 4."""
 _LAPACK_SIDE = 32
+_direction, _borne_out, _floor = optimiser._direction, optimiser._borne_out, rates.floor
+
+
+def steps_from(first):
+    """Patches that whiten blocks' steps once they have taken so many. `recipe.rate` must not change."""
+
+    def direction(settings, layer, mean, state, steps):
+        if steps < first or not _suits(layer):
+            return _direction(settings, layer, mean, state, steps)
+        keep = optimiser._muon_momentum(steps)
+        kept = {"momentum": optimiser._blend(state.get("momentum"), mean, keep)}
+        ahead, means = optimiser._blend(kept["momentum"], mean, keep), _matrices(layer, mean)
+        for name, matrix in _matrices(layer, ahead).items():
+            if len(matrix) == 1:
+                optimiser._orthogonalise(matrix)
+            else:
+                key = f"covariances of {name}"
+                kept[key] = whiten(matrix, means[name], state.get(key), steps - first)
+        return ahead, kept
+
+    def borne_out(layer, mean, state):
+        return {**state, **_borne_out(layer, mean, state)}
+
+    return [mock.patch.multiple(optimiser, _direction=direction, _borne_out=borne_out)]
+
+
+def patches():
+    """Feedback overrates a whitened step, so Muon finds the anchors. That step then bears the whole floor."""
+
+    def floor(layer, pace, anchor, plenty):
+        return _floor(layer, pace, anchor, 1.0 if _suits(layer) else plenty)
+
+    return [*steps_from(rates.SEARCH_STEPS), mock.patch.object(rates, "floor", floor)]
+
+
+def _as_matrix(shape):
+    rows = next((length for length in shape if length > 1), 1)
+    return rows, math.prod(shape) // rows
+
+
+def _matrices(layer, flat):
+    """A view of each tensor that has values, as a matrix that is no taller than it is wide."""
+    found = {name: one.reshape(_as_matrix(one.shape)) for name, one in split(layer, flat).items() if one.size}
+    return {name: one if one.shape[0] <= one.shape[1] else one.T for name, one in found.items()}
+
+
+def _suits(layer):
+    return layer.kind == "block" and is_affordable([_as_matrix(tensor.shape) for tensor in layer.tensors])
 
 
 def is_affordable(shapes: Sequence[tuple[int, int]]) -> bool:
