@@ -27,7 +27,7 @@ Both are computational: they rest on ring-LWE, HPKE, Ed25519, AES and BLAKE3.
 ## The proof
 
 **1. Under one set of terms, and for each slot, the adversary learns at most one sum that has the phone's name, and it has M's noise.** The phone accepts only terms whose holders it pins. Four shares say nothing of a key, so any sum needs an honest holder's share.
-That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms, with a pinned identity or with the key in its offer, which the phone has checked. That envelope is sealed to the same offers as the phone's.
+That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms, with a pinned identity or with the key in its offer, which the phone has checked. It also takes the word of five holders that they took the envelope: one of them is honest, and the first honest one to take it checked such a signature. That envelope is sealed to the same offers as the phone's.
 The noise's name cannot come twice either, so it is in no second bucket. A ciphertext outside the plan has a key that is never opened, and is as good as random. Those inside it can be simulated from their sum, as in any masked round.
 Two honest keys in a sum is the case that the lattice was sized for. The cut to the top bits is a public step. So the view follows from `x + round((z - floor(λ z_before)) / G)`, modulo the modulus.
 This says nothing across slots: the sums of two layers may hold different bodies of one phone. Nor does it tie together two names that a maker has given one phone.
@@ -125,9 +125,9 @@ For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a ro
 - **The noise was taken back in another rotation.** Each round's terms gave new signs to the rotation, and the noise is added after it. So `-λ z_before` landed on other weights than `z_before` had, and doubled the noise where it should have cancelled it.
   Every test passed, since the checker made the same mistake. The narrow study gained 0.180 in place of 0.439. Under a budget the signs are now fixed. The prototype had modelled only the noise's size.
 - **Only a holder's identity vouched for its noise.** Replace a lost holder in mid-round, restart the others, and they refused the noise, which lost that maker's acknowledged updates. The *life* in an offer is now a public key that signs too.
-  One case is left: a holder that restarts between its offer and its noise, and is then replaced within that round, while five others restart. Keeping its old key pinned until the publish avoids that.
+  That left a holder that restarts between its offer and its noise, [which now has witnesses](bugs/a-restarted-holders-noise-died-with-its-identity.md).
 - **A turn was a set of terms.** Step 1 is about one layer, and step 4 took it for the whole update. A model testing masks with a budget [opened four bodies for one turn](bugs/one-turn-opened-many-bodies.md).
-- **The seat's key was taken for the holders' own pins,** which [dropped a new holder's phones](bugs/a-new-holders-noise-dropped-receipts.md). That fix does not end the case that is left above, where the pins change after the noise is stored.
+- **The seat's key was taken for the holders' own pins,** which [dropped a new holder's phones](bugs/a-new-holders-noise-dropped-receipts.md).
 - **Both checkers forgot the modulus.** One simulated storm failed in 11 of 62 runs, by 0.3 deviations on every weight, which looked like lost updates. One value of noise was 5.49 deviations out and had wrapped, as about one in 10^7 is meant to.
   That explained the error to three digits. The checkers now wrap too, within the same tolerance, and refuse a wrap below 4.5 deviations.
 - **I first counted the floors once for a period.** An operator can put each turn on a chain of its own.

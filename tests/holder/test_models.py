@@ -45,7 +45,7 @@ async def test_two_models_close_at_once_and_nothing_of_one_counts_in_the_other(t
             await holders.certify(first.round, fewer.digest, 60)
         parts = [sent.upload.head.part(sent.upload.envelope, 0) for sent in first.sent.values()]
         parts += [part.replace(first.round.digest, third.digest) for part in parts]
-        assert await link.hear(third, parts) == set(range(24))
+        assert (await link.hear(third, parts)).refused.keys() == set(range(24))
 
         async def release(plan, votes):
             request = messages.Release(

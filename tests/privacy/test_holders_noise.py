@@ -14,7 +14,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.holder import noise as holder_noise
 from layerfold.holder.noise import Draws
 from layerfold.holder.shelf import require_apart
-from layerfold.masks import account, arithmetic, body, envelope, noise, plan, terms
+from layerfold.masks import account, arithmetic, body, envelope, noise, plan, terms, witnesses
 from layerfold.masks.opening import Opener
 from layerfold.privacy import accounting, noised_scores
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -126,6 +126,26 @@ def test_noise_needs_any_one_pinned_key_of_its_makers_holder():
     assert sender(own, other)[:2] == sender(other, own)[:2] == ("h0", envelope.NOISE)
     with pytest.raises(Refusal, match="bad_token"):
         sender(other)
+
+
+def test_noise_under_no_pinned_key_needs_the_word_of_most_holders_on_that_very_noise():
+    round = round_at(0)
+    sealed, other = (draw_of(Draws("h0"), round).envelope for _ in range(2))
+    names, needed = list(round.positions), round.thresholds.shares
+
+    def hear(name, data, pins):
+        at = round.positions[name]
+        return Operator(PARTIES, round).shelf(at).hear(envelope.Head(round, data).part(data, at), {}, pins)
+
+    def words(count):
+        return witnesses.joined(round, {name: hear(name, sealed, PARTIES.pins) for name in names[:count]})
+
+    assert all(hear(name, sealed + words(needed), {}) for name in names)
+    for name in names:
+        reflected = hear(name, sealed, PARTIES.pins) * len(names)
+        for wrong in sealed, sealed + words(needed - 1), other + words(len(names)), sealed + reflected:
+            with pytest.raises(Refusal, match="bad_token"):
+                hear(name, wrong, {})
 
 
 def test_a_phone_that_sends_far_more_than_its_bucket_could_has_it_dropped():

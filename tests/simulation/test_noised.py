@@ -93,19 +93,46 @@ async def test_a_holder_that_restarts_loses_no_update_and_takes_nothing_back(wor
     )
 
 
+def replace_holders(world, *names):
+    """With empty disks and new identities. All restart, and none pins the old ones."""
+    new = {name: Ed25519PrivateKey.generate() for name in names}
+    pins = world.pins | {name: (tokens.public_hex(key),) for name, key in new.items()}
+    for name, holder in world.holders.items():
+        trust = holder.trust._replace(settings=replace(holder.trust.settings, holders=pins))
+        holder.start(trust._replace(identities=[new[name]]) if name in new else trust, name in new)
+    world.configure(
+        holders={name: replace(seat, keys=pins[name]) for name, seat in world.config.holders.items()}
+    )
+
+
 @simulated
 async def test_a_holder_that_is_replaced_with_its_identity_costs_its_maker_no_update(world):
     await world.start()
     await fill(world, 2, name="early")
-    pins = world.pins | {"acme": (tokens.public_hex(identity := Ed25519PrivateKey.generate()),)}
-    for name, holder in world.holders.items():
-        trust = holder.trust._replace(settings=replace(holder.trust.settings, holders=pins))
-        holder.start(trust._replace(identities=[identity]) if name == "acme" else trust, name == "acme")
-    world.configure(
-        holders={name: replace(seat, keys=pins[name]) for name, seat in world.config.holders.items()}
-    )
+    replace_holders(world, "acme")
     await fill(world, 2)
     assert fates(await world.published(1)) == (True, 4, [])
+
+
+@pytest.mark.parametrize(
+    ("is_wiped", "down", "lost"),
+    [(False, [], []), (True, [], []), (False, ["h0", "h1"], ["h2", "h3", "h4"])],
+)
+@simulated
+async def test_noise_that_only_an_identity_signed_outlasts_that_identity(world, is_wiped, down, lost):
+    await world.start(holders=7)
+    await world.until(lambda: len(world.noises()) == 2)
+    (own := world.holders["acme"]).silent_on = "noise"
+    await played(world)
+    await world.until(lambda: "bolt" in world.noises())
+    for name in down:
+        world.holders[name].is_up = False
+    own.start(is_wiped=is_wiped)
+    own.silent_on = None
+    await fill(world, 2, name="early")
+    replace_holders(world, "acme", *lost)
+    await fill(world, 2)
+    assert fates(await world.published(2)) == (True, 4, [])
 
 
 @simulated

@@ -10,7 +10,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
 from layerfold.holder.link import Answer, Fetch, Link, Order, Transport, require_safe
 from layerfold.holder.noise import pieces
-from layerfold.masks import committee, sharing
+from layerfold.masks import committee, sharing, witnesses
 from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.plan import Plan, Roll
@@ -155,22 +155,31 @@ class Holders:
         try:
             head.sender({}, {})
         except Refusal:  # It has restarted since its offer, so the terms alone do not vouch for it.
-            await self._require_taken(round, maker, head, sealed)
+            sealed += await self._witnessed(round, maker, head, sealed)
         return head, sealed
 
-    async def _require_taken(self, round: Round, maker: str, head: Head, sealed: bytes) -> None:
-        """Holders go by their own pins, which may not be the seats'. As many must as for `usable_keys`."""
+    async def _witnessed(self, round: Round, maker: str, head: Head, sealed: bytes) -> bytes:
+        """Holders go by their own pins, which may not be the seats', and may change before the close.
 
-        def suffice(refused: Mapping[str, set[int]]) -> bool:
-            return sum(not own for own in refused.values()) >= round.thresholds.votes
+        As many must take it as for `usable_keys`. One that has lost its box key has no word to give.
+        """
+        needed, size = round.thresholds, witnesses.word_bytes(round)
+
+        def words(heard: Mapping[str, messages.Heard]) -> dict[str, bytes]:
+            return {name: word for name, one in heard.items() if len(word := one.words.get(0, b"")) == size}
+
+        def suffice(heard: Mapping[str, messages.Heard]) -> bool:
+            takers = sum(not one.refused for one in heard.values())
+            return takers >= needed.votes and len(words(heard)) >= needed.shares
 
         calls = {
             name: link.hear(round, [head.part(sealed, round.positions[name])])
             for name, link in self._seated(round).items()
         }
-        heard, _ = await _gather(calls, _HEARING_S, lambda so_far: 0 if suffice(so_far) else _HEARING_S)
+        heard, _ = await _gather(calls, _HEARING_S, lambda got: _GRACE_S if suffice(got) else _HEARING_S)
         if not suffice(heard):
-            raise Unavailable(f"fewer than {round.thresholds.votes} key holders took {maker}'s noise")
+            raise Unavailable(f"too few key holders took {maker}'s noise")
+        return witnesses.joined(round, words(heard))
 
     async def noise_codes(self, round: Round, maker: str, mark: bytes, layer: int) -> bytearray:
         codes, size_bytes = bytearray(), round.code_bytes(layer)

@@ -138,16 +138,17 @@ class Holder:
 
     async def hear(self, request: messages.Hear) -> messages.Heard:
         def work() -> messages.Heard:
-            shelf, trust, refused = self._shelf(request), self.trust, {}
+            shelf, trust, refused, words = self._shelf(request), self.trust, {}, {}
             self._shelves.make_room(shelf, sum(map(len, request.parts)))
             for place, part in enumerate(request.parts):
                 try:
-                    shelf.hear(part, trust.makers, trust.settings.holders)
+                    if word := shelf.hear(part, trust.makers, trust.settings.holders):
+                        words[place] = word
                 except Refusal as refusal:
                     refused[place] = refusal.problem.message
             metrics.envelopes.labels("taken").inc(len(request.parts) - len(refused))
             metrics.envelopes.labels("refused").inc(len(refused))
-            return messages.Heard(refused)
+            return messages.Heard(refused, words)
 
         return await self._in_turn(request, work)
 

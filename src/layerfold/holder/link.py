@@ -124,16 +124,15 @@ class Link:
                 else:
                     await asyncio.sleep(_RETRY_S)
 
-    async def hear(self, round: Round, parts: list[bytes]) -> set[int]:
-        """Returns the places of those that it refused."""
+    async def hear(self, round: Round, parts: list[bytes]) -> messages.Heard:
         request = messages.Hear(terms_digest=round.digest, parts=parts)
-        refused = (await self.ask(round, "hear", request, messages.Heard)).refused
-        if refused:
+        heard = await self.ask(round, "hear", request, messages.Heard)
+        if refused := heard.refused:
             why = next(iter(refused.values()))[:300]
             logs.event(
                 logger, "envelopes_refused", logging.WARNING, holder=self.name, count=len(refused), why=why
             )
-        return set(refused)
+        return heard
 
     def tell(self, round: Round, part: bytes) -> None:
         if self._waiting_bytes < _MOST_WAITING_BYTES:
@@ -191,7 +190,7 @@ class Link:
                 parts = {head.part(each, position): head.mark for head, each in heads}
                 hopeless |= set(wanted) - set(parts.values())
                 for batch in _batches(parts):
-                    refused = await self.hear(round, batch)
+                    refused = (await self.hear(round, batch)).refused
                     hopeless |= {parts[part] for place, part in enumerate(batch) if place in refused}
         raise self.failed("it keeps losing the envelopes that it is sent")
 

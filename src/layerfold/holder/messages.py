@@ -36,6 +36,8 @@ class Hear(Request, frozen=True, kw_only=True):
 class Heard(Struct, frozen=True):
     refused: dict[int, str]
     """Why, by the part's place in the request."""
+    words: dict[int, bytes] = {}
+    """As a witness of each noise that it took."""
 
 
 class AskCodes(Request, frozen=True, kw_only=True):

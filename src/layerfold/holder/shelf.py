@@ -3,6 +3,7 @@
 It is only a cache: aggregators keep every envelope until its round is published, and send it again.
 """
 
+import contextlib
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ from layerfold.holder.messages import Released
 from layerfold.masks import committee, plan, sharing, vouchers
 from layerfold.masks.envelope import MARK_BYTES, Head, split_marks
 from layerfold.masks.terms import Model, Round
+from layerfold.masks.witnesses import Witness
 from layerfold.protocol.reasons import Reason, Refusal
 
 _ENVELOPE_BYTES, _ROW_BYTES, _TERMS_GROWTH = 250, 220, 12
@@ -36,13 +38,22 @@ class Shelf:
         self.size_bytes = _TERMS_GROWTH * len(round.data)
         self.used_s = time.monotonic()
 
-    def hear(self, part: bytes, makers: vouchers.MakerKeys, holders: committee.Pins) -> None:
+    def hear(self, part: bytes, makers: vouchers.MakerKeys, holders: committee.Pins) -> bytes:
+        """For noise, it returns its word as a witness."""
         round, head = self.round, Head(self.round, part)
-        if self._key is None or head.mark in self._heard:
-            return
-        maker, phone, _, key_id = head.sender(makers, holders)
+        if self._key is None:
+            return b""
+        box, tags = head.split(part, self._position)
+        word, is_witnessed = b"", False
+        if head.is_noise:
+            with contextlib.suppress(ValueError):
+                witness = Witness(round, self._position, self._key)
+                word, is_witnessed = witness.word(head.mark), witness.believes(head.mark, tags)
+        if head.mark in self._heard:
+            return word
+        maker, phone, _, key_id = head.sender(makers, holders, is_witnessed)
         signer = self._signers.setdefault((maker, key_id or None), (maker, key_id or None))
-        shares, at = head.unseal(memoryview(part)[head.signed_bytes :], self._position, self._key) or b"", 0
+        shares, at = head.unseal(box, self._position, self._key) or b"", 0
         for place, slot in enumerate(head.slots):
             end = at + sharing.WORD_BYTES * round.row_words(slot)
             row, at = shares if len(shares) == sharing.SEED_BYTES else shares[at:end], end
@@ -50,6 +61,7 @@ class Shelf:
             self._slots[slot][head.mark] = signer, phone, weight, place, row
         self._heard.add(head.mark)
         self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
+        return word
 
     def release(self, slot: int, rolls: Sequence[plan.Roll], makers: vouchers.MakerKeys) -> Released:
         """Only for the rolls of a certified plan. One that breaks a rule costs the others nothing."""

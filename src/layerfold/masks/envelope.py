@@ -6,6 +6,7 @@
     the BLAKE3 hash of each box                 The *head* ends here. Its hash begins with the *mark*.
     the head's Ed25519 signature
     the boxes, by position
+    only after noise that no offer vouches for: its `witnesses`
 
 A box is HPKE, bound to all that comes before the hashes and to its position, so nobody can pass it off as
 their own. It holds a share of each slot's row, or a seed. A holder gets only the head, signature and its box.
@@ -24,7 +25,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from layerfold.masks import committee, sharing, vouchers
+from layerfold.masks import committee, sharing, vouchers, witnesses
 from layerfold.masks.terms import COMPARED_WORDS, DEVICE_CLASSES, Round
 from layerfold.protocol import tokens
 from layerfold.protocol.names import Bytes
@@ -59,7 +60,7 @@ def of_holder(round: Round, maker: str, identities: Iterable[Ed25519PrivateKey])
     return Sender(" ".join([NOISE + maker, public, *signatures]), key)
 
 
-def _holder_in(voucher: bytes, round: Round, holders: committee.Pins) -> vouchers.Vouched:
+def _holder_in(voucher: bytes, round: Round, holders: committee.Pins, is_witnessed: bool) -> vouchers.Vouched:
     if found := _HOLDERS_VOUCHER.fullmatch(voucher.decode("latin-1")):
         maker, public, signatures = found[1], found[2], map(bytes.fromhex, found[3].split())
         # Every phone has checked the offer. So its key still counts once the holder's identity is replaced.
@@ -67,7 +68,7 @@ def _holder_in(voucher: bytes, round: Round, holders: committee.Pins) -> voucher
             *(offer.life for offer in round.terms.holders if offer.holder == maker),
             *holders.get(maker, ()),
         ]
-        if committee.is_signed(_noise_statement(round, maker, public), signatures, keys):
+        if is_witnessed or committee.is_signed(_noise_statement(round, maker, public), signatures, keys):
             return vouchers.Vouched(maker, NOISE, public, "")
     raise Refusal(Reason.BAD_TOKEN, "the noise is not signed by a key of its maker's holder")
 
@@ -137,7 +138,7 @@ class Head:
         self._head = bytes(data[: self.signed_bytes - _SIGNATURE_BYTES])
         self._signature = bytes(data[len(self._head) : self.signed_bytes])
         self._voucher = self._head[voucher_at : self._hashes_at]
-        self._is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
+        self.is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
         self._check_slots()
         self._context = blake3(self._head[: self._hashes_at]).digest()
         self.mark = blake3(self._head).digest(MARK_BYTES)
@@ -152,7 +153,7 @@ class Head:
             raise Refusal(Reason.BAD_LAYOUT, "the update has no layer")
         if list(slots) != sorted(set(slots)) or not all(map(round.has_slot, slots)):
             raise Refusal(Reason.BAD_LAYOUT, "the envelope's slots do not rise, or are not this round's")
-        if (layers := sum(slot >= 0 for slot in slots)) > round.terms.most_layers and not self._is_noise:
+        if (layers := sum(slot >= 0 for slot in slots)) > round.terms.most_layers and not self.is_noise:
             raise Refusal(
                 Reason.TOO_MANY_LAYERS, f"{layers} layers, and the most is {round.terms.most_layers}"
             )
@@ -162,10 +163,12 @@ class Head:
         contents = seeds * sharing.SEED_BYTES + (position - seeds) * self._share_bytes
         return self.signed_bytes + position * _SEALING_BYTES + contents
 
-    def sender(self, makers: vouchers.MakerKeys, holders: committee.Pins) -> vouchers.Vouched:
+    def sender(
+        self, makers: vouchers.MakerKeys, holders: committee.Pins, is_witnessed: bool = False
+    ) -> vouchers.Vouched:
         terms = self._round.terms
-        if self._is_noise:
-            found = _holder_in(self._voucher, self._round, holders)
+        if self.is_noise:
+            found = _holder_in(self._voucher, self._round, holders, is_witnessed)
         else:
             found = vouchers.verify(self._voucher, makers, terms.cluster, self._round.date_s)
         if not committee.is_signed(self._head, [self._signature], [found.phone_key]):
@@ -187,7 +190,18 @@ class Head:
 
     def part(self, envelope: Bytes, position: int) -> bytes:
         """What that holder needs of the whole envelope."""
-        return self._head + self._signature + self.box(envelope, position)
+        part = self._head + self._signature + self.box(envelope, position)
+        if not self.is_noise:
+            return part
+        size = witnesses.word_bytes(self._round)
+        return part + memoryview(envelope)[self.envelope_bytes + size * position :][:size]
+
+    def split(self, part: bytes, position: int) -> tuple[memoryview, bytes]:
+        """A holder's box, and its witnesses' tags."""
+        end = len(part)
+        if self.is_noise:
+            end = self.signed_bytes + self._box_at(position + 1) - self._box_at(position)
+        return memoryview(part)[self.signed_bytes : end], part[end:]
 
     def require_own(self, box: Bytes, position: int) -> None:
         """Anyone can seal a box. An operator that could swap nine for its own would read the tenth phone."""
