@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import re
 import shutil
 import ssl
 import subprocess
@@ -29,8 +28,8 @@ from tests.aggregator.phones import until
 
 NGINX = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
 pytestmark = pytest.mark.skipif(not NGINX, reason="nginx is not installed")
-MANUAL = Path(__file__).parents[2] / "docs/operations.md"
-CDN = MANUAL.parents[1] / "deploy/nginx-cdn.conf"
+BALANCER = Path(__file__).parents[2] / "deploy/nginx-balancer.conf"
+CDN = BALANCER.with_name("nginx-cdn.conf")
 AROUND = """daemon off; master_process off; pid nginx.pid; events {{}}
 http {{ access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c;
 uwsgi_temp_path d; scgi_temp_path e; {} }}"""
@@ -42,8 +41,7 @@ async def balancing(cluster, folder, without=None, settings=None):
     """Gives its port, and the authority of its own certificate."""
     public, ports = Authority.open_or_create(folder / "public"), Ports()
     identity, port = public.issue("nginx", []), ports.reserve()
-    if not settings:
-        (settings,) = re.findall(r"```nginx\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    settings = settings or BALANCER.read_text()
     for example, ours in {
         **{f"aggregator-{n}:8443": url.removeprefix("https://") for n, url in enumerate(cluster.urls, 1)},
         "listen 443": f"listen 127.0.0.1:{port}",

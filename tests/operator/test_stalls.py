@@ -547,8 +547,9 @@ async def test_status_names_the_cause_and_its_remedy_loses_nothing(
     assert await cli.json("end-round", first.round) == case.ends_with
 
 
-@pytest.mark.parametrize("page", ["operations.md", "storage.md"])
-def test_every_row_of_the_manuals_tables_has_a_case(page):
-    table = re.search(r"\| It says \| Do \|\n.*\n((?:\|.*\n)+)", (ROOT / "docs" / page).read_text())[1]
+@pytest.mark.parametrize("heading", ["## A round that will not close", "## A node that is not ready"])
+def test_every_row_of_the_manuals_tables_has_a_case(heading):
+    text = (ROOT / "docs/runbook.md").read_text().partition(heading)[2]
+    table = re.search(r"\| It says \| Do \|\n.*\n((?:\|.*\n)+)", text)[1]
     said = [row.split("|")[1] for row in table.splitlines()]
     assert len(said) >= 10 and [row for row in said if not any(words in row for words in ROWS)] == []
