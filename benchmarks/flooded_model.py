@@ -59,7 +59,7 @@ async def main() -> None:
             return {name: whole[name] for name in SHOWN} | await slices.verify(record, folder)
 
         await cluster.add_model("small", shapes.checkpoint("small"), local.round_settings(PHONES, SPEED, {}))
-        async with asyncio.timeout(bench.timeout_s):
+        async with local.in_time(bench, cluster):
             alone = await play(small_pool, modest, 1)
             beside, flooded = await asyncio.gather(play(small_pool, modest, 1), play(pool, flood, 4))
     print(json.dumps(figures.rounded({"alone": alone, "beside": beside, "flooded": flooded})))

@@ -159,7 +159,7 @@ async def play(options: argparse.Namespace, is_private: bool) -> figures.Figures
         base = await slices.latest_manifest(operator)
         async with (
             prepare(operator, pool, bench.load, bench.processes) as load,
-            asyncio.timeout(bench.timeout_s),
+            local.in_time(bench, cluster),
             asyncio.TaskGroup() as group,
         ):
             meter = Meter(cluster)

@@ -216,3 +216,22 @@ def test_a_file_in_new_folders_outlasts_a_power_cut(tmp_path, monkeypatch):
     cut, path = PowerCut(monkeypatch), tmp_path / "a/b/file"
     write(path, b"one")
     assert cut.left(tmp_path, path) == b"one"
+
+
+def test_asking_for_many_sums_lists_their_folder_once(store, monkeypatch):
+    here = [put(store, b"%03d" % number) for number in range(20)]
+    absent = [a_sum(b"absent %d" % number) for number in range(20)]
+    listed, listing = [], disk._listing
+    monkeypatch.setattr(disk, "_listing", lambda folder: listed.append(folder) or listing(folder))
+    monkeypatch.setattr(disk, "RELIST_S", 600, raising=False)
+    for name, other in zip(here, absent, strict=True):
+        assert store.stored([name]) == store.stored([name, other]) == [name]
+        store.delete([name, other])
+        assert store.stored([name]) == []
+    assert len(listed) <= 1
+
+
+def test_a_sum_that_was_copied_in_is_found(store, monkeypatch):
+    monkeypatch.setattr(disk, "RELIST_S", 0)
+    (store.root / "sums" / (name := a_sum(b"copied"))).write_bytes(b"copied")
+    assert store.stored([name]) == [name]

@@ -150,6 +150,16 @@ async def _rounds(
     return result | {"verified": result["verified"] and first["verified"], "first_round": first}
 
 
+@asynccontextmanager
+async def in_time(bench: Bench, cluster: LocalCluster) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(bench.timeout_s):
+            yield
+    except TimeoutError:
+        why = (await cluster.status()).waiting_for
+        raise LayerfoldError(f"no version after {bench.timeout_s:g} s: {why}") from None
+
+
 async def _round(
     bench: Bench, cluster: LocalCluster, pool: Path, kill: Victim, say: Callable[[str], object]
 ) -> figures.Figures:
@@ -173,11 +183,8 @@ async def _round(
         killer = asyncio.create_task(kill_halfway(cluster, kill, load, bench.phones))
         others = [asyncio.create_task(job) for job in (meter.watch(), narrate(load, bench.phones, say))]
         try:
-            async with asyncio.timeout(bench.timeout_s):
+            async with in_time(bench, cluster):
                 record, used, killed_at, probed = await asyncio.gather(load.run(), measure(), killer, probe())
-        except TimeoutError:
-            why = (await cluster.status()).waiting_for
-            raise LayerfoldError(f"no version after {bench.timeout_s:g} s: {why}") from None
         finally:
             for task in killer, *others:
                 task.cancel()

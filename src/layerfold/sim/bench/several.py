@@ -86,7 +86,7 @@ async def run(
         operator = operator_settings.load(cluster.config_path)
         async with (
             started([Job(operator, parts) for parts in _parts(bench, models, pools)]) as load,
-            asyncio.timeout(bench.timeout_s),
+            local.in_time(bench, cluster),
             asyncio.TaskGroup() as group,
         ):
             await asyncio.gather(*(cluster.operator_of(name).resume() for name in pools))

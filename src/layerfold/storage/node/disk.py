@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import io
+import math
 import mmap
 import os
 import re
@@ -33,6 +34,8 @@ MOVED = "data_dir is no longer the folder that this node started on"
 IDLE_BUFFERS = 8
 MAX_SPARES = 32
 SPARE_S = 5.0
+RELIST_S = 1.0
+"""A sum that this process did not write may go unseen so long."""
 _FOLDER = re.compile(r"v([0-9]+)(?:_([0-9a-f]+))?")
 _DIRECT = getattr(os, "O_DIRECT", 0)
 _DAMAGE = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
@@ -89,6 +92,7 @@ class Disk:
         """A descriptor of each folder that `prepare` made sure of, so that no other can get its inode."""
         self._files_of_sums, self._index_lock = dict[str, frozenset[str]](), threading.Lock()
         """With many models, listing the folder for each read or deletion would take the whole node."""
+        self._listed_s = -math.inf
         self.set_aside: set[str] = set()
         """Blobs that failed their last check. Each stays until a sound copy replaces it, or it is garbage.
 
@@ -101,8 +105,6 @@ class Disk:
             if not os.path.isdir(folder):
                 os.makedirs(folder)
             self._pinned[folder] = os.open(folder, os.O_RDONLY)
-        for name in self.names(None):
-            self._index(name, is_here=True)
         for name in os.listdir(self._incoming):
             with contextlib.suppress(OSError):  # It costs only its space, and `probe` shows a bad disk.
                 os.unlink(f"{self._incoming}/{name}")
@@ -153,7 +155,7 @@ class Disk:
                 os.rename(temporary, f"{folder}/{name}")
                 self.set_aside.discard(name)
                 if folder == self._sums:
-                    self._index(name, is_here=True)
+                    self._index(name)
         except BaseException:
             for temporary in temporaries:
                 _remove(temporary)
@@ -178,12 +180,21 @@ class Disk:
 
     def stored(self, blobs: Collection[str]) -> list[str]:
         """The names of the files that hold these blobs or their pieces."""
-        known = {blob: files for blob in blobs if (files := self._files_of_sums.get(blob))}
-        found = [name for files in known.values() for name in files if os.path.lexists(self._path(name))]
-        wanted = set(blobs).difference(map(pieces.blob_of, found))
-        for folder in set(map(self._folder_of, wanted)):
+        wanted = set(blobs)
+        sums = {blob for blob in wanted if self._folder_of(blob) == self._sums}
+        if (now_s := time.monotonic()) >= self._listed_s + RELIST_S and sums and self._may_lack(sums):
+            for name in _listing(self._sums):
+                if name not in self._files_of_sums.get(pieces.blob_of(name), ()):
+                    self._index(name)
+            self._listed_s = now_s
+        indexed = (name for blob in sums for name in self._files_of_sums.get(blob, ()))
+        found = [name for name in indexed if _is_listed(f"{self._sums}/{name}")]
+        for folder in set(map(self._folder_of, wanted - sums)):
             found += [name for name in _listing(folder) if pieces.blob_of(name) in wanted]
         return found
+
+    def _may_lack(self, sums: Iterable[str]) -> bool:
+        return self._listed_s == -math.inf or not all(map(self._files_of_sums.__contains__, sums))
 
     def size(self, name: str) -> int:
         """A blob that is set aside counts as absent, unless it reads well this time."""
@@ -255,7 +266,7 @@ class Disk:
                 if error.errno not in (errno.ENOENT, *_DAMAGE):
                     raise
             self.set_aside.discard(name)
-            self._index(name, is_here=False)
+            self._index(name)
         self.drop_old_spares()
 
     def drop_old_spares(self) -> None:
@@ -304,8 +315,10 @@ class Disk:
             with self._room_lock:
                 self._promised_bytes -= size_bytes
 
-    def _index(self, name: str, is_here: bool) -> None:
+    def _index(self, name: str) -> None:
+        """After any change to that file. A write and a deletion may call in either order."""
         with self._index_lock:
+            is_here = _is_listed(f"{self._sums}/{name}")
             files = self._files_of_sums.get(blob := pieces.blob_of(name), frozenset())
             if files := files | {name} if is_here else files - {name}:
                 self._files_of_sums[blob] = files
@@ -375,6 +388,15 @@ def _receive(
     if must_match and hasher and not must_match.endswith(hasher.hexdigest()):
         raise WrongBytes(f"the bytes sent for {must_match} have another hash")
     os.ftruncate(descriptor, size)
+
+
+def _is_listed(path: str) -> bool:
+    """Even with a damaged inode."""
+    try:
+        os.lstat(path)
+    except OSError as error:
+        return error.errno != errno.ENOENT
+    return True
 
 
 def _listing(folder: str) -> list[str]:
