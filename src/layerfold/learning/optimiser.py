@@ -1,4 +1,4 @@
-"""The server's step on one layer. `docs/learning.md` states the arithmetic."""
+"""The server's step on one layer. `docs/reference/formulas.md` states the arithmetic."""
 
 import contextlib
 import math

@@ -1,4 +1,4 @@
-"""Each layer finds its own rate. `docs/learning.md` states the rule, and `journal/feedback-rates.md` why.
+"""Each layer finds its own rate. `docs/reference/formulas.md` says how, and `journal/feedback-rates.md` why.
 
 The best rate differs fifty times between pre-trained models, so none is a safe default. A layer starts far
 too slowly, speeds up while new means still point along its earlier steps, and slows when they point back.

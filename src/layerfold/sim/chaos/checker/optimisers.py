@@ -1,4 +1,4 @@
-"""The server optimisers, written out again from `docs/learning.md`, in float64."""
+"""The server optimisers, written out again from `docs/reference/formulas.md`, in float64."""
 
 from collections.abc import Callable, Mapping
 from typing import Any
