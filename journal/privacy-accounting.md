@@ -86,3 +86,25 @@ ciphertext of equal length, and the noised weights. It fails if the log's paddin
 
 The simulation and `layerfold chaos --private` draw every layer's noise again with a second sampler, and check the turns and the account. 300 simulated storms and 8 chaos runs,
 with 185 faults and 15,535 receipts, showed no violation. The simulation catches noise added twice, never, or under one key, and forgotten turns. The chaos checker does not check how a rate was found.
+
+## A round's arithmetic
+
+A phone counts at most once in `gap = ceil(rounds / turns)` rounds. The record of turns is published with each version, outside the ledger.
+
+A receipt has `examples` and every weight 1, and no norm or multiplier. In place of the digest, servers store, list and sign `blinded`, a keyed hash of it followed by a salt.
+Every `init`, restore and rescue draws a new `salt`, so clusters that share a seal key share no blinding and no noise.
+The ticket carries a proof made with the seal key, so a reader of the ledger or a backup cannot ask about a guessed digest.
+No value is refused: a layer with a NaN counts as zeros, and zeros are folded like any values. The manifest's `privacy.period` gives `norm`, `shift` and `decay`, and its `clip` and `unit_exponent` are unused.
+For a layer of n values in an update of k layers, in the notation of the [protocol](../docs/protocol.md#arithmetic):
+
+```
+multiplier = f32((period.norm / sqrt(k) × (1 - 2^-20) - sqrt(n) / 2) / norm)       0 if that is negative, or norm ≤ 1e-30
+total[j]   = Σ rint(f32(x[j] × multiplier)) × 2^shift  +  z[j] - floor(z_before[j] × decay / 1024)
+```
+
+So every update has the same length, and no clip needs tuning. `z` is a discrete Gaussian of variance 2^63, which `privacy/gaussian.py` draws from AES-256-CTR. Its key is the
+BLAKE3 hash of `noise NOISE_ID LAYER` under the seal key. `z_before` is the last round's, or 0 in a period's first and in the first under a new seal key. Taking most of it back
+leaves far less noise in the weights. `total_hash` is of the total with its noise, and is null below Q.
+
+The step sees only that total, as `y`, in deviations of `z`. It keeps `M = 0.9 M + 0.1 y`, and adds the manifest's `rate` times M to the weights, after cutting what stands out of the noise.
+In each of M's [strips](../docs/reference/formulas.md#the-servers-step), of r rows and c columns, any singular value above `0.1 × (sqrt(r) + sqrt(c))` is lowered to that. [The step](private-learning.md) has its own entry.

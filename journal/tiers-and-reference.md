@@ -30,3 +30,14 @@ A first draft read an option's choices from Typer's `type`, which 0.37 no longer
 ## Circles
 
 The packages had none, but three of the aggregator's folders each formed one with `schemes/`, which held both the interface and the kinds. Moving the interface to `state/`, and handing the tracker a function that opens a scheme, ended all three.
+
+## The protocol, the client and the metrics
+
+The pages for phone teams had 14,900 words, and many were tables that repeated the code. Those had drifted. They lacked two routes (`/v1/sealed/` and `/v1/models`), `Receipt`'s `cell` and
+`MakerFigures`' `channel`, and the rule for `key_revoked` did not say that a masked round's `terms` must match too. No page listed the metrics.
+`scripts/reference.py` now writes routes, refusals, messages, the Python interface and metrics from the strings in the source, and the same seven pages have 8,400 words.
+
+- **A generated table cannot check the code.** A test read each reason's status and kind from the manual, and would now have compared the code with itself. It has its own list instead.
+- **The phones' routes are a `match` statement**, so the script reads its cases. Turning it into a table would have changed the servers' busiest path for the sake of a page.
+- **The packed formats and the arithmetic stay hand-written**, since the independent checkers are written from them. Their vectors are data, in `docs/vectors.json`.
+- The script now imports PyTorch for the trainer's signatures, and takes about 6 s.

@@ -1,8 +1,14 @@
 """The links in all Markdown files, and the pages that are made from the source."""
 
+import inspect
+import json
 import re
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from layerfold.client import Client
+from layerfold.protocol import tokens
 from scripts import reference
 
 ROOT = Path(__file__).parents[1]
@@ -40,3 +46,24 @@ def test_every_link_leads_somewhere():
 def test_the_reference_is_up_to_date():
     stale = [path.name for path, text in reference.pages().items() if path.read_text() != text]
     assert not stale, "run `make reference`"
+
+
+def test_the_reference_explains_every_argument_of_the_client():
+    assert [name for name in inspect.signature(Client).parameters if f"`{name}`" not in Client.__doc__] == []
+
+
+def test_the_reference_has_every_metric_that_an_alert_uses():
+    used = set(re.findall(r"layerfold_\w+", (ROOT / "deploy/alerts.yml").read_text()))
+    listed = set(re.findall(r"layerfold_\w+", "\n".join(reference.metrics())))
+    assert used and {re.sub("_(bucket|count|sum)$", "", name) for name in used} <= listed
+
+
+def test_the_reference_has_every_route_that_the_protocol_names():
+    used = set(re.findall(r"/v1/[a-z-]+", (ROOT / "docs/protocol.md").read_text()))
+    assert used and used <= set(re.findall(r"\| `(/v1/[a-z-]+)", "\n".join(reference.messages())))
+
+
+def test_the_vector_of_a_key_holds():
+    vector = json.loads((ROOT / "docs/vectors.json").read_text())["key"]
+    public = tokens.public_hex(Ed25519PrivateKey.from_private_bytes(bytes.fromhex(vector["private"])))
+    assert (public, tokens.key_id(public)) == (vector["public"], vector["kid"])

@@ -4,7 +4,8 @@ import re
 
 
 class LayerfoldError(Exception):
-    """A mistake in what the user gave us. The message names the cause."""
+    """A mistake in what the user gave us, a bad signature or an unknown format. The message names the
+    cause."""
 
 
 class Unavailable(LayerfoldError):

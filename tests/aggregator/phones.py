@@ -5,7 +5,6 @@ import json
 import re
 import zlib
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -21,15 +20,26 @@ from tests.aggregator import twin
 
 PATIENCE_S = 90
 
-
-def _documented_reasons():
-    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
-    for kind, section in re.findall(r"\*\*(Final|Try again|Neither)\*\*(.*?)(?=\n\*\*|\n## )", text, re.S):
-        for reason, status in re.findall(r"`([a-z_]+)`(?: \| | \()([0-9]{3})", section):
-            yield reason, (int(status), kind)
-
-
-DOCUMENTED = dict(_documented_reasons())
+# Released phones act on these, so they are written out here and not taken from the code.
+_REASONS = {
+    (400, "Final"): "bad_request",
+    (401, "Final"): "bad_token bad_ticket",
+    (403, "Final"): "forbidden",
+    (404, "Final"): "not_found",
+    (409, "Final"): "stale conflict",
+    (413, "Final"): "too_large",
+    (416, "Final"): "bad_range",
+    (422, "Final"): "bad_format bad_layout too_many_layers bad_examples not_finite",
+    (410, "Neither"): "no_longer_known",
+    (400, "Try again"): "short_body digest_mismatch",
+    (403, "Try again"): "key_revoked",
+    (404, "Try again"): "not_received",
+    (408, "Try again"): "idle_timeout",
+    (409, "Try again"): "offset_mismatch",
+    (429, "Try again"): "rate_limited maker_full",
+    (503, "Try again"): "in_progress round_closing behind overloaded draining unavailable",
+}
+DOCUMENTED = {reason: answer for answer, reasons in _REASONS.items() for reason in reasons.split()}
 
 
 async def until(probe):

@@ -1,4 +1,4 @@
-"""Bad input gets the reason that `docs/protocol.md` gives it, and changes nothing."""
+"""Bad input gets the reason that the protocol gives it, and changes nothing."""
 
 import json
 from dataclasses import replace

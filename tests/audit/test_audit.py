@@ -36,10 +36,8 @@ class Expecting(Report):
 
 
 def test_the_audits_arithmetic_gives_the_protocols_test_vectors():
-    page = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
-    vectors, packed = (
-        json.loads(part.split("```")[0]) for part in page.split("## Test vectors")[1].split("```json")[1:]
-    )
+    page = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())
+    vectors, packed = page["arithmetic"], page["packed"]
     for kind, shape in (("int4", (-1, 18)), ("int6", (-1, 52)), ("factored", -1)):
         rows = np.frombuffer(bytes.fromhex(packed[kind]["data"]), "u1").reshape(shape)
         assert formats.unpack_rows(rows, packed[kind]["shape"]).ravel().tolist() == packed[kind]["values"]

@@ -113,8 +113,7 @@ async def test_a_running_cluster_passes_and_no_falsified_record_does(start_clust
 
 
 def test_its_arithmetic_gives_the_protocols_test_vectors():
-    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
-    vectors = json.loads(text.partition("## Test vectors")[2].split("```")[1].removeprefix("json"))
+    vectors = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())["arithmetic"]
     layout = msgspec.convert(
         {"layers": [{"name": "w", "tensors": [{"name": "w", "shape": [3]}]}]}, model.Layout
     )

@@ -22,8 +22,7 @@ SIZES = [1, 31, 64, 513, 1024, 5000]
 
 def documented(code):
     """A vector of the protocol, as a layer of one tensor and a file of it."""
-    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
-    vector = json.JSONDecoder().raw_decode(text, text.index('{"int4": {'))[0][code]
+    vector = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())["packed"][code]
     groups = np.frombuffer(bytes.fromhex(vector["data"]), np.uint8)
     groups = groups.reshape({"int4": (-1, 18), "factored": -1, "int6": (-1, 52)}[code])
     layer = Layer("l", (TensorSpec("w", tuple(vector["shape"])),))

@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 from pathlib import Path
 from typing import get_args
 
@@ -213,8 +212,7 @@ def test_a_value_that_is_not_finite_is_refused(wire, position, value):
 
 
 def test_the_documented_vectors_hold():
-    text = (Path(__file__).parents[2] / "docs/protocol.md").read_text()
-    vectors = json.loads(re.findall(r"```json\n(.*?)```", text.partition("## Test vectors")[2], re.DOTALL)[0])
+    vectors = json.loads((Path(__file__).parents[2] / "docs/vectors.json").read_text())["arithmetic"]
     layout = Layout((Layer("l", (TensorSpec("w", (3,)),)),))
     updates = []
     for vector in vectors["updates"]:

@@ -18,7 +18,10 @@ class Piece(NamedTuple):
 
 
 class Body:
-    """Hashes its parts once. The link must take a piece within each idle time-out."""
+    """Hashes its parts once. The link must take a piece within each idle time-out.
+
+    To show progress or limit the rate, override `pieces`, and give the body to `upload`.
+    """
 
     def __init__(self, parts: Sequence[Piece], piece_bytes: int = 256 << 10) -> None:
         self.piece_bytes = piece_bytes

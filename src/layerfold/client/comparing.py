@@ -22,7 +22,7 @@ async def compare(
     """`scorer` must use the same text each time. One model is held at once.
 
     A comparison must not cost the phone its update. So it gets half of the time that the round has left now,
-    and a version that is not scored by then gets no score.
+    or 10 s if it is overdue, and a version that is not scored by then gets no score.
     """
     if not (asked := invitation.compare):
         return {}

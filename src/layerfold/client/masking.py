@@ -42,6 +42,7 @@ class Masking:
     least_holders: int | None = None
     """By default all must have a seat. With fewer, fewer need to collude."""
     least_phones: int = LEAST_PHONES
+    """Terms that would open a smaller bucket are refused."""
     turns_file: Path | str | None = None
     """With `max_epsilon`, the phone counts its own turns here. Without a file, a restart forgets them."""
     _turns: list[account.Turn] = field(default_factory=list, init=False, repr=False)

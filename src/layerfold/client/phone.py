@@ -27,13 +27,26 @@ def told_wait_s(answer: Invitation | ComeBack) -> float:
 class Client(Phone):
     """One phone. Every call retries across the servers, and ends in a result, `Refusal` or `Unavailable`.
 
-    Ship `root_key` (hex) with the app. It vouches for the cluster's signing key and certificate authority,
-    so both can change. `manifest_key` pins one signing key instead. Only on loopback may both be left out.
-    Save `seen_version`, `seen_release` and `keyring` between runs, so that none goes backward.
-    An app that names models saves `seen_models` in place of the first two.
-    With `max_epsilon`, a round whose privacy budget is looser, or that has none, raises `NotPrivate`.
-    So does one that would take all the phone's models together past it.
-    With `masking` it takes part in masked rounds, and any other raises `NotMasked`.
+    - `urls`: the aggregators. Each client tries them in its own random order.
+    - `token`: the phone's. Assign `client.token` to renew it.
+    - `root_key`: in hex, shipped with the app. It vouches for the cluster's signing key and certificate
+      authority, so both can change.
+    - `manifest_key`: pins one signing key instead. Only on loopback may both be left out.
+    - `cluster`: its id. Another cluster's keyring is refused, even under the same root. The default is that
+      of the saved keyring, or of the first one seen.
+    - `ca`: the path of a certificate, or an `ssl.SSLContext`, to trust in place of the system's and the
+      keyring's.
+    - `session`: from `open_session`, to share connections. It brings its own trust, as `ca` does.
+    - `cache_dir`: keeps one version's files and any cut download. If it cannot be written, downloads go on
+      with a warning.
+    - `use_cdn`: if false, files come from the aggregators even if they name a CDN.
+    - `timeouts`: see `Timeouts`.
+    - `max_epsilon`, `max_delta`: a round with a looser privacy budget or none raises `NotPrivate`. So does
+      one that would take all the phone's models together past these.
+    - `masking`: takes part in masked rounds. Any other round then raises `NotMasked`.
+    - `keyring`, `seen_version`, `seen_release`, `next_check_in_at`: the attributes of these names, saved from
+      the last run. A keyring of another root or cluster is ignored.
+    - `seen_models`: saved in place of `seen_version` and `seen_release` by an app that names models.
     """
 
     def __init__(

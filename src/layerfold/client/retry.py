@@ -30,12 +30,14 @@ _OF_A_FRONT_END = {
 @dataclass(frozen=True, kw_only=True)
 class Timeouts:
     first_s: float = 4.0
-    """A server answers in 3 s, so a silence is first given only this long.
-    That doubles while silences keep coming, as on a slow link, up to the next three limits."""
+    """A server answers in 3 s, so a silence is first given only this long. That doubles with every third
+    time-out in five minutes, up to the next three limits. A manifest that a CDN does not give in this time
+    comes from an aggregator."""
     answer_s: float = 10.0
     """For a connection and a short answer."""
     idle_s: float = 30.0
-    """Silence within a download or an upload."""
+    """Silence within a transfer. A download of under 16 KiB in this time counts as silent. Outside Linux, an
+    upload has this limit and the next from the start, and must move 256 KiB in this time."""
     receipt_s: float = 60.0
     """From an upload's last byte to its receipt."""
     call_patience_s: float = 60.0

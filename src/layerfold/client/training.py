@@ -88,6 +88,11 @@ class Trainer(Generic[Batch]):
         return self._binding.converted_values()
 
     def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
+        """Copy downloaded weights into the module. A missing tensor or a wrong shape changes nothing.
+
+        A buffer that is part of a layer keeps the module's own values in place of rounded ones. If they
+        differ from the model's, this raises: load the float32 files once first.
+        """
         with self.lock:
             self._binding.load(tensors)
 
@@ -98,7 +103,12 @@ class Trainer(Generic[Batch]):
         batches: Sequence[Batch],
         rng: np.random.Generator | None = None,
     ) -> Deltas:
-        """Choose layers by the invitation's prices, and train them with its recipe's rate and steps."""
+        """Choose layers by the invitation's prices, and train them with its recipe's rate and steps.
+
+        It returns each trained layer's delta, and leaves out a layer that the loss does not use. A loss that
+        is not finite raises. In a private round that gives zeros, as does having no batch, and it raises if a
+        layer has a buffer, which would get noise, or the module lacks a layer.
+        """
         recipe = invitation.recipe
         with self.lock:
             self.rate = recipe.rate

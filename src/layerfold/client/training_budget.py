@@ -26,9 +26,11 @@ class Device:
     """What a phone may spend on one round."""
 
     memory_bytes: int
-    """For tensors, the model's weights included."""
+    """For weights, activations, gradients and deltas. It does not cover PyTorch itself, the encoded body or
+    the download, which holds the frozen tensors and 4 bytes for each value of a layer."""
     battery_joules: float
     flops_per_joule: float
+    """Measure it on your hardware."""
     device_class: int = 0
 
 

@@ -22,6 +22,7 @@ class Marks(Struct, frozen=True):
     """Scores have their own, so that a scorer cannot keep an operator's command from landing."""
 
     changes: int
+    """For every command but one that records scores."""
     scores: int
 
 

@@ -28,7 +28,7 @@ class EarlierKey(msgspec.Struct, frozen=True, omit_defaults=True):
     last_round: int
     """Of the first model."""
     last_rounds: dict[str, int] = {}
-    """By scope, of each other model that the cluster had then."""
+    """The same by scope, of each other model that the cluster had then. Take -1 for a missing one."""
 
     def last_round_in(self, scope: str) -> int:
         return self.last_rounds.get(scope, -1) if scope else self.last_round
@@ -37,14 +37,17 @@ class EarlierKey(msgspec.Struct, frozen=True, omit_defaults=True):
 class Keyring(msgspec.Struct, frozen=True, kw_only=True):
     format: int = KEYRING_FORMAT
     number: int
-    """It rises. A phone that has seen one keyring refuses those before it."""
+    """It rises. Save the keyring, and refuse one with a lower number."""
     manifest_key: str
+    """Signs manifests, releases and receipts."""
     earlier_keys: tuple[EarlierKey, ...] = ()
-    """Oldest first."""
+    """Oldest first. A receipt's key is the first whose `last_round` is not below its round, or else
+    `manifest_key`."""
     authorities: str = ""
-    """In PEM: what signs the aggregators' certificates, if the system does not trust it already."""
+    """Certificates in PEM to trust for TLS, besides the system's."""
     cluster: str = ""
-    """Empty in those that releases up to 0.4.0 signed."""
+    """16 hex digits. Refuse another cluster's keyring before you look at its number. Releases up to 0.4.0
+    left it out: it is then the start of the first of `earlier_keys`, or else of `manifest_key`."""
 
     @property
     def cluster_id(self) -> str:

@@ -10,7 +10,7 @@ class TensorSpec(Struct, frozen=True):
     name: str
     shape: tuple[int, ...]
     dtype: str = "F32"
-    """The safetensors dtype in the imported checkpoint. A layer's files are float32 regardless."""
+    """The safetensors dtype in the imported checkpoint. A layer's files have their own types."""
 
     @property
     def size(self) -> int:

@@ -25,11 +25,15 @@ class MakerRound(Struct, frozen=True):
 class MakerFigures(Struct, frozen=True):
     maker: str
     keys: list[str]
+    """The ids of the maker's keys."""
     round: int
     counted: int
+    """Its phones in `round`, which is the open one."""
     history: list[MakerRound]
+    """The last ten versions."""
     rise: Rise | None = None
     comparison: ComparisonResult | None = None
     """With this maker's figures only, and its own verdict."""
     last_turns: list[Turns] = []
+    """What its phones reported today and yesterday, up to a minute late."""
     channel: Standing | None = None

@@ -1,4 +1,4 @@
-"""The JSON messages of the phone protocol. `docs/protocol.md` is their reference."""
+"""The JSON messages of the phone protocol. Their strings go into `docs/reference/messages.md`."""
 
 import hashlib
 from typing import Annotated, Literal
@@ -19,10 +19,10 @@ Index = Annotated[int, Meta(ge=0, le=65_535)]
 
 
 class Profile(Struct, frozen=True, gc=False):
-    """What a phone says that it can afford."""
+    """What a phone says that it can afford. It informs prices and weights, and binds no upload."""
 
     budget: Annotated[int, Meta(ge=1, le=65_535)]
-    """How many layers it can train."""
+    """How many layers it can train, a head included."""
     reach: Index = 0
     """The lowest layer that it can train."""
     device_class: Annotated[int, Meta(ge=0, le=7)] = 0
@@ -30,12 +30,15 @@ class Profile(Struct, frozen=True, gc=False):
 
 
 class TurnReport(Struct, frozen=True):
-    """A value that a server does not know counts as "other", and never costs the phone its check-in."""
+    """How the last turn ended. A word that a server does not know counts as `other`, and is no error."""
 
     outcome: str = "other"
+    """`finished`, `killed`, `late`, or [another failure](docs/phone.md#how-a-turn-ends) in lower case.
+    Whatever the text can cause must be `finished`, with no stage."""
     stage: str = ""
+    """`check_in`, `download`, `training` or `upload`."""
     app: str = ""
-    """The app's version."""
+    """The app's version. It is cut to 32 characters, and counts as `other` past a maker's 48 rows a day."""
 
 
 class Offer(Struct, frozen=True, omit_defaults=True):
@@ -51,11 +54,15 @@ class Offer(Struct, frozen=True, omit_defaults=True):
 class CheckIn(Struct, frozen=True):
     profile: Profile
     seen_version: Annotated[int, Meta(ge=0)] = 0
+    """The highest that the phone has seen. A server that knows no such version answers `behind`."""
     masks: bool = False
-    """It can take part in a masked round."""
+    """It can take part in a masked round, which invites no other phone."""
     last_turn: TurnReport | None = None
+    """Send it until the phone is invited."""
     models: Annotated[tuple[Offer, ...], Meta(max_length=MOST_OFFERED)] | UnsetType = UNSET
-    """With none, it offers the first model."""
+    """Up to 16, of which the one that is shortest of phones answers. Those that are unknown, or that the
+    token leaves out, are passed over. If none is left, the answer is `not_found` or `forbidden`. Without this
+    field, the phone offers the first model."""
 
 
 class VersionRef(Struct, frozen=True, omit_defaults=True):
@@ -63,9 +70,9 @@ class VersionRef(Struct, frozen=True, omit_defaults=True):
     manifest: str
     """A file name. Every file's name ends in "." and the BLAKE3 hash of its bytes."""
     signature: str
-    """Ed25519 over the manifest's bytes, in hex."""
+    """By `manifest_key`, over the manifest's bytes."""
     model: str = ""
-    """As in the manifest, which alone vouches for it."""
+    """The model's id. Check it against the manifest's, which alone is signed."""
 
 
 class Origin(Struct, frozen=True):
@@ -82,6 +89,8 @@ ComeBackReason = Literal["not_sampled", "already_counted", "maker_full", "round_
 
 
 class ComeBack(Struct, frozen=True, tag_field="status", tag="come_back"):
+    """Come back between `after_s` and `before_s` seconds from now. Even a bad token may get this answer."""
+
     reason: ComeBackReason
     after_s: float
     before_s: float
@@ -92,6 +101,7 @@ class Compare(Struct, frozen=True):
 
     versions: tuple[VersionRef, ...]
     precision: str
+    """Which of their layers' files to score."""
 
     @property
     def known_precision(self) -> Precision:
@@ -99,11 +109,12 @@ class Compare(Struct, frozen=True):
 
 
 class SignedKit(Struct, frozen=True):
-    """The file from which the phone library trains this model."""
+    """The file from which the phone library trains this model. It is never sealed."""
 
     name: str
     size_bytes: int
     signature: str = ""
+    """By `manifest_key`, over `layerfold kit 1 MANIFEST NAME SIZE`, where MANIFEST is the base's."""
 
     def statement(self, manifest: str) -> bytes:
         """It names the base, so a kit that was replaced cannot be offered for a later version."""
@@ -112,28 +123,34 @@ class SignedKit(Struct, frozen=True):
 
 class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     ticket: str
+    """Opaque. It is the credential for this round's upload, and for its receipt later."""
     round: int
     base: VersionRef
+    """The version to train from."""
     deadline_s: float
-    """Seconds from now until the round's deadline."""
+    """Seconds from now until the round's deadline. A round that reaches its goal closes sooner."""
     prices: list[float]
+    """By layer. Prefer cheap layers among those that the phone can afford."""
     max_layers: int
+    """The most that an update may have."""
     files_url: str
     """Put this before a file's name. It may be relative to the server that answered."""
     files_suffix: str = ""
     """And this after it, for a CDN that caches by extension. A file is also served without it."""
     recipe: Recipe = field(default_factory=Recipe)
     next_check_in_s: float = 0.0
-    """Seconds from now until this phone is wanted again."""
+    """Seconds from now until this phone is wanted again, however this round goes."""
     private_layers: tuple[int, ...] = ()
-    """In a private round: the update must have exactly these. The prices say the same."""
+    """In a private round the update must have exactly these. Their prices are 0, and the others' 10,000."""
     compare: Compare | None = None
     budget: Bound | None = None
-    """None unless the round is private."""
+    """None unless the round is private. An app that requires privacy must neither train nor upload unless
+    both of its numbers are within the app's own limits."""
     usual_norms: tuple[float, ...] = ()
-    """Asks for gradient importance. By layer: the norm of a usual delta of this maker, or 0 if unknown."""
+    """Unless it is empty, it asks for [gradient importance](docs/learning.md#gradient-importance). By layer:
+    the norm of a usual delta of this maker, or 0 if unknown."""
     sealed_url: str = ""
-    """Where to try first for a file, in the form of `sealed_files`. Empty if there is no such place."""
+    """Where a phone may try first for [sealed files](docs/protocol.md#through-a-cdn), unless it is empty."""
     part_bytes: int = 0
     """If not 0, a larger file should be fetched in parts of this size, since the CDN would not cache it."""
     terms: str = ""
@@ -147,7 +164,10 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
-    """How one layer of an update entered the total: `rint(value * multiplier) << shift`."""
+    """How one layer of an update [entered the total](docs/protocol.md#arithmetic).
+
+    In a private round, `norm`, `multiplier` and `shift` are 0, and `weight` is 1.
+    """
 
     layer: int
     norm: float
@@ -161,24 +181,29 @@ class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Says that an update is in that round's totals exactly once."""
+
     round: int
     maker: str
     phone: str
     digest: str
     examples: int
+    """As the update stated. It is 1 in a private round."""
     profile: Profile
     layers: tuple[CountedLayer, ...]
     signature: str = ""
-    """Over `receipts.statement`. Only answers have it."""
+    """Over the receipt's [statement](docs/protocol.md#receipts). Only answers have it."""
     blinded: str = ""
-    """In a private round this is stored and signed in place of the digest."""
+    """In a private round, a keyed and salted hash that is stored and signed in place of the digest. A maker's
+    list then has it as `digest` too."""
     scores: bytes = b""
     """The phone's packed report, on its way to a commit. No answer has it."""
     envelope: bytes = b""
+    """A masked update's sealed keys. No answer has it."""
     mark: bytes = b""
-    """The same of a masked update: its sealed keys, and what a plan must know of them."""
+    """What a plan must know of those keys. No answer has it."""
     model: str = ""
-    """See `model_ids.in_receipts`. Only answers have it."""
+    """The model's id, unless it is the first. Only answers have it."""
 
 
 class FileRef(Struct, frozen=True):
@@ -187,6 +212,8 @@ class FileRef(Struct, frozen=True):
 
 
 class LayerFiles(Struct, frozen=True):
+    """One layer as safetensors files. A layer that did not change keeps its files."""
+
     float32: FileRef
     bfloat16: FileRef
     state: FileRef | None = None
@@ -198,13 +225,14 @@ class LayerFiles(Struct, frozen=True):
         return [value for value in structs.astuple(self) if isinstance(value, FileRef)]
 
     int6: FileRef | None = None
-    """None if release 0.1.0 stored the layer."""
+    """[Packed](docs/protocol.md#packed-tensors), to train from. Without it, take `bfloat16`."""
     average: FileRef | None = None
-    """The recent mean of the weights, in float32, which is what to ship. None while that is `float32`."""
+    """The recent mean of the weights in float32, to ship and never to train from. Without it, take
+    `float32`."""
     scales: FileRef | UnsetType = UNSET
     """The gains under which phones mask this layer, if a masked round made it."""
     int8: FileRef | UnsetType = UNSET
-    """What to ship, in 8 bits. Releases up to 0.4.0 stored none."""
+    """What to ship, in 8 bits. Releases up to 0.4.0 stored none: take `average` then."""
 
     def weights(self) -> list[FileRef]:
         files = self.float32, self.bfloat16, self.int6, self.average, self.scales, self.int8
@@ -226,6 +254,9 @@ class LayerOutcome(Struct, frozen=True):
     phones: int
     weight: int
     applied: bool
+    """If false, the layer carried over, though its phones were counted. They were fewer than `quorum`, or the
+    round was reverted, or it was ended with the layer in `failed` or with a share of a private layer
+    `lost`."""
     clip: float
     unit_exponent: int
     total_hash: str | None
@@ -263,6 +294,7 @@ class Unhonoured(Struct, frozen=True):
 class RoundRecord(Struct, frozen=True):
     phones: int
     quorum: int
+    """Q: the fewest phones that change a layer."""
     optimiser: str
     layers: tuple[LayerOutcome, ...]
     receipts: tuple[FileRef, ...]
@@ -274,7 +306,7 @@ class RoundRecord(Struct, frozen=True):
     unhonoured: FileRef | None = None
     """A list of `Unhonoured`, kept as long as the receipts."""
     scores: FileRef | None = None
-    """A `scores.RoundScores`. Never served to phones."""
+    """The means of the phones' scores. Never served to phones."""
     failed: tuple[str, ...] = ()
     """What could not be computed, and was passed over by an operator: "layer N", "scores" or "learning"."""
     recipe: Recipe | None = None
@@ -282,13 +314,17 @@ class RoundRecord(Struct, frozen=True):
 
 
 class Manifest(Struct, frozen=True, kw_only=True):
+    """The signed description of a version, which names all of its files."""
+
     format: int = MANIFEST_FORMAT
+    """Refuse any other value."""
     version: int
     previous: str | None
     """The name of the manifest before this one."""
     layout: Layout
     layers: tuple[LayerFiles, ...]
     frozen: FileRef | None
+    """One safetensors file of the tensors that are never trained, in their own types."""
     assets: dict[str, FileRef] = {}
     """The checkpoint's other files, such as `config.json`."""
     learning: FileRef
@@ -296,7 +332,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     round: RoundRecord | None
     """None for a version that was loaded or restored, not trained."""
     reverted_to: int | None = None
-    """Set if an operator had this version take that one's weights. Its round then applied no layer."""
+    """Set if an operator had this version take that one's weights. Its round then applied no layer, and
+    `steps` start again from 0."""
     taken_from: Origin | UnsetType = UNSET
     """The same, if the weights were another model's."""
     privacy: Spending | None = None
@@ -319,17 +356,20 @@ class Manifest(Struct, frozen=True, kw_only=True):
 
 
 class Release(Struct, frozen=True, omit_defaults=True):
+    """The version that the operator, or the phone's maker, wants the phone to use."""
+
     number: int
+    """It only rises. During a trial, phones get different targets under one number."""
     target: VersionRef
     signature: str = ""
-    """Over `statement`. Only the answer to a phone has it."""
+    """Over the release's [statement](docs/protocol.md#the-release). Only the answer to a phone has it."""
     files_url: str | None = None
-    """As in an invitation. None for the server that answered."""
+    """This and the next three are as in an invitation. None stands for the server that answered."""
     files_suffix: str = ""
     sealed_url: str = ""
     part_bytes: int = 0
     int8_signature: str = ""
-    """Over `int8_statement`, if the release ships in 8 bits. A phone that ignores it gets float32."""
+    """Present if the release ships in 8 bits. A phone that ignores it gets float32."""
 
     def int8_statement(self, token: str) -> bytes:
         return self.statement(token) + b" int8"
@@ -345,20 +385,22 @@ class SignedKeyring(Struct, frozen=True):
     root_key: str
     """For people. A phone uses the one that it shipped with."""
     text: str
-    """A `keyring.Keyring` in JSON."""
+    """A `Keyring` in JSON."""
     signature: str
+    """By the root key, over `layerfold keyring`, a line feed and `text`."""
 
 
 class ServerInfo(Struct, frozen=True):
     protocol: int
     manifest_key: str
-    """The Ed25519 public key that signs manifests, in hex."""
+    """The key that signs manifests. Nothing signs this field, so believe only the keyring's."""
     keyring: SignedKeyring | None = None
     files_url: str | None = None
-    """As in a release."""
+    """As in a release, and so are `files_suffix`, `sealed_url` and `part_bytes`."""
     files_suffix: str = ""
     countersignature: str = ""
-    """`manifest_key`'s, of the keyring. By it a phone that pins that key learns the earlier ones."""
+    """After a change of keys: by `manifest_key`, over `layerfold earlier keys`, a line feed and the keyring's
+    `text`. By it a phone that pins that key can believe `earlier_keys`."""
     cluster: str = ""
     """What tokens name. A phone believes only the keyring's word for it."""
     sealed_url: str = ""

@@ -18,7 +18,7 @@ def shown(epsilon: float) -> str:
 
 
 class Budget(Struct, frozen=True, kw_only=True):
-    """As a phone reads it."""
+    """The operator's privacy settings, as a phone reads them."""
 
     epsilon: Annotated[float, Meta(ge=0.1, le=MAX_EPSILON)]
     """The most that may ever be spent, earlier periods included. Raising it allows more, and gives nothing
@@ -44,7 +44,7 @@ class BudgetSettings(Budget, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 class Bound(Struct, frozen=True):
-    """What an invitation promises: the cluster never spends more than this."""
+    """What an invitation promises: the cluster spends no more in all, until an operator raises it."""
 
     epsilon: float
     delta: float
@@ -87,6 +87,7 @@ class Spending(Struct, frozen=True, kw_only=True):
     private_since: int | None
     """Every round from this one on was private. None if the last was not."""
     period: Period | None = None
+    """None if the last round was not private."""
     rounds: int = 0
     """How many of the period's are done."""
     noise_id: str = ""
@@ -96,7 +97,8 @@ class Spending(Struct, frozen=True, kw_only=True):
     turns: tuple[TurnFile, ...] = ()
     """Never served to phones."""
     unprotected: Runs | None = None
-    """The rounds that had no budget, or were lost and may have had none. None if release 0.2.0 wrote this."""
+    """The runs of rounds that had no budget, or were lost and may have had none, each as `[first, last]`.
+    Round 0 stands for those of the cluster that exported version 0. None if release 0.2.0 wrote this."""
     salt: str = ""
     """Set by release 0.3.0 once round numbers had been used twice, so that nothing keyed by them repeats."""
 

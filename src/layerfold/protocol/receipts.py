@@ -28,7 +28,9 @@ class Proof(msgspec.Struct, frozen=True, kw_only=True):
     manifest: str
     """The manifest's text."""
     signature: str
+    """The manifest's."""
     statements: list[str]
+    """Sorted and joined by line feeds, they hash to one entry of the manifest's `round.receipt_lists`."""
     key_may_be_lost: bool = False
     """A rescue found this round beyond its ledger, which may have missed the key that signed the receipts."""
 

@@ -19,7 +19,10 @@ Precision = Literal[TrainingPrecision, ReleasePrecision]
 
 
 class Recipe(Struct, frozen=True, kw_only=True):
-    """As a phone reads it. Its defaults are for a server that sends none, and so knows no lean types."""
+    """How the operator wants phones to train. No upload is held to it. Take float32 for an unknown type.
+
+    Its defaults are for a server that sends none, and so knows no lean types.
+    """
 
     rate: Annotated[float, Meta(gt=0, le=1000)] = 3e-5
     """The phone's SGD rate. The servers size the step, so a large one gains nothing. It makes long runs
@@ -29,11 +32,11 @@ class Recipe(Struct, frozen=True, kw_only=True):
     window: Annotated[int, Meta(ge=2, le=1 << 20)] = 128
     """The most tokens in one sequence."""
     wire: str = "float32"
-    """The type of uploads."""
+    """The type of uploads: `int4`, `bfloat16` or `float32`."""
     factors: bool = False
-    """Whether `int4` should have a factor for each column."""
+    """Asks for `int4` with a factor for each column. Send no factors without it."""
     precision: str = "float32"
-    """Which of a layer's files to train from."""
+    """Which of a layer's files to train from: `int6`, `bfloat16` or `float32`."""
     recompute: bool = True
     """Asks phones to spend up to twice the arithmetic where they then [reach deeper
     layers](docs/learning.md#reach)."""

@@ -28,6 +28,8 @@ _WORDS = BASE - 3
 
 
 class Score(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The mean loss in nats a token, and the shares of tokens that were the likeliest, or among three."""
+
     loss: float
     top1: float
     top3: float

@@ -101,6 +101,7 @@ async def _commands(request: web.Request, key: str) -> _Recent:
 
 
 async def marks(request: web.Request) -> web.Response:
+    """For a shipper's, scorer's or operator's token: the `Marks` for the header `Layerfold-Command`."""
     _, who = await bare_caller(request, "operator", "scorer", "shipper")
     if who.role == "shipper":
         return json_answer(commands.Marks((await _commands(request, records.ORDERS + who.maker)).mark, 0))

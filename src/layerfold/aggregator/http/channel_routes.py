@@ -18,11 +18,13 @@ from layerfold.storage.interfaces import Transaction
 
 
 async def show(request: web.Request) -> web.Response:
+    """For a maker's or a shipper's token: the `Standing` of that maker's channel."""
     (view, _), who = await caller(request, "maker", "shipper")
     return json_answer(channels.standing(view.channels, view.shipping, who.maker))
 
 
 async def change(request: web.Request) -> web.Response:
+    """For a shipper's token: takes an `Order`, with the header `Layerfold-Command`. Gives the `Standing`."""
     maker, order = (await caller(request, "shipper"))[1].maker, await json_body(request, Order)
 
     async def make(state: State) -> tuple[Transaction, Standing]:

@@ -76,18 +76,21 @@ class MakerRoutes:
         return state, who.maker, number, await self._archive.receipts_of(number, who.maker)
 
     async def receipts(self, request: web.Request) -> web.Response:
+        """For a maker's token: a list of each `Receipt` of that maker in a published round."""
         async with _deadline() as limit:
             state, _, _, own = await self._own(request, limit)
         return json_answer(await asyncio.to_thread(lambda: [sign_receipt(state.view, r) for r in own]))
 
     async def unhonoured(self, request: web.Request) -> web.Response:
-        """An operator gets every maker's."""
+        """For a maker's token: a list of its `Unhonoured`. An operator gets every maker's. Under a rescue's
+        number, they are those of the round that it dropped."""
         async with _deadline():
             state, who = await caller(request, "maker", "operator")
             listed = await self._archive.unhonoured(_published_round(request, state))
         return json_answer([one for one in listed if who.role == "operator" or one.maker == who.maker])
 
     async def proof(self, request: web.Request) -> web.Response:
+        """For a maker's token: the `Proof` of its receipts."""
         async with _deadline() as limit:
             return json_answer(await self._proof(*await self._own(request, limit)))
 
@@ -109,6 +112,7 @@ class MakerRoutes:
         )
 
     async def figures(self, request: web.Request) -> web.Response:
+        """For a maker's token: its `MakerFigures`."""
         async with _deadline():
             state, who = await caller(request, "maker")
             return await self._figures(await with_counts(self._tracker, state), who.maker)

@@ -49,7 +49,7 @@ class Switchboard:
         return self.models[FIRST_SCOPE]
 
     def route(self, call: Call, connection: Connection | None) -> Routed | None:
-        """None if it is no phone's route.
+        """None if it is no phone's route. The string under each case goes into the reference.
 
         `connection` is None if the phone has gone. An upload takes it over, and it cannot be used again.
         """
@@ -74,26 +74,36 @@ class Switchboard:
         work: Work
         match call.method, *call.path.split("/"):
             case "GET", "", "v1", "sealed", *folder, hidden if hidden and len(folder) < 2:
+                """For anyone: a [sealed file](docs/protocol.md#through-a-cdn)."""
                 work = partial((its := self._of_files(*folder)).downloads.find_sealed, hidden, call.headers)
             case _ if connection and connection.is_from_plain_port:
                 return None
             case "POST", "", "v1", "check-in":
+                """For a phone's token: takes a `CheckIn`, and gives an `Invitation` or a `ComeBack`."""
                 return self._check_in(token, decoded(call.body, CheckIn), has_read)
             case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
+                """For a ticket: takes an update, or with `PATCH` the rest of one, and gives its `Receipt`."""
                 work = (its := self._of_ticket(token)).upload(call, digest, connection)
             case "GET", "", "v1", "updates", digest if digest:
+                """For a ticket: the `Receipt`. `HEAD` works too."""
                 work = partial((its := self._of_ticket(token)).look_up, token, digest)
             case "GET", "", "v1", "files", *folder, file if file and len(folder) < 2:
+                """For anyone: a file, a part of one, or a bundle. The status may be 206 or 304."""
                 work = partial((its := self._of_files(*folder)).downloads.find, file, call.headers)
             case "GET", "", "v1", "versions", "latest":
+                """For any token: a `VersionRef`, which never goes backward. Add `?seen=` and the highest
+                version seen."""
                 its = self.models[scope := self._scope(name)]
                 seen = "0" if _is_replaced(name, scope) else call.query.get("seen", "0")
                 work = partial(its.promptly, its.latest, token, seen)
             case "GET", "", "v1", "versions", number if number:
+                """For any token: a `VersionRef`."""
                 work = partial((its := self.models[self._scope(name)]).promptly, its.version, token, number)
             case "GET", "", "v1", "release":
+                """For any token: the `Release`."""
                 work = partial((its := self.models[self._scope(name)]).promptly, its.release, token)
             case "GET", "", "v1", "info":
+                """For anyone: the `ServerInfo`."""
                 # Every phone takes the keys from here, and every model has them.
                 able = (scope for scope, one in self._host.served.items() if one.tracker.state)
                 its = self.models[self._scope(name) if name else next(able, FIRST_SCOPE)]

@@ -59,6 +59,7 @@ class WatchRoutes:
         return self._overviews
 
     async def models(self, request: web.Request) -> web.Response:
+        """For any token but a phone's: the models that it may use."""
         who = await _for_any_model(request, *_ROLES, "maker", "shipper")
         return json_answer(await self._cluster(request).rows(who))
 

@@ -57,7 +57,7 @@ Models = Collection[str] | Mapping[str, Profile]
 
 
 class NotPrivate(LayerfoldError):
-    """Nothing was sent. Check in again at `next_check_in_at`."""
+    """The round's privacy is below the app's. Nothing was sent. Check in again at `next_check_in_at`."""
 
 
 class Model(NamedTuple):
@@ -151,7 +151,11 @@ class Phone:
         return tuple(self._seen.offer(*offer) for offer in (first or offers).items())
 
     async def check_in(self, profile: Profile, models: Models = ()) -> Invitation | ComeBack:
-        """Offer these models, or else the first. An invitation's `model` is the one that wants the phone."""
+        """Offer these models, or else the first. An invitation's `model` is the one that wants the phone.
+
+        `models` has names, or maps them to profiles. It sends any `TurnReport` in `client.last_turn`, and
+        sets `client.next_check_in_at` to the Unix time for the next call.
+        """
 
         async def check(got: Invitation | ComeBack) -> None:
             if isinstance(got, Invitation):
@@ -268,6 +272,8 @@ class Phone:
                 return answer
 
     async def latest(self, model: str = "") -> VersionRef:
+        """The newest version. Its manifest is fetched too, since only that vouches for the number."""
+
         async def check(got: VersionRef) -> None:
             require_among(got.model, model)
             await self._check_newest(got)
@@ -293,6 +299,8 @@ class Phone:
             raise Setback(f"version {_ref(source).version}'s manifest did not come", is_last=True) from None
 
     async def version(self, number: int, model: str = "") -> VersionRef:
+        """That version, checked in the same way."""
+
         async def check(got: VersionRef) -> None:
             require_among(got.model, model)
             if got.version != number:
@@ -377,8 +385,9 @@ class Phone:
     ) -> Model:
         """Fetch and verify a whole version: by default as an invitation's recipe says, or else in float32.
 
-        The target of the last `release` comes by default with its averaged weights. Without `keep`, the cache
-        is left as it is.
+        The result has `manifest`, `tensors` and `assets`, with layers decoded to float32. The target of the
+        last `release` comes by default as `average` or `int8`, as the operator chose. Without `keep`, the
+        cache is read and left as it is.
         """
         if (cache := self._cache_of(source)) and not keep:
             cache = cache.read_only()
@@ -528,7 +537,13 @@ class Phone:
     async def upload(self, invitation: Invitation | str, body: bytes | Body) -> Receipt:
         """Send an update under an invitation, or under its saved ticket. Calling it again is safe.
 
-        After a `Refusal` that is final, the update was not counted. After `Unavailable` it may have been.
+        After a `Refusal` that is final, the update was not counted. After `Unavailable`, or a receipt with a
+        bad signature, it may have been.
+
+        If the cluster's keys are replaced meanwhile, it checks in once for a new ticket. That needs the
+        invitation, and the client that checked in. A bare ticket shows `max_epsilon` only whether there is a
+        budget. In a private round, a body that `encode` did not make is given `examples` 1 and a score, which
+        changes its digest.
         """
         await self._require_privacy(invitation)
         self._anchor.require_key()

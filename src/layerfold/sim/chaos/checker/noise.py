@@ -1,4 +1,4 @@
-"""The noise of private rounds, written out again from `docs/privacy.md`, one Python integer at a time."""
+"""The noise of private rounds, written out again from `journal/privacy-accounting.md`, in Python integers."""
 
 import bisect
 import decimal
