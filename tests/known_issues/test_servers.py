@@ -5,17 +5,12 @@ import contextlib
 
 import aiohttp
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks import soak
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.operator import rekey
-from layerfold.protocol import keyring, model_ids, receipts
 from layerfold.sim import shapes
-from layerfold.storage import connect
 from tests.kit.arrivals import SMALL
-from tests.kit.several import play
 from tests.kit.wire import share_held_by_stalled_readers
 from tests.trust.callers import call
 
@@ -67,17 +62,3 @@ async def test_an_aggregator_can_restart_under_any_settings_that_were_taken(cli,
             with contextlib.suppress(aiohttp.ClientError):
                 status, said = await call(cluster.urls[0] + "/readyz", "GET", "")
     assert status == 200, said
-
-
-@known("a new keyring has the last rounds only of the models that are left")
-async def test_a_new_keyring_vouches_for_a_deleted_models_receipts(
-    start_cluster, tiny_checkpoint, tiny_settings
-):
-    cluster = await start_cluster()
-    de = await cluster.add_model("de", tiny_checkpoint, tiny_settings)
-    receipt, *_ = await play(cluster, "de")
-    await cluster.delete_model(de.model)
-    async with connect(cluster.storage_urls) as storage:
-        ring = await rekey.endorse(storage.ledger, Ed25519PrivateKey.generate(), "", new_keys=True)
-    key = ring.receipt_key(receipt.round, model_ids.scope_of(de.model))
-    assert keyring.is_signed(key, receipt.signature, receipts.statement(receipt).encode())

@@ -1,12 +1,10 @@
 """What is still wrong with the storage nodes."""
 
 from functools import partial
-from pathlib import Path
 
 import pytest
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator.backup import Backup
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
 from tests.kit.node_faults import heir, only_node_with_little_room
@@ -26,14 +24,15 @@ async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_pat
         await membership.replace(rig.cluster, "s0", "s0", (await heir(rig)).url, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first model's index names the others'")
-async def test_the_other_models_are_backed_up_though_the_first_has_lost_a_file(
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no cluster can be restored without its first model"
+)
+async def test_the_other_models_are_backed_up_though_the_first_has_lost_every_manifest(
     cli, start_cluster, tiny_checkpoint, tiny_settings
 ):
     cli.use(cluster := await start_cluster())
     await cluster.add_model("de", tiny_checkpoint, tiny_settings)
-    name = (await cluster.operator.manifest(0)).layers[0].float32.name
-    (cluster.storage[0].data_dir / "blobs" / "v0" / name).unlink()
+    await cluster.aggregators[0].stop()
+    next(cluster.storage[0].data_dir.glob("blobs/v0/*-manifest*")).unlink()
     await cli.run("backup", "safe")
     await cli.text("restore", "safe", "--check")
-    assert "de" in Backup(Path("safe")).models

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -77,10 +78,9 @@ def restore(
         summary = asyncio.run(found.verify())
         show(as_json, summary, f"The backup is whole: {_describe(summary)}.")
         return
-    if found.index.left_out and source.is_dir():
-        raise LayerfoldError(
-            f"the newest backup lacks {', '.join(found.index.left_out)}: name an older one, or {found.path}"
-        )
+    lost = [name for one in (found, *found.models.values()) for name in one.index.lost_files]
+    if (lacking := _lacking(found.index.left_out, lost)) and source.is_dir():
+        raise LayerfoldError(f"the newest backup lacks {lacking}: name an older one, or {found.path}")
     settings = load(config)
     key = keys.load_key(settings.key_path)
     ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key, above=above))
@@ -88,7 +88,7 @@ def restore(
         found.folder.note("restored", ref.version)
     except OSError as error:
         print(f"Warning: the new number is not noted beside the backups: {error}", file=sys.stderr)
-    index, old = found.index, found.index.versions[-1].ref.version
+    index, old = found.index, found.index.base.ref.version
     came_back = {
         "taken_at": index.taken_at,
         "makers": {maker: sorted(known) for maker, known in index.config.makers.items()},
@@ -97,12 +97,14 @@ def restore(
         "retention": index.config.retention,
         "release_then": index.release,
         "other_models": list(index.models),
+        "absent_models": (absent := list(found.absent_models())),
     }
     show(
         as_json,
         {"version": ref.version, "restored_from": old, "paused": True, **came_back},
         f"Restored the weights of version {old} as version {ref.version}.",
         *([f"Restored too: {', '.join(index.models)}."] if index.models else []),
+        *(f"NOT restored: {model}. Any privacy budget of it counts as spent." for model in absent),
         *_came_back(index, restored_settings(found)),
         "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
         "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
@@ -135,15 +137,21 @@ def _came_back(index: "Index", settings: "RoundSettings") -> list[str]:
     ]
 
 
+def _lacking(models: Sequence[str], lost_files: Sequence[str]) -> str:
+    return ", ".join(
+        [*models, *[f"the files that storage had lost ({len(lost_files):,})"] * bool(lost_files)]
+    )
+
+
 def _describe(summary: "Summary") -> str:
     from rich.filesize import decimal
 
-    lacking = f", WITHOUT {', '.join(summary.left_out)}" * bool(summary.left_out)
+    lacking = _lacking(summary.left_out, summary.lost_files)
     return (
         (
             f"version {summary.version} and {summary.versions_with_weights - 1:,} older ones, "
             f"{summary.files:,} files, {decimal(summary.size_bytes)}"
         )
         + f", with the models {', '.join(summary.other_models)}" * bool(summary.other_models)
-        + lacking
+        + f", WITHOUT {lacking}" * bool(lacking)
     )

@@ -11,9 +11,10 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator import catalogue, models
+from layerfold.operator import catalogue, forgotten, models
 from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
-from layerfold.protocol import channels, names, records, scored, weights
+from layerfold.protocol import channels, model_ids, names, records, scored, weights
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation, LastBackup
 from layerfold.storage import garbage, paging, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -55,6 +56,11 @@ class Backup:
         key, listed = self.index.secrets.first_key, self.listing.indexes.values()
         return [index for index in listed if index.secrets.first_key == key] or [self.index]
 
+    def absent_models(self) -> dict[str, records.Models]:
+        """By id, as in `Index.if_lost`: those that the newest backup knows, and this one lacks."""
+        own, newest = {part.scope for part in self.index.models.values()}, self.of_this_cluster()[-1]
+        return {model: one for model, one in newest.if_lost.items() if model_ids.scope_of(model) not in own}
+
     def batches(self) -> list[list[str]]:
         """The files, with small ones grouped, so that each does not cost a request and a sync."""
         batches: list[list[str]] = [[]]
@@ -78,7 +84,10 @@ class Backup:
 def _with_others(first: Summary, others: Sequence[Summary]) -> Summary:
     every = first, *others
     return replace(
-        first, files=sum(one.files for one in every), size_bytes=sum(one.size_bytes for one in every)
+        first,
+        files=sum(one.files for one in every),
+        size_bytes=sum(one.size_bytes for one in every),
+        lost_files=tuple(name for one in every for name in one.lost_files),
     )
 
 
@@ -99,19 +108,28 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                     broken[name] = error
             for scope in scopes.models(seen).deleted:
                 await asyncio.to_thread(_expire_by_date, folder.of_model(scope), began_at)
-            accounts = await models.accounts(ledger, blobs)
+            if_lost = await models.if_lost(ledger, blobs)
+            accounts = await models.accounts(ledger, blobs)  # Later, so it has a model deleted in between.
 
             def with_others(index: Index) -> Index:
                 if parts and secrets and index.secrets.keyring != secrets.keyring:
                     raise LayerfoldError("the cluster's keys were changed during this backup: take it again")
-                return replace(index, models=parts, accounts=accounts, left_out=tuple(broken))
+                return replace(
+                    index, models=parts, accounts=accounts, if_lost=if_lost, left_out=tuple(broken)
+                )
 
             first = await _back_up(ledger, blobs, folder, listing, newest, with_others)
             if broken:
                 raise Missing(f"backed up every model but {', '.join(broken)}: {next(iter(broken.values()))}")
+            if lost := (every := _with_others(first, others)).lost_files:
+                whose = zip(("the first model", *parts), (first, *others), strict=True)
+                raise Missing(
+                    f"backed up all but {len(lost):,} of the files of "
+                    f"{', '.join(name for name, one in whose if one.lost_files)}: storage has lost {lost[0]}"
+                )
             with contextlib.suppress(Unavailable):  # The backup is whole without this note.
                 await ledger.write(transactions.backed_up(LastBackup(began_at, first.version)))
-            return _with_others(first, others)
+            return every
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {path}: {error}") from None
 
@@ -157,17 +175,20 @@ async def _back_up(
     newest: int | None,
     finish: Callable[[Index], Index] = lambda index: index,
 ) -> Summary:
-    copier, index = _Copier(blobs, folder), await _read_ledger(ledger, newest)
+    copier, missed = _Copier(blobs, folder), set[str]()
     sequence = 1 + max((other.sequence for other in listing.indexes.values()), default=0)
     for _ in range(_ATTEMPTS):
-        try:
-            done = await copier.copy(finish(replace(index, sequence=sequence)))
-        except Missing:
-            # Retention may have overtaken us. If nothing was dropped meanwhile, the file is lost.
-            earlier, index = index, await _read_ledger(ledger, newest)
-            if index.versions == earlier.versions:
-                raise
+        index = await _read_ledger(ledger, newest)
+        copied = await copier.copy(finish(replace(index, sequence=sequence)))
+        # Retention may have overtaken us. A file is lost if the ledger names it after it was missed.
+        if not missed.issuperset(copied.lost_files):
+            missed.update(copied.lost_files)
+        elif copied.lost_files and newest:
+            newest = None  # Only an older version may be whole.
+        elif not copied.versions:
+            raise Missing(f"storage has lost {index.versions[-1].ref.manifest}, and has no earlier manifest")
         else:
+            done = summary(folder.write_index(copied), copied, copier.size_bytes(copied))
             await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
             return done
     raise Missing("retention keeps deleting versions before they are copied: keep more, or pause")
@@ -219,7 +240,8 @@ class _Copier:
         self._blobs, self._folder = blobs, folder
         self._sizes: dict[str, int] = {}
 
-    async def copy(self, index: Index) -> Summary:
+    async def copy(self, index: Index) -> Index:
+        """Returns the index of what the folder then has."""
         versions = [
             replace(entry, kit=await self._if_kept(entry.kit if entry.has_state else None))
             for entry in index.versions
@@ -227,23 +249,37 @@ class _Copier:
         index = replace(
             index, versions=versions, config=replace(index.config, kit=await self._if_kept(index.config.kit))
         )
-        wanted: dict[str, None] = {index.config.kit.name: None} if index.config.kit else {}
+        wanted = {index.config.kit.name} if index.config.kit else set()
 
         async def list_files(entry: records.VersionEntry) -> None:
-            manifest = weights.decode_manifest(await self._fetch(entry.ref.manifest))
-            wanted.update(dict.fromkeys(garbage.version_files(entry, manifest)))
-            # Storage nodes write this one themselves, a moment after the version is published.
-            del wanted[garbage.marker(entry.ref)[0]]
+            wanted.add(entry.ref.manifest)
+            with contextlib.suppress(Missing):
+                wanted.update(garbage.version_files(entry, await self._manifest(entry)))
+                # Storage nodes write this one themselves, a moment after the version is published.
+                wanted.remove(garbage.marker(entry.ref)[0])
 
         async def copy_file(name: str) -> None:
-            if name not in self._sizes:
+            with contextlib.suppress(Missing):
                 await self._fetch(name)
 
-        await each(index.versions, list_files, at_once=8)
-        await each(list(wanted), copy_file, at_once=8)
+        await each(versions, list_files, at_once=8)
+        await each(sorted(wanted - self._sizes.keys(), key=garbage.number_in), copy_file, at_once=8)
         files.sync_directory(self._folder.files)  # A run that was killed may have left names unsynced.
-        index = replace(index, files=sorted(wanted))
-        return summary(self._folder.write_index(index), index, sum(self._sizes[name] for name in wanted))
+        whole = wanted & self._sizes.keys()
+        if whole != wanted:
+            readable = [entry for entry in versions if entry.ref.manifest in whole]
+            versions = [forgotten.as_whole(entry, await self._manifest(entry), whole) for entry in readable]
+            if not any(entry.has_weights for entry in versions):  # It comes back as broken as it is.
+                versions[-1:] = [replace(entry, has_weights=True) for entry in versions[-1:]]
+        return replace(
+            index, versions=versions, files=sorted(whole), lost_files=tuple(sorted(wanted - whole))
+        )
+
+    def size_bytes(self, index: Index) -> int:
+        return sum(self._sizes[name] for name in index.files)
+
+    async def _manifest(self, entry: records.VersionEntry) -> Manifest:
+        return weights.decode_manifest(await self._fetch(entry.ref.manifest))
 
     async def _if_kept(self, kit: records.Kit | None) -> records.Kit | None:
         """A kit can be made again, so a lost one must not stop backups."""

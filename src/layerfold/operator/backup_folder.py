@@ -65,8 +65,17 @@ class Index(Struct, frozen=True, kw_only=True):
     channels: dict[str, Channel] = {}
     accounts: records.Models = msgspec.field(default_factory=records.Models)
     """What all models had spent of privacy. Only the first model's index has it."""
+    if_lost: dict[str, records.Models] = {}
+    """By id: what to add to those for each other model that a restore does not bring back."""
     left_out: tuple[str, ...] = ()
-    """The models of which storage had lost a file."""
+    """The models of which storage had lost every manifest."""
+    lost_files: tuple[str, ...] = ()
+    """Storage had lost these. `versions` says what is whole without them, unless no version's weights are."""
+
+    @property
+    def base(self) -> records.VersionEntry:
+        """A restore goes on from its weights."""
+        return next((entry for entry in reversed(self.versions) if entry.has_weights), self.versions[-1])
 
 
 class Summary(Struct, frozen=True):
@@ -77,18 +86,20 @@ class Summary(Struct, frozen=True):
     size_bytes: int
     other_models: tuple[str, ...] = ()
     left_out: tuple[str, ...] = ()
+    lost_files: tuple[str, ...] = ()
 
 
 def summary(path: Path, index: Index, size_bytes: int) -> Summary:
     with_weights = sum(entry.has_weights for entry in index.versions)
     return Summary(
         str(path),
-        index.versions[-1].ref.version,
+        index.base.ref.version,
         with_weights,
         len(index.files),
         size_bytes,
         tuple(index.models),
         index.left_out,
+        index.lost_files,
     )
 
 

@@ -172,17 +172,24 @@ async def _as_kept(
     for start in range(0, len(entries), _VERSIONS_A_QUESTION):
         some = [(entry, manifests[entry.ref.manifest]) for entry in entries[start:][:_VERSIONS_A_QUESTION]]
         whole = await source.whole({name for one in some for name in garbage.version_files(*one)})
-        kept += [
-            replace(
-                entry,
-                has_weights=entry.has_weights and _files(entry, manifest, "has_weights") <= whole,
-                has_state=entry.has_state and _files(entry, manifest, "has_weights", "has_state") <= whole,
-                has_receipts=entry.has_receipts and _files(entry, manifest, "has_receipts") <= whole,
-                has_scores=entry.has_scores and _files(entry, manifest, "has_scores") <= whole,
-            )
-            for entry, manifest in some
-        ]
+        kept += [as_whole(entry, manifest, whole) for entry, manifest in some]
     return kept
+
+
+def as_whole(entry: records.VersionEntry, manifest: Manifest, whole: set[str]) -> records.VersionEntry:
+    return replace(
+        entry,
+        has_weights=entry.has_weights and _files(entry, manifest, "has_weights") <= whole,
+        has_state=entry.has_state and _files(entry, manifest, "has_weights", "has_state") <= whole,
+        has_receipts=entry.has_receipts and _files(entry, manifest, "has_receipts") <= whole,
+        has_scores=entry.has_scores and _files(entry, manifest, "has_scores") <= whole,
+    )
+
+
+def to_go_on_from(entry: records.VersionEntry, manifest: Manifest) -> Manifest:
+    if entry.has_state:
+        return manifest
+    return replace(manifest, layers=tuple(replace(layer, state=None, steps=0) for layer in manifest.layers))
 
 
 async def _with_comparisons(
@@ -207,6 +214,4 @@ async def _checked(source: Holdings, entry: records.VersionEntry, manifest: Mani
         await source.get(name)
 
     await each(sorted(_files(entry, manifest, "has_weights", *["has_state"] * entry.has_state)), check)
-    if entry.has_state:
-        return manifest
-    return replace(manifest, layers=tuple(replace(layer, state=None, steps=0) for layer in manifest.layers))
+    return to_go_on_from(entry, manifest)

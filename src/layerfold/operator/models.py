@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator.catalogue import current_round, makers_channels
+from layerfold.operator.rekey import last_signers
 from layerfold.privacy import across_models
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.names import FIRST_SCOPE
@@ -16,6 +17,7 @@ from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 ATTEMPTS = 3 * records.MOST_MODELS
 """Each model that is added beside this one writes the list twice."""
 CHANGING = "the list of models kept changing: try again"
+_REMEMBERED = records.ROUND, records.CONFIG, records.CHANNELS, records.SECRETS
 
 
 async def read(ledger: Ledger, *more: str) -> tuple[Snapshot, records.Models]:
@@ -69,7 +71,7 @@ async def add(ledger: Ledger, name: str, scope: str | None = None) -> str:
 
 async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
     """By its scope, so that a second try cannot take a newer model of the same name."""
-    keys = [scopes.key_in(scope, key) for key in (records.ROUND, records.CONFIG, records.CHANNELS)]
+    keys = [scopes.key_in(scope, key) for key in _REMEMBERED]
     for _ in range(ATTEMPTS):
         seen, listed = await read(ledger, records.STORAGE, *keys)
         if scope in listed.deleted:
@@ -81,7 +83,7 @@ async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
             scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1], is_ending=True
         )
         shorter = replace(
-            with_holds(across_models.merged(listed, spent), scopes.narrowed(seen, scope)),
+            remembering(across_models.merged(listed, spent), scopes.narrowed(seen, scope)),
             scopes={name: other for name, other in listed.scopes.items() if other != scope},
             deleted=(*listed.deleted, scope),
             lost={other: name for other, name in listed.lost.items() if other != scope},
@@ -90,13 +92,36 @@ async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
     raise Unavailable(CHANGING)
 
 
-def with_holds(listed: records.Models, own: Snapshot) -> records.Models:
-    """Those of a model that is leaving the list."""
+def remembering(listed: records.Models, own: Snapshot) -> records.Models:
+    """With the holds and the public keys of a model that is leaving the list."""
     if records.ROUND not in own.entries:
         return listed
     held = tuple(maker for maker, channel in makers_channels(own).items() if channel.is_held)
     holds = listed.holds | {every_model.name_in(own): held}
-    return replace(listed, holds={name: makers for name, makers in holds.items() if makers})
+    return replace(
+        listed,
+        holds={name: makers for name, makers in holds.items() if makers},
+        signers=listed.signers | {model_ids.scope_of(current_round(own).base.model): last_signers(own)},
+    )
+
+
+async def if_lost(ledger: Ledger, blobs: Blobs) -> dict[str, records.Models]:
+    """By id: what to remember of each model beside the first, should a restore not bring it back.
+
+    Nobody is then asked how far it got, so its whole budget counts as spent.
+    """
+    every, found = await every_model.read(ledger, *_REMEMBERED), {}
+    for scope, own in every.having(records.ROUND).items():
+        if scope:
+            opened, config = current_round(own), own.required(records.CONFIG, records.Config)
+            budgets, model = (opened.settings.budget, config.settings.budget), opened.base.model
+            spent = await _account(
+                own, scopes.of(ledger, blobs, scope)[1], True, across_models.all_of(*budgets)
+            )
+            if not all(budgets):
+                spent = replace(spent, unprotected=(model_ids.name_of(model),))
+            found[model] = remembering(spent, own)
+    return found
 
 
 async def accounts(ledger: Ledger, blobs: Blobs) -> records.Models:
@@ -108,7 +133,9 @@ async def accounts(ledger: Ledger, blobs: Blobs) -> records.Models:
     return across_models.merged(records.Models(), every.listed, *found)
 
 
-async def _account(own: Snapshot, blobs: Blobs, is_ending: bool = False) -> records.Models:
+async def _account(
+    own: Snapshot, blobs: Blobs, is_ending: bool = False, at_least: float = 0.0
+) -> records.Models:
     if records.ROUND not in own.entries:
         return records.Models()
     opened, config = current_round(own), own.required(records.CONFIG, records.Config)
@@ -118,7 +145,7 @@ async def _account(own: Snapshot, blobs: Blobs, is_ending: bool = False) -> reco
         whole = across_models.all_of(opened.settings.budget, config.settings.budget)
         return across_models.unknown(opened.base.model, whole if is_ending else 0.0)
     last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
-    return across_models.account(base, max(last, across_models.declared(opened, config)))
+    return across_models.account(base, max(last, at_least, across_models.declared(opened, config)))
 
 
 async def remember(ledger: Ledger, *known: records.Models) -> None:

@@ -20,6 +20,7 @@ from layerfold.storage.interfaces import Ledger, Snapshot, Transaction
 from layerfold.support import files
 
 _ATTEMPTS = 30
+Signers = tuple[tuple[str, int], ...]
 ClusterChoice = Callable[[str, bool], str]
 """Is given the cluster's id, and whether the root has vouched for it."""
 
@@ -93,16 +94,24 @@ def keyring_of(secrets: records.Secrets, authorities: str, number: int, open_rou
     )
 
 
-def with_model(
-    ring: keyring.Keyring, scope: str, secrets: records.Secrets, open_round: int
-) -> keyring.Keyring:
+def _signers(secrets: records.Secrets, open_round: int) -> Signers:
+    own = (old for old in secrets.retired if old.last_round >= 0)
+    return tuple((_public(old.manifest_key), min(old.last_round, open_round)) for old in own)
+
+
+def last_signers(seen: Snapshot) -> Signers:
+    """Of a model that gets no more rounds. Lost ones go to a key that nobody keeps."""
+    (secrets, loss), open_round = _records(seen), current_round(seen).number
+    return _signers(with_new_keys(secrets, open_round, loss), open_round)
+
+
+def with_model(ring: keyring.Keyring, scope: str, signers: Signers) -> keyring.Keyring:
     """A round has the first key that reaches it. A model's own lost rounds may need entries of their own."""
     entries, place = list(ring.earlier_keys), 0
-    for old in (one for one in secrets.retired if one.last_round >= 0):
-        key = _public(old.manifest_key)
+    for key, last_round in signers:
         place = next((i for i in range(place, len(entries)) if entries[i].key == key), len(entries))
         entry = entries[place] if place < len(entries) else keyring.EarlierKey(key, 0)
-        last_rounds = entry.last_rounds | {scope: min(old.last_round, open_round)}
+        last_rounds = entry.last_rounds | {scope: last_round}
         entries[place : place + 1] = [replace(entry, last_rounds=last_rounds)]
         place += 1
     return replace(ring, earlier_keys=tuple(entries))
@@ -204,7 +213,12 @@ async def endorse(
         )
         ring = replace(ring, cluster=cluster)
         for scope in filter(None, models):
-            ring = with_model(ring, scope, after[scope], current_round(models[scope]).number)
+            ring = with_model(ring, scope, _signers(after[scope], current_round(models[scope]).number))
+        for scope, signers in every.listed.signers.items():
+            if scope not in every.listed.every_scope:
+                ring = with_model(
+                    ring, scope, signers[:-1] if signers[-1][0] == ring.manifest_key else signers
+                )
         if await _store(ledger, every, after, keyring.sign(ring, root)):
             return ring
     raise Unavailable("the round kept changing: try again")

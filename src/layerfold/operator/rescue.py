@@ -93,7 +93,7 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
         try:
             await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark})
         except forgotten.NothingWhole:  # It may have been deleted since, and must not hold up the others.
-            config, listed = seen.decoded(records.CONFIG, records.Config), models.with_holds(listed, seen)
+            config, listed = seen.decoded(records.CONFIG, records.Config), models.remembering(listed, seen)
             await cluster.ledger.write(
                 transactions.models(every, await _with_lost(listed, scope, source, config))
             )

@@ -10,11 +10,11 @@ from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import models
+from layerfold.operator import forgotten, models
 from layerfold.operator.backup import Backup
 from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
-from layerfold.privacy import record
+from layerfold.privacy import across_models, record
 from layerfold.privacy.blinding import new_salt
 from layerfold.protocol import channels, model_ids, numbering, records, tokens, weights
 from layerfold.protocol.maker_keys import require_own_keys
@@ -65,6 +65,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
     known, newest = record.dearest(manifests), indexes[-1]
     is_unsure = known.version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
     is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > known.version
+    is_unsure |= bool(newest.lost_files)
     loss = Loss(
         version=newest.config.loss.version if newest.config.loss else newest.versions[-1].ref.version,
         manifest="",
@@ -122,7 +123,8 @@ async def restore(
             ref = await _restore_one(*own, model, backup, operator_key, above, patience_s)
             with contextlib.suppress(OSError):  # A backup may be read-only.
                 model.folder.note("restored", ref.version)
-    await models.remember(ledger, *(index.accounts for index in backup.of_this_cluster()))
+    accounts = (index.accounts for index in backup.of_this_cluster())
+    await models.remember(ledger, *accounts, *backup.absent_models().values())
     return await _restore_one(ledger, blobs, backup, backup, operator_key, above, patience_s)
 
 
@@ -134,6 +136,18 @@ async def _is_restored(ledger: Ledger, name: str, model: Backup) -> bool:
     if records.ROUND in seen.entries and not (entry and entry.ref.manifest == latest.manifest):
         raise LayerfoldError(f"this cluster already has a model {name}, which is not that of this backup")
     return records.ROUND in seen.entries
+
+
+def _channels(backup: Backup, first: Backup) -> dict[str, channels.Channel]:
+    """With the holds that newer backups know. Those go with the name, whichever model had it last."""
+    model, newest = backup.index.versions[-1].ref.model, first.of_this_cluster()[-1]
+    held = {maker: one for maker, one in backup.of_this_cluster()[-1].channels.items() if one.is_held}
+    found = backup.index.channels | held
+    if model_ids.scope_of(model) not in (part.scope for part in newest.models.values()):
+        holds = across_models.merged(newest.accounts, *newest.if_lost.values()).holds
+        for maker in holds.get(model_ids.name_of(model), ()):
+            found[maker] = replace(found.get(maker, channels.Channel()), is_held=True)
+    return found
 
 
 async def _restore_one(
@@ -149,7 +163,8 @@ async def _restore_one(
     index = backup.index
     number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
     known, loss = _lost_rounds(backup)
-    manifest = renumbered(latest, backup.folder.manifest(index), known, number)
+    base = weights.decode_manifest(backup.folder.read(index.base.ref.manifest))
+    manifest = renumbered(index.base.ref, forgotten.to_go_on_from(index.base, base), known, number)
     ref, data = weights.sign_manifest(manifest, index.secrets)
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
@@ -163,7 +178,6 @@ async def _restore_one(
         return ref
 
     shipping = (index.release or Shipping()).withdrawn(number, time.time())
-    held_since = {maker: one for maker, one in backup.of_this_cluster()[-1].channels.items() if one.is_held}
     return await FirstRound(
         replace(
             index.config,
@@ -183,7 +197,7 @@ async def _restore_one(
         restore_revision=await _write_history(ledger, index),
         more_records={
             records.RELEASE: json.encode(shipping),
-            records.CHANNELS: json.encode(channels.withdrawn(index.channels | held_since, time.time())),
+            records.CHANNELS: json.encode(channels.withdrawn(_channels(backup, first), time.time())),
         },
     ).open(ledger, blobs, patience_s)
 

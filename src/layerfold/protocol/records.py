@@ -183,6 +183,8 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """The names of such models that had, or may have had, rounds without privacy."""
     holds: dict[str, tuple[str, ...]] = {}
     """By name: the makers that held its channel. Phones ask by name, so they hold the next one's too."""
+    signers: dict[str, tuple[tuple[str, int], ...]] = {}
+    """By scope: the public keys that signed such a model's receipts, each with its last round."""
 
     @property
     def every_scope(self) -> list[str]:
