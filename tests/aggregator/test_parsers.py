@@ -31,6 +31,7 @@ from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.update import UpdateFormat
 from layerfold.support.heard import Heard
 from tests.kit.bodies import encode_update
+from tests.kit.mutations import mangled
 
 CASES = int(os.environ.get("LAYERFOLD_FUZZ_CASES", 4000))
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -75,36 +76,10 @@ ODD_VALUES += [
     {},
     {"": 1},
 ]
-SPLINTERS = [
-    b'"',
-    b"{",
-    b"}",
-    b"[",
-    b",",
-    b":",
-    b" ",
-    b"\0",
-    b"\xff",
-    b"\\u0000",
-    b"\\ud800",
-    b"0",
-    b"-",
-    b"e9",
-    b".",
-]
 
 property_test = settings(max_examples=100, deadline=None, derandomize=True, database=None)
 name_texts = st.text("aZ09._-", min_size=1, max_size=64)
 profiles = st.builds(Profile, st.integers(1, 65_535), st.integers(0, 65_535), st.integers(0, 7))
-
-
-def mangled(data, rng):
-    data = bytearray(data)
-    for _ in range(rng.choice([1, 1, 2, 5])):
-        at, source = rng.randrange(len(data) + 1), rng.randrange(len(data) + 1)
-        piece = rng.choice([b"", rng.randbytes(1), rng.choice(SPLINTERS), data[source:][: rng.randrange(80)]])
-        data[at : at + rng.choice([0, 0, 1, 1, 9])] = piece
-    return bytes(data)
 
 
 def twisted(value, rng):

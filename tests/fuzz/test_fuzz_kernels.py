@@ -7,7 +7,7 @@ import os
 import numpy as np
 import pytest
 
-from layerfold.learning import _kernel, fixed_point
+from layerfold.learning import _kernel, _passes, fixed_point
 from layerfold.learning.sums import OwnSum, RunningSum, Summed, squeezed, unsqueezed
 from layerfold.learning.total import Total
 from layerfold.protocol import _codes, codes
@@ -162,6 +162,40 @@ def test_the_codes_take_any_bits():
                 codes.int6_shape(size),
             )
         assert codes.decode_int6(rng.integers(0, 256, codes.int6_shape(size), np.uint8), (size,)).size == size
+        groups, values = rng.integers(0, 256, (-(-size // 32), 34), np.uint8), np.empty(size, "f4")
+        assert (codes.encode_int8(bits) is None) >= (not np.isfinite(bits).all())
+        codes.decode_int8(groups, values)
+        with pytest.raises(ValueError):
+            codes.decode_int8(groups[1:], values)
+
+
+@np.errstate(all="ignore")
+def test_the_closes_passes_match_numpy_at_any_size_and_address():
+    for seed in range(RUNS):
+        rng = np.random.default_rng(seed)
+        rows, columns, shift = int(rng.integers(1, 5)), odd_size(rng), int(rng.integers(64))
+        one, other = np.frombuffer(
+            b"x" + rng.random((2, rows * columns), "f4").tobytes(), "f4", offset=1
+        ).reshape(2, -1)
+        assert _passes.product(one, other) == pytest.approx(one.astype(float) @ other)
+        _passes.squares(one.reshape(rows, -1)[::-1], by_row := np.empty(rows), by_column := np.zeros(columns))
+        squares = one.reshape(rows, -1)[::-1].astype(float) ** 2
+        assert np.allclose(by_row, squares.sum(1)) and np.allclose(by_column, squares.sum(0))
+        _passes.blend(mixed := np.empty_like(one), one, other, 0.25, seed % 2)
+        assert np.allclose(mixed, one / 4 + other * 0.75)
+        words = np.frombuffer(rng.bytes(1 + one.nbytes), "i4", offset=1)
+        _passes.add_shifted(total := np.ones(len(words), "i8"), words, shift)
+        assert np.array_equal(total, 1 + (words.astype("i8") << shift))
+        for call, *unfit in (
+            (_passes.product, one, other[1:]),
+            (_passes.squares, one.reshape(rows, -1), by_row, by_column[1:]),
+            (_passes.squares, one, by_row, by_column),
+            (_passes.blend, mixed[1:], one, other, 0.25, False),
+            (_passes.add_shifted, total[1:], words, shift),
+            (_passes.add_shifted, total, words, int(rng.choice([-1, 64]))),
+        ):
+            with pytest.raises(ValueError, match="do not fit"):
+                call(*unfit)
 
 
 @pytest.mark.parametrize("count", [-1, 33, 2**62, 2**63 - 1])

@@ -15,7 +15,16 @@ from layerfold.holder.shelf import Shelf
 from layerfold.masks import arithmetic, body, envelope, plan, sizes, vouchers
 from layerfold.masks.committee import Offer
 from layerfold.masks.opening import Opener, Shares
-from layerfold.masks.terms import SCORES, WHOLE_FACTOR, LayerTerms, Round, Terms, hash_of_scales
+from layerfold.masks.terms import (
+    SCORES,
+    WHOLE_FACTOR,
+    BudgetTerms,
+    LayerTerms,
+    Round,
+    Schedule,
+    Terms,
+    hash_of_scales,
+)
 from layerfold.protocol import tokens
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.recipe import Recipe
@@ -34,6 +43,13 @@ def made_up_delta(rng, size, norm=1.0, coherence=0.1):
     common = np.random.default_rng(size).standard_normal(size, np.float32)
     delta = coherence**0.5 * common + (1 - coherence) ** 0.5 * rng.standard_normal(size, np.float32)
     return delta * np.float32(norm / np.linalg.norm(delta))
+
+
+def budget_of(makers):
+    schedule = Schedule(
+        0, 12, 0, sum(arithmetic.padded(layer.size) for layer in LAYOUT.layers), 900, 2**30, 8
+    )
+    return BudgetTerms(8, 1e-7, schedule, 1, dict.fromkeys(makers, (5, 2)))
 
 
 class Parties:

@@ -70,5 +70,5 @@ def is_within(turns: Sequence[Turn], budgets: Mapping[str, float], most_rho: flo
 def read(saved: str | bytes) -> list[Turn]:
     try:
         return msgspec.json.decode(saved, type=list[Turn])
-    except msgspec.DecodeError as error:
+    except (ValueError, RecursionError) as error:
         raise LayerfoldError(f"the phone's saved turns cannot be read: {error}") from None

@@ -93,7 +93,7 @@ def require_own(voucher: str, maker: str, phone: str, phone_key: str, date_s: fl
     """A phone's look at its own, so that it does not train only to be refused."""
     try:
         claims = msgspec.json.decode(base64.urlsafe_b64decode(voucher.split(".")[1] + "=="), type=_Claims)
-    except (IndexError, ValueError, msgspec.DecodeError):
+    except (IndexError, ValueError, RecursionError):
         raise LayerfoldError("the voucher is not one that `layerfold voucher` would sign") from None
     if (claims.iss, claims.sub, claims.phone_key) != (maker, phone, phone_key):
         raise LayerfoldError(f"the voucher is for another key, or another phone than {maker}'s {phone}")

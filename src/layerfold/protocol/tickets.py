@@ -45,8 +45,8 @@ def issue(ticket: Ticket, key: bytes) -> str:
 def peek(text: str) -> Ticket | None:
     """What a ticket says, unchecked. None for text that no aggregator would take."""
     try:
-        return msgspec.json.decode(base64.urlsafe_b64decode(text.partition(".")[0]), type=Ticket)
-    except (ValueError, msgspec.DecodeError):
+        return _decoded(text.partition(".")[0])
+    except (ValueError, RecursionError):
         return None
 
 
@@ -61,14 +61,6 @@ def _decoded(payload: str) -> Ticket:
     return msgspec.json.decode(base64.urlsafe_b64decode(payload), type=Ticket)
 
 
-def _is_of_a_lost_round(text: str, secrets: Secrets) -> bool:
-    try:
-        number = _decoded(text.partition(".")[0]).round
-    except ValueError:
-        return False
-    return secrets.was_lost(number)
-
-
 def verify_any(text: str, secrets: Secrets) -> Ticket:
     """A retired key's ticket may be forged. It gets old answers, and cannot start an upload."""
     for old in secrets.retired:
@@ -77,7 +69,7 @@ def verify_any(text: str, secrets: Secrets) -> Ticket:
     try:
         return verify(text, secrets.ticket_key)
     except Refusal:
-        if _is_of_a_lost_round(text, secrets):
+        if (ticket := peek(text)) and secrets.was_lost(ticket.round):
             raise Refusal(
                 Reason.NO_LONGER_KNOWN, "this ticket's key may have been lost with its round"
             ) from None

@@ -47,7 +47,7 @@ async def _read(chunks: AsyncIterator[bytes]) -> bytearray:
 async def read_problem(chunks: AsyncIterator[bytes]) -> Problem | None:
     try:
         return msgspec.json.decode(await _read(chunks), type=Problem)
-    except (msgspec.DecodeError, RecursionError):
+    except (ValueError, RecursionError):
         return None
 
 
@@ -56,7 +56,7 @@ async def read_answer(answer: Answer, kind: Any) -> Any:
         raise judge(answer.status, await read_problem(answer.chunks))
     try:
         return msgspec.json.decode(await _read(answer.chunks), type=kind)
-    except (msgspec.DecodeError, RecursionError) as error:
+    except (ValueError, RecursionError) as error:
         raise Setback(f"an answer outside the protocol: {error}", hopeless=True) from None
 
 

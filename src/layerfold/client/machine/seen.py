@@ -26,7 +26,7 @@ class Seen(msgspec.Struct):
     def of_text(cls, saved: str | None) -> "Seen":
         try:
             return msgspec.json.decode(saved, type=cls) if saved else cls()
-        except msgspec.DecodeError as error:
+        except (ValueError, RecursionError) as error:
             raise LayerfoldError(f"the saved seen_models is damaged: {error}") from None
 
     @property

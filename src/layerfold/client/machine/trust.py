@@ -51,7 +51,7 @@ class Anchor:
         if saved and root_key:
             try:
                 signed = msgspec.json.decode(saved, type=SignedKeyring)
-            except msgspec.DecodeError as error:
+            except (ValueError, RecursionError) as error:
                 raise LayerfoldError(f"the saved keyring is damaged: {error}") from None
             # One that was saved before the app shipped with a new root or cluster says nothing any more.
             if signed.root_key == self._root_key or keyring.is_of(signed, self._root_key or ""):

@@ -83,7 +83,7 @@ class _Handler:
             raise
         except Unavailable as error:
             status, reason = 503, str(error)
-        except (LayerfoldError, ValueError) as error:
+        except (LayerfoldError, ValueError, RecursionError) as error:
             is_changed = isinstance(error, WrongBytes | bare.Altered)
             status, reason = messages.OTHER_HASH if is_changed else 400, str(error)
         except (OSError, sqlite3.Error) as error:
