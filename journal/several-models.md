@@ -42,6 +42,22 @@ On a storage node, a log still costs its file, its `fsync` and its rename. A cla
 
 **Memory.** Each model had its own two tables of appointments, 16 MB in huge pages. One pair of tables for all took a server from 690 MB to 290.
 
+## What an idle model costs
+
+Dozing on one tick and sharing one call left an idle model at 0.37% of a core, over 4 aggregators and 3 storage nodes, against an aim of 0.2. We looked for a hot spot and found none.
+Of the aggregators' loops, 13% went to making beats, 10% to reading views, and 33% to asking and confirming the ledger. So the only lever was how often a model polls.
+
+What sets a doze at 6 s is `/readyz`, which must fail within 12 s of an outage. That is a fact about the server, and one model can find it out for all.
+So models beside the first now doze for 24 s, and count as unready whenever the first is. If the first loses the ledger they all poll at once, and then every 6 s, since the fault may be its own.
+
+| Cores, with 32 models and with one side by side, one run each on a busy machine | Aggregators | Storage nodes | etcd | % of a core for each model |
+|---|---|---|---|---|
+| Every 6 s, with a sampler in the 32 models' aggregators | 0.083, 0.006 | 0.021, 0.009 | 0.041, 0.015 | 0.37 |
+| **Every 24 s** | 0.032, 0.007 | 0.018, 0.008 | 0.031, 0.017 | **0.16** |
+
+The price: in a model that nobody calls, a dead aggregator is fenced after up to 50 s. From a request on it is still 3 s. Greetings are sent at the poll before they fall due, since one that came 24 s late would pass for a cut.
+A model that is awake with no phone, in a round that is not paced, costs far more: 2.5% of a core in the same setting.
+
 ## Which model needs a phone most
 
 | Measure | Verdict |
@@ -72,6 +88,6 @@ One run each, alone on 32 cores, with 4 aggregators and 3 storage nodes. A first
 Reading a log that is in pieces also listed the whole folder, which takes 10 ms with 15,000 files. The kill started 32 replays. We take it that those starved the commits, whose incarnations retired and needed replays in turn.
 In a second such run, 83% and 90% of a node's samples were in that listing. So the fix above, which covered deletions and sweeps, had missed reads.
 
-A node now keeps an index of that folder. With only that change, the 32 models verified 200,329 updates in 596 s, and the worst p99 was 2.76 s. They cost 2,156 core-seconds, or **1.50 times** one model, on another machine of the same kind. The aim of 1.3 is missed.
+A node now keeps an index of that folder. Its first form still listed the folder for any sum that it lacked, which a node that has been down is asked for all the time. It now does so once a second at most. With only that change, the 32 models verified 200,329 updates in 596 s, and the worst p99 was 2.76 s. They cost 2,156 core-seconds, or **1.50 times** one model, on another machine of the same kind. The aim of 1.3 is missed.
 
 Beside a flooded model of the Tallow shape (`benchmarks/flooded_model.py`), a small one's round took 82 s against 80 alone, with a p99 of 1.5 s against 1.6.

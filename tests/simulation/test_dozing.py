@@ -9,10 +9,11 @@ from layerfold.operator.rekey import with_new_keys
 from layerfold.protocol import records, tickets
 from layerfold.protocol.reasons import Refusal
 from tests.kit import senders
-from tests.simulation.world import counted, simulated
+from tests.simulation.world import World, counted, simulated
 
 MOMENTS_S = [100, 102, 104]
 """All through one doze."""
+DEEP_MOMENTS_S = range(120, 144, 7)
 
 
 async def dozing(world, seconds=100, **settings):
@@ -118,3 +119,56 @@ async def test_a_ticket_key_that_was_replaced_in_a_doze_counts_no_update(world, 
             update.digest,
             update.body,
         )
+
+
+async def dozing_beside_the_first(world, seconds=100):
+    """A server's first model, and then this world's aggregators, on that server and on another."""
+    firsts = await World(world.rng).start(goal=1000)
+    await world.start(servers=0, goal=1000)
+    world.servers += [world.new_server(index, beside=first.core) for index, first in enumerate(firsts)]
+    await asyncio.sleep(seconds)
+    assert all(server.core.tracker.is_dozing for server in firsts + world.servers)
+    return firsts[0], *world.servers
+
+
+@simulated
+async def test_a_model_beside_the_first_polls_still_less_and_nobody_is_fenced_for_it(world):
+    _, *servers = await dozing_beside_the_first(world)
+    servers[0].link.calls.clear()
+    await asyncio.sleep(480)
+    # A poll that just misses the other's beat is followed by one more. The first model makes 80 or more.
+    assert servers[0].link.calls["read"] + servers[0].link.calls["beat"] <= 2 * 480 / 24
+    for number in range(0, 36, 6):
+        await counted(world.rng.choice(servers), world.update(f"p{number}"))
+        await asyncio.sleep(95 + number)
+    assert not world.history.landed["fence"]
+
+
+@pytest.mark.parametrize("at_s", DEEP_MOMENTS_S)
+@simulated
+async def test_beside_the_first_a_dead_one_is_fenced_in_the_usual_time_after_a_phone_comes(world, at_s):
+    _, dead, server = await dozing_beside_the_first(world, at_s)
+    dead.crash()
+    await server.check_in("a")
+    await world.until(lambda: records.MEMBER + dead.core.me.id not in world.ledger.entries, 3.3)
+
+
+@pytest.mark.parametrize("at_s", DEEP_MOMENTS_S)
+@simulated
+async def test_a_lost_ledger_shows_in_every_model_within_twelve_seconds(world, at_s):
+    *servers, _ = await dozing_beside_the_first(world, at_s)
+    for server in servers:
+        server.link.refuses = lambda call: True
+    await asyncio.sleep(12)
+    for _ in range(100):
+        assert all(server.core.why_unready for server in servers)
+        await asyncio.sleep(0.3)
+
+
+@pytest.mark.parametrize("at_s", DEEP_MOMENTS_S)
+@simulated
+async def test_a_model_is_ready_though_the_first_loses_touch_in_a_doze(world, at_s):
+    first, second, _ = await dozing_beside_the_first(world, at_s)
+    first.link.refuses = lambda call: True
+    await world.until(lambda: first.core.why_unready, 12)
+    await world.until(lambda: not second.core.why_unready, 0.5)

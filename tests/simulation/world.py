@@ -76,12 +76,12 @@ def token(phone, maker):
 class Server:
     """One aggregator process. Its methods do what the HTTP routes do, and return a result or a reason."""
 
-    def __init__(self, world, settings):
+    def __init__(self, world, settings, beside=None):
         self._world, self._history = world, world.history
         self._crashed = False
         self.process = Process()
         self.link = link = PeerLink(world, self.process, SEAL_KEY)
-        self.core = Aggregator(settings, link, link, link, SEAL_KEY, lambda: f"{next(world.ids):04x}")
+        self.core = Aggregator(settings, link, link, link, SEAL_KEY, lambda: f"{next(world.ids):04x}", beside)
         self._running = self.process.start(self.core.run())
 
     @property
@@ -203,8 +203,8 @@ class World:
             return all(map(World.is_planted, error.exceptions))
         return "planted" in "".join(map(str, traceback.format_exception_only(error)))
 
-    def new_server(self, index):
-        return Server(self, AggregatorSettings(name=f"aggregator-{index}", **self._aggregator))
+    def new_server(self, index, beside=None):
+        return Server(self, AggregatorSettings(name=f"aggregator-{index}", **self._aggregator), beside)
 
     def update(self, phone, layers=(0,), number=None, maker="acme", deltas=None):
         size = 10 ** self.rng.uniform(*self.rng.choice([(-6, 1)] * 3 + [(-50, 37)]))

@@ -106,6 +106,9 @@ class Aggregator:
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
         self._news = asyncio.Event()
+        self._first: Aggregator = beside or self
+        self._dozing_deeply: set[Tracker] = beside._dozing_deeply if beside else set()
+        """The server's models that leave it to the first to notice an outage."""
 
     @property
     def me(self) -> Incarnation | None:
@@ -145,6 +148,7 @@ class Aggregator:
         """To the server's other models, once this one is served no more."""
         self.tracker.budget.give_back()
         self.tracker.rhythm.play(False)
+        self._dozing_deeply.discard(self.tracker)
         self.entrance.room.leave()
         self.load.of_every_model.remove(self.load)
 
@@ -166,12 +170,15 @@ class Aggregator:
     @property
     def why_unready(self) -> str | None:
         state = self.tracker.state
-        return self.fitness.why_unready(not state or self._is_another_well(state.view))
+        own = self.fitness.why_unready(not state or self._is_another_well(state.view))
+        return own or (self._first.why_unready if self.tracker in self._dozing_deeply else None)
 
     def _report(self, error: Unavailable | None) -> None:
         """Anyone can read of a trouble, so only a server that has yet to find its cluster names the nodes."""
         words = error and (public_words(error) if self.tracker.state else str(error))
         self.fitness.note(Ailment.OUT_OF_TOUCH, words or None)
+        for tracker in self._dozing_deeply if error and self is self._first else ():
+            tracker.rouse(0.0)
         if (trouble := self.fitness.trouble or "") != self._reported:
             logs.event(
                 logger, "waiting" if trouble else "serving", why=str(error) if error else trouble or None
@@ -281,12 +288,16 @@ class Aggregator:
         return tracker.rhythm.poll_in_s(tracker.spacing_s, now_s())
 
     def _doze_if_idle(self, state: State) -> None:
-        if self.entrance.open or not polling.may_doze(self.settings, state, now_s()):
+        self._dozing_deeply.discard(self.tracker)
+        if self.entrance.open or not polling.may_doze(state, polling.doze_s(self.settings), now_s()):
             self.tracker.rouse()
         elif self._cut_off_from(state.view):  # They could not wake it.
             self.tracker.rouse(0.0)
         elif now_s() > self.tracker.awake_until_s:
-            self.tracker.doze(polling.doze_s(self.settings))
+            is_watched = self is not self._first and not self._first.fitness.of(Ailment.OUT_OF_TOUCH)
+            if is_watched and polling.may_doze(state, polling.doze_s(self.settings, is_deep=True), now_s()):
+                self._dozing_deeply.add(self.tracker)
+            self.tracker.doze(polling.doze_s(self.settings, self.tracker in self._dozing_deeply))
 
     def _react(self, me: Incarnation, state: State) -> None:
         view = state.view

@@ -19,6 +19,8 @@ _LONGEST_CLOSING_IN_POLLS = 2
 _LONGEST_IN_POLLS, _LONGEST_IN_FENCINGS = 3, 0.6
 _DOZE_IN_POLLS, _LONGEST_DOZE_S = 12, 6.0
 """A call to a silent ledger fails after 5 s more, and `/readyz` is promised within 12."""
+_DOZES_A_DEEP_ONE = 4
+"""For a model beside the first, whose polls watch the ledger and the nodes for the whole server."""
 _SPACINGS_A_ROUND = 40
 """A check-in waits for the next read, which a round of a few seconds would feel."""
 _FLEET_CHECK_INS_PER_S = 4
@@ -29,15 +31,16 @@ _RUSH_PER_S, _RUSH_SPEED_UP = 50, 4
 """An unpaced round that counts so many is over in seconds, and its end waits for several polls in a row."""
 
 
-def may_doze(settings: AggregatorSettings, state: State, now_s: float) -> bool:
+def may_doze(state: State, doze_s: float, now_s: float) -> bool:
     """Whether the round will stay as it is for the next two dozes, unless someone calls."""
     view, book = state
-    is_held = rules.hold(view, book, math.inf if book.is_due(now_s + 2 * doze_s(settings)) else None)
+    is_held = rules.hold(view, book, math.inf if book.is_due(now_s + 2 * doze_s) else None)
     return bool(view.round.phase == "open" and view.leader and is_held)
 
 
-def doze_s(settings: AggregatorSettings) -> float:
-    return max(settings.poll_s, min(_DOZE_IN_POLLS * settings.poll_s, _LONGEST_DOZE_S))
+def doze_s(settings: AggregatorSettings, is_deep: bool = False) -> float:
+    usual_s = max(settings.poll_s, min(_DOZE_IN_POLLS * settings.poll_s, _LONGEST_DOZE_S))
+    return usual_s * (_DOZES_A_DEEP_ONE if is_deep else 1)
 
 
 def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:

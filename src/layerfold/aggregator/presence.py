@@ -218,7 +218,8 @@ class Presence:
         self.beat_now.clear()
         self._beaten_s = now_s()
         # One that cannot follow the round falls silent, or it would keep the lead and its claims.
-        if now_s() - self._tracker.read_at_s >= self._tracker.spacing_s + self._settings.give_up_s:
+        meant_s = max(self._tracker.spacing_s, self._said.rest_s)
+        if now_s() - self._tracker.read_at_s >= meant_s + self._settings.give_up_s:
             return None
         self._said = replace(self._describe(state), rest_s=rest_s, is_dozing=self._tracker.is_dozing)
         if state.view.leader != me.id:

@@ -76,8 +76,9 @@ class Exchange:
                 self._greet_at_s = {one: self._greet_at_s.get(one, 0.0) for one in others}
                 self.unreachable &= others
                 dozing = self._tracker.to_rouse(view)
+                next_look_s = now_s() + self._tracker.spacing_s * self._tracker.is_dozing
                 for member, due_s in sorted(self._greet_at_s.items()):
-                    if due_s <= now_s() or (member in dozing and due_s < math.inf):
+                    if due_s <= next_look_s or (member in dozing and due_s < math.inf):
                         self._greet_at_s[member] = math.inf
                         group.create_task(self._greet(member))
                 await self._tracker.pause(poll_s)
