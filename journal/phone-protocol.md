@@ -58,6 +58,8 @@ A release's files stay until two others have come. With one, a kill between the 
 
 The library links the servers' C for the arithmetic, and has its own reader of terms and writer of envelopes. Masked bodies are random, so no transcript can hold one. Real holders are the check: a bucket opens only if ten envelopes, boxes and sets of shares are exactly right.
 Debian's libcrypto has no HPKE, which came in 3.2, so its key schedule is a dozen lines over libcrypto's X25519, HMAC and AES-GCM.
+A second reading compared that and the library's BLAKE3 with Python's packages, in builds by GCC, Clang and with UBSan: BLAKE3 on 5,415 lengths up to 8 MiB, whole and in pieces, its other two modes on every length of input, and 1,203 sealed messages. All agreed, and 14 keys of small order were refused.
+It also failed 35 calls to libcrypto in turn. A failed key agreement was taken for a key of small order, so a body could go out with an empty box, which told nothing and was refused. That now fails on the phone.
 
 My first test held the published step to 15% of the `Trainer`'s, and it was 18% off. I took that for the rounding of a small bucket. But the step's projection on the `Trainer`'s, which rounding leaves alone, was 0.857. The servers cut a first bucket whose phones all agree to 0.855, by design. In later rounds it is 0.999 to 1.001, and the test now holds the projection to 1%.
 

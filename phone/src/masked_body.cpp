@@ -276,6 +276,7 @@ std::string envelope_of(const std::string& start, const SlotRows& rows, const Te
     for (size_t position = 0; position < shares.size(); position++) {
         std::string box =
             hpke_seal(from_hex(terms.holders[position].box_key), context + char(position), shares[position]);
+        require(!box.empty(), LF_RUNTIME, "libcrypto failed");  // The key was tried with the terms.
         head += from_hex(blake3_hex(box)), boxes += box;
     }
     return head + signature_of(key, head) + boxes;

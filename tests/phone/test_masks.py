@@ -1,6 +1,8 @@
 """Masked rounds with real holders, who open nothing unless the envelopes and codes are exactly right."""
 
 import json
+import subprocess
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -76,6 +78,20 @@ async def test_it_sends_only_under_masks_by_its_own_holders(phone_in, tmp_path):
         assert done.status == "not_masked" and words in done.message, done
     assert (await cluster.status()).round.counted == 0
     assert (await (await phone.another("sure")).turn()).status == "ok"
+
+
+@pytest.fixture
+def first_box_fails(tmp_path):
+    """The first three agreements only try the offers' keys."""
+    shim, source = tmp_path / "shim.so", Path(__file__).with_name("failing_agreement.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-DFAILING_CALL=4", "-o", shim, source], check=True)
+    return ["env", f"LD_PRELOAD={shim}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+
+
+async def test_it_sends_nothing_if_a_box_could_not_be_sealed(phone_in, first_box_fails):
+    _, phone = await phone_in(MASKED, holders=3)
+    done = await phone.turn(prefix=first_box_fails)
+    assert (done.status, done.message) == ("runtime", "libcrypto failed")
 
 
 async def test_it_refuses_terms_that_an_operator_has_changed(phone_in):
