@@ -75,6 +75,8 @@ We considered hiding only the nonces inside TLS, which needs no new record. But 
 A straggler holds views of its memory, so the pool cannot lend that to anyone else. A log's buffer is written again under it, but only with ciphertext, and the tag then refuses the piece.
 What a watcher learns is sizes and times, as before, and that the bytes are not TLS. One who has the wire, the seal key and a node's disk can open what that disk's ledger still has salts for, which is more rounds than the disk has logs for.
 
+A second reading followed every byte that gets the mark, every use of the salt and the node's checks through the code, and found no break.
+
 ## Firewalls
 
 One that checks TLS's framing will cut or drop such a write. So after a bare write breaks, that node gets TLS for 10 s, then 5 minutes, 2.5 hours and a day, until one succeeds.

@@ -16,7 +16,7 @@ Who is asked, how many must agree and what they must show are unchanged. A read 
 |---|---|
 | The member has these records, and no others, at revision R. | What it held at R does not change when it applies later entries. So both reads give the same bytes whenever both answer. |
 | The answer is not from the past. | That never came from the barrier. One of the records is this call's own write, with revision R, so R was made during the call. Where nothing was written, R is the newest of a majority's linearizable reads, as before. |
-| The write is in that member's log, on its disk. | A member syncs an entry before it applies it. etcd once had a race there, but only in releases that [a node refuses to start](etcd-release.md). We recall that from its source, and did not test it with power cuts. |
+| The write is in that member's log, on its disk. | A member syncs an entry before it applies it. etcd once had a race there, but only in releases that [a node refuses to start](etcd-release.md). A second reading found that in copies of its source: `shouldWaitWALSync` saves first whenever an entry to apply is not yet stable. We did not test it with power cuts. |
 | The member serves, and is ours. | Its node says so, as before. |
 | The member can reach a leader now. | **This is lost, and nothing used it.** A member could be cut off just after the old read, too. |
 

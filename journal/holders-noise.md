@@ -20,14 +20,14 @@ Fix a phone of maker M. The adversary is the operator, with every key, disk and 
 [One plan](masks-one-plan.md) is assumed to hold, which takes one honest voter that remembers. Compare a run in which the phone sends anything with one in which it sends zeros and no scores, in the same rounds.
 
 - If the operator keeps to the turns and the account, the runs differ by at most the ρ that the manifest states.
-- Whatever it does, they differ by at most the ρ of the app's `max_epsilon`, as long as the phone keeps its file of turns.
+- Otherwise they differ by at most the ρ of the app's `max_epsilon`, as long as the app requires masks and keeps its file of turns. One case of this is [not proved](#a-gap-rounds-out-of-order).
 
 Both are computational: they rest on ring-LWE, HPKE, Ed25519, AES and BLAKE3.
 
 ## The proof
 
 **1. Under one set of terms, and for each slot, the adversary learns at most one sum that has the phone's name, and it has M's noise.** The phone accepts only terms whose holders it pins. Four shares say nothing of a key, so any sum needs an honest holder's share.
-That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms, with a pinned identity or with the key in its offer, which the phone has checked. It also takes the word of five holders that they took the envelope: one of them is honest, and the first honest one to take it checked such a signature. That envelope is sealed to the same offers as the phone's.
+That holder gives one only for a bucket of the one plan, in which no name comes twice, and which has an envelope that M's holder signed for these very terms, with a pinned identity or with the key in its offer, which the phone has checked. It also takes the word of five holders that they took the envelope: one of them is honest, and the first honest one to take it checked such a signature. A word is for the head's whole hash. That envelope is sealed to the same offers as the phone's.
 The noise's name cannot come twice either, so it is in no second bucket. A ciphertext outside the plan has a key that is never opened, and is as good as random. Those inside it can be simulated from their sum, as in any masked round.
 Two honest keys in a sum is the case that the lattice was sized for. The cut to the top bits is a public step. So the view follows from `x + round((z - floor(λ z_before)) / G)`, modulo the modulus.
 This says nothing across slots: the sums of two layers may hold different bodies of one phone. Nor does it tie together two names that a maker has given one phone.
@@ -37,14 +37,14 @@ That covers terms that no phone would accept, whose offers are the operator's ow
 
 **3. The draws form chains.** A holder makes one draw for a set of terms, from fresh random bytes. It takes back only a draw of the same schedule and layer sizes and of the place before, and forgets that draw as it does so.
 Draws are never stored. So each `z` is in at most two sums: its own, and one at the next place. A restart, with any disk, only ends chains. The operator can start as many chains as it likes, and choose where each goes on, but cannot fork one.
-A second draw under the same terms, after a restart, begins or continues another chain. The phone's update is opened with at most one of the two, by step 1.
+A second draw under the same terms, after a restart, begins or continues another chain. Each slot of the phone's update is opened with at most one of the two, by step 1. Its slots need not all choose the same.
 
 **4. Along a chain this is [the seven steps](privacy-accounting.md#the-proof).** Given the past, each sum is a discrete Gaussian shifted by an integer vector `d`, with `‖d[t]‖ ≤ L e[t] + sqrt(D) / (1 - λ)`.
 Here `e[t] = λ e[t-1]`, plus 1 in a turn, and D counts the padding too. Before the phone's first turn on a chain, `d` is 0. The norm `‖G x‖ ≤ L` holds for integers: the phone leaves 2^-16 for float32's error in the rotation, and `sqrt(n) / 2` for rounding.
 A *turn* is all of a phone's bodies that have the same terms, name and set of m layers. Each gives each of those layers a norm of at most `L / sqrt(m)`, and by step 1 at most one is opened on each. So however the operator mixes them, `‖G x‖ ≤ L`.
 Bodies that differ in the name or the layers are different turns at one place. By the triangle inequality each adds 1 to `e[t]`, and j of them shift the scores by at most j rows.
 
-**5. Several chains cost no more than one.** Every term of `Σ e[t]²` is positive, so leaving out the pairs of turns that lie on different chains only lowers it. Each chain has floors of its own, and k turns touch at most k chains. So a period of T rounds has
+**5. Several chains cost no more than one.** Every term of `Σ e[t]²` is positive, so leaving out the pairs of turns that lie on different chains only lowers it. This holds layer by layer, so a turn whose layers lie on different chains gains nothing. Each chain has floors of its own, and on each layer k turns touch at most k chains. So a period of T rounds has
 
     ρ ≤ (L S + sqrt(k D T) / (1 - λ))² / 2σ²  +  K (g B)² / 2σ²
 
@@ -61,6 +61,15 @@ Each manifest states only its model's. The phone's account ignores the model's n
 A model that had a round without masks costs its whole budget besides, [on the operator's word](bugs/an-apps-bound-was-for-each-model.md).
 
 **Not covered.** Who took part, when and with which layers. A holder resumed twice from a snapshot of its memory, which forks a chain. An app that loses its file of turns starts from nothing. M's holder can be slow or wrong, and the sampler's timing is not hidden.
+
+### A gap: rounds out of order
+
+Step 4 needs `d[t]` to be fixed before anything is known of `z[t]`. A holder does not enforce that. It draws for the next place whether or not the last has closed, and an operator can open that later noise alone.
+It then knows `z[t+1] - λ z[t]` before it chooses whom to invite at place t, on which layers, and which bodies to open. The model and the recipe are already fixed, by the terms.
+
+With real numbers this gains nothing. The sums are jointly Gaussian, and in any order of opening, the squared shifts of the conditional laws add up to the same `Σ ‖d[t]‖²`. All 720 orders of six places agreed to 1e-14.
+With the floors, the law of an earlier draw given a later sum is no longer exactly a discrete Gaussian, and we have no proof. We expect a second term of the floors' size, and know of no attack.
+A holder could close the gap by taking back only a draw whose plan it has seen certified. It would then also end its chain whenever it misses a close, which was not built or measured.
 
 ## Options
 
@@ -117,6 +126,7 @@ For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a ro
 | Check | Result |
 |---|---|
 | The phone's account against `dp-accounting` 0.7.0, which composed each round's shift from the terms' own numbers, for three patterns of turns | Ours is higher by under 0.01%: 7.9998 against 7.9994. Its exact accountant gives 7.56. |
+| The account against the exact shifts of 20,000 random schedules, with turns that share a place and layers on different chains | Never below them, and equal in the worst case |
 | The integers that a phone masks, for four shapes, six scales and three grains | Never above L |
 | 44 simulated storms, and 4 runs of `chaos --masked --private`, each with a rescue and a restore. Both work each step out again from the holders' secrets. | No violation |
 
@@ -126,6 +136,8 @@ For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a ro
   Every test passed, since the checker made the same mistake. The narrow study gained 0.180 in place of 0.439. Under a budget the signs are now fixed. The prototype had modelled only the noise's size.
 - **Only a holder's identity vouched for its noise.** Replace a lost holder in mid-round, restart the others, and they refused the noise, which lost that maker's acknowledged updates. The *life* in an offer is now a public key that signs too.
   That left a holder that restarts between its offer and its noise, [which now has witnesses](bugs/a-restarted-holders-noise-died-with-its-identity.md).
+- **Witnesses first tagged only the mark,** which has 128 bits. That is enough in a plan, where one envelope of a colliding pair would have to be honest. But a rival holder makes both its own noise and a forged one, so about 2^64 hashes
+  would have had honest holders vouch for a noise of zeros. A model that read the proof a second time found this, and the gap above.
 - **A turn was a set of terms.** Step 1 is about one layer, and step 4 took it for the whole update. A model testing masks with a budget [opened four bodies for one turn](bugs/one-turn-opened-many-bodies.md).
 - **The seat's key was taken for the holders' own pins,** which [dropped a new holder's phones](bugs/a-new-holders-noise-dropped-receipts.md).
 - **Both checkers forgot the modulus.** One simulated storm failed in 11 of 62 runs, by 0.3 deviations on every weight, which looked like lost updates. One value of noise was 5.49 deviations out and had wrapped, as about one in 10^7 is meant to.

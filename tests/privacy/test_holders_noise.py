@@ -148,6 +148,25 @@ def test_noise_under_no_pinned_key_needs_the_word_of_most_holders_on_that_very_n
                 hear(name, wrong, {})
 
 
+def test_words_for_one_noise_do_not_pass_another_with_the_same_mark(monkeypatch):
+    """Whoever makes both needs only about the root of the number of marks."""
+    monkeypatch.setattr(envelope, "MARK_BYTES", 0)
+    round = round_at(0)
+    true = draw_of(Draws("h1"), round, "h1").envelope
+    forged = draw_of(Draws("h0"), round, "h1").envelope
+
+    def hear(shelf, at, data):
+        return shelf.hear(envelope.Head(round, data).part(data, at), {}, PARTIES.pins)
+
+    for shown in [true], [true, forged]:
+        words = {}
+        for name, at in round.positions.items():
+            shelf = Operator(PARTIES, round).shelf(at)
+            words[name] = [hear(shelf, at, data) for data in shown][-1]
+        with pytest.raises(Refusal, match="bad_token"):
+            hear(Operator(PARTIES, round).shelf(0), 0, forged + witnesses.joined(round, words))
+
+
 def test_a_phone_that_sends_far_more_than_its_bucket_could_has_it_dropped():
     operator = Noised(round_at(0, phones=4000), Draws("h0")).play("h0", 12, layers=[1])
     sender = PARTIES.sender("h0", "hostile")

@@ -32,7 +32,8 @@ class Shelf:
 
     def __init__(self, round: Round, position: int, key: X25519PrivateKey | None) -> None:
         self.round, self._position, self._key = round, position, key
-        self._heard: set[bytes] = set()
+        self._heard: dict[bytes, bytes] = {}
+        """By its mark, the word for the very envelope that was checked."""
         self._slots: dict[int, dict[bytes, _Entry]] = defaultdict(dict)
         self._signers: dict[tuple[str, str | None], tuple[str, str | None]] = {}
         self.size_bytes = _TERMS_GROWTH * len(round.data)
@@ -41,16 +42,14 @@ class Shelf:
     def hear(self, part: bytes, makers: vouchers.MakerKeys, holders: committee.Pins) -> bytes:
         """For noise, it returns its word as a witness."""
         round, head = self.round, Head(self.round, part)
-        if self._key is None:
-            return b""
+        if self._key is None or head.mark in self._heard:
+            return self._heard.get(head.mark, b"")
         box, tags = head.split(part, self._position)
         word, is_witnessed = b"", False
         if head.is_noise:
             with contextlib.suppress(ValueError):
                 witness = Witness(round, self._position, self._key)
-                word, is_witnessed = witness.word(head.mark), witness.believes(head.mark, tags)
-        if head.mark in self._heard:
-            return word
+                word, is_witnessed = witness.word(head.digest), witness.believes(head.digest, tags)
         maker, phone, _, key_id = head.sender(makers, holders, is_witnessed)
         signer = self._signers.setdefault((maker, key_id or None), (maker, key_id or None))
         shares, at = head.unseal(box, self._position, self._key) or b"", 0
@@ -59,7 +58,7 @@ class Shelf:
             row, at = shares if len(shares) == sharing.SEED_BYTES else shares[at:end], end
             weight = round.weight(maker, slot, head.device_class, head.examples)
             self._slots[slot][head.mark] = signer, phone, weight, place, row
-        self._heard.add(head.mark)
+        self._heard[head.mark] = word
         self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
         return word
 

@@ -141,7 +141,8 @@ class Head:
         self.is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
         self._check_slots()
         self._context = blake3(self._head[: self._hashes_at]).digest()
-        self.mark = blake3(self._head).digest(MARK_BYTES)
+        self.digest = blake3(self._head).digest()
+        self.mark = self.digest[:MARK_BYTES]
         """Names this envelope in a plan. A phone's name would not do: it may have made two."""
         self._seeded = _seeded(round, self._context)
         self._share_bytes = sharing.WORD_BYTES * sum(map(round.row_words, self.slots))

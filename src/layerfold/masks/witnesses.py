@@ -2,6 +2,8 @@
 
 A *word* is a tag for each position, under the secret that two offers' box keys share. So a holder can check
 it for exactly as long as it can open its box. `journal/holders-noise.md` has the proof.
+
+A `head` is its whole hash. A rival holder could find a noise of its own and a forged one with one mark.
 """
 
 import hmac
@@ -31,16 +33,16 @@ class Witness:
         publics = (X25519PublicKey.from_public_bytes(bytes.fromhex(o.box_key)) for o in round.terms.holders)
         self._secrets = list(map(key.exchange, publics))
 
-    def _tag(self, secret: bytes, sender: int, receiver: int, mark: bytes) -> bytes:
-        said = secret + self._round.digest + bytes([sender, receiver]) + mark
+    def _tag(self, secret: bytes, sender: int, receiver: int, head: bytes) -> bytes:
+        said = secret + self._round.digest + bytes([sender, receiver]) + head
         return blake3(said, derive_key_context="layerfold witness 1").digest(_TAG_BYTES)
 
-    def word(self, mark: bytes) -> bytes:
-        return b"".join(self._tag(one, self._position, at, mark) for at, one in enumerate(self._secrets))
+    def word(self, head: bytes) -> bytes:
+        return b"".join(self._tag(one, self._position, at, head) for at, one in enumerate(self._secrets))
 
-    def believes(self, mark: bytes, tags: bytes) -> bool:
+    def believes(self, head: bytes, tags: bytes) -> bool:
         """It takes as many as could open any update anyway."""
-        expected = [self._tag(one, at, self._position, mark) for at, one in enumerate(self._secrets)]
+        expected = [self._tag(one, at, self._position, head) for at, one in enumerate(self._secrets)]
         true = sum(hmac.compare_digest(tag, _at(tags, at)) for at, tag in enumerate(expected))
         return true >= self._round.thresholds.shares
 
