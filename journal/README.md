@@ -192,6 +192,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Tiers of tests, and a generated reference](tiers-and-reference.md)
 - [Building the chaos tool](chaos-instrument.md)
 - [What chaos found](chaos-findings.md)
+- [Tests that hold whatever the timing](racy-tests.md)
 - [Auditing the paths that only some traffic takes](audit-variants.md)
 - [Auditing logs, endings, keys and privacy from outside](second-audit.md)
 - [Reading the code against what its foundations guarantee](reading-against-guarantees.md)

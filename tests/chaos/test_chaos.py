@@ -32,6 +32,11 @@ def chaos(*arguments):
     return done.returncode, json.loads(done.stdout.splitlines()[-1])
 
 
+def make_live_sums_late(folder, last_round):
+    (folder / "switches").mkdir()
+    (folder / "switches" / LATE_LIVE_SUMS).write_text(str(last_round))
+
+
 @pytest.mark.parametrize("seed", ["0", "1", "2 --private"])
 def test_a_seed_keeps_every_promise(seed):
     status, report = chaos("--seed", *seed.split(), "--seconds", 8, "--storage-nodes", 3, *PATIENT)
@@ -83,10 +88,15 @@ async def test_the_checker_catches_a_planted_bug_under_masks(bug, promise, tmp_p
     assert promise in (report := await launch(False, plan, tmp_path)).promises_broken, report
 
 
-async def test_a_zombie_is_caught_though_the_first_closes_take_its_shares_from_storage(tmp_path):
-    (tmp_path / "switches").mkdir()
-    (tmp_path / "switches" / LATE_LIVE_SUMS).write_text("3")
-    await test_the_checker_catches_a_planted_bug("zombie_live_sum", tmp_path)
+@pytest.mark.parametrize("bug", ["zombie_live_sum", "double_count"])
+async def test_a_miscount_is_caught_though_the_first_closes_take_its_shares_from_storage(bug, tmp_path):
+    make_live_sums_late(tmp_path, 3)
+    await test_the_checker_catches_a_planted_bug(bug, tmp_path)
+
+
+async def test_a_miscount_under_masks_is_caught_though_every_close_takes_its_shares_from_storage(tmp_path):
+    make_live_sums_late(tmp_path, 1000)
+    await test_the_checker_catches_a_planted_bug_under_masks("double_count", "counted_once", tmp_path)
 
 
 async def test_a_planted_piece_too_few_is_caught(tmp_path):

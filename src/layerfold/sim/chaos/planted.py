@@ -2,11 +2,11 @@
 
 import contextlib
 import copy
-from collections import Counter
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
+from weakref import WeakSet
 
 import msgspec
 from aiohttp import web
@@ -16,7 +16,7 @@ from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.counting.tally import Tally
-from layerfold.aggregator.masking.cells import CellSums
+from layerfold.aggregator.masking import unmasking
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.errors import LayerfoldError
 from layerfold.holder.voter import Voter
@@ -30,6 +30,7 @@ from layerfold.storage.coding import rule
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
 Switch = Callable[[str], str | None]
+Mark = Callable[[str], None]
 
 BUGS = {
     "double_count": "counted_once",
@@ -41,55 +42,78 @@ BUGS = {
     "version_going_back": "versions_only_rise",
 }
 """Each bug, and the promise that it breaks."""
+MISCOUNTS = ("double_count", "dropped_update", "zombie_live_sum")
+"""These strike once for each `SPOIL_ONE`."""
 PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
 SECOND_PLAN = "second_plan"
 """For masked rounds: aggregators ask for one, and holders have forgotten the first."""
-LOST_COMMIT = "lost_commit"
-"""The switch that makes a zombie."""
+SPOIL_ONE = "spoil_one"
+"""The switch that makes one sum wrong."""
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
 """Marks, each followed by a round, an owner and a layer."""
+DOUBLED = "doubled_cell-"
+"""A mark, followed by a round, a layer and a cell."""
+OPENED_TWICE = "opened_twice"
+"""A mark: holders gave shares for a second plan."""
 
 
-def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Callable[[str], None]) -> None:
-    _miscount_one_layer(once)
+def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
+    def strikes(bug: str) -> str | None:
+        return is_on(bug) and once(SPOIL_ONE)
+
+    _miscount_one_layer(strikes, mark)
     _replay_twice(is_on)
-    _miscount_one_cell(once)
-    _ask_for_a_second_plan(is_on)
-    _serve_uncommitted_updates(is_on, once, mark)
+    _miscount_one_cell(strikes, mark)
+    _ask_for_a_second_plan(is_on, mark)
+    _serve_uncommitted_updates(strikes, mark)
+    _mark_shares_from_storage(is_on, mark)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
     _store_a_piece_too_few(is_on)
 
 
-def _miscount_one_layer(once: Switch) -> None:
-    """Receipts and counts stay right. Only one layer of one update is wrong in one total."""
-    real_add = RunningSum.add
+def _miscount_one_layer(strikes: Switch, mark: Mark) -> None:
+    """Receipts and counts stay right. Only one layer of one update is wrong in one live sum."""
+    real_add, real_commit, spoiled = RunningSum.add, Tally._commit, WeakSet[RunningSum]()
 
     def add(self: RunningSum, *updates: Scaled, own: OwnSum | None = None) -> None:
         """Every chaos run passes through here, so the updates must still be folded together."""
-        doubled = [update for update in updates if update.peak and once("double_count")]
-        kept = [update for update in updates if not (update.peak and once("dropped_update"))]
+        doubled = [update for update in updates if update.peak and strikes("double_count")]
+        kept = [update for update in updates if not (update.peak and strikes("dropped_update"))]
         real_add(self, *kept, *doubled, own=own)
+        if len(kept) + len(doubled) != len(updates):
+            spoiled.add(self)
+
+    async def commit(self: Tally) -> bool:
+        has_landed = await real_commit(self)
+        for layer, running in self.sums.layers.items():
+            if running in spoiled and self._committer._counted[layer].phones:
+                mark(f"{WRONG}{self.book.number}-{self.me.id}-{layer}")
+        return has_landed
 
     patch.object(RunningSum, "add", add).start()
+    patch.object(Tally, "_commit", commit).start()
 
 
-def _miscount_one_cell(once: Switch) -> None:
-    real_add, phones = CellSums.add, Counter[int]()
+def _miscount_one_cell(strikes: Switch, mark: Mark) -> None:
+    """The smallest in a bucket that would be applied. Only the close knows those, so it happens there."""
+    real_unmask = unmasking.unmask
 
-    def add(self: CellSums, *updates: Scaled) -> None:
-        """Only in a cell that is large enough to be opened."""
-        real_add(self, *updates)
-        for one in updates:
-            phones[one.counted.cell] += one.peak
-            if phones[one.counted.cell] >= 6 and once("double_count"):
-                real_add(self, one._replace(peak=0))
+    def unmask(round: Any, layer: int, frame: Any, buckets: Any, cells: Any, *more: Any) -> Any:
+        found = real_unmask(round, layer, frame, buckets, cells, *more)
+        applied = cells._codes.keys() - {cell for one in found.opening.dropped for cell in one.cells}
+        if not (applied and strikes("double_count")):
+            return found
+        cell = min(applied, key=cells._phones.get)
+        cells._codes[cell] *= 2
+        mark(f"{DOUBLED}{round.terms.round}-{layer}-{cell}")
+        return real_unmask(round, layer, frame, buckets, cells, *more)
 
-    patch.object(CellSums, "add", add).start()
+    patch.object(unmasking, "unmask", unmask).start()
 
 
-def _ask_for_a_second_plan(is_on: Switch) -> None:
+def _ask_for_a_second_plan(is_on: Switch, mark: Mark) -> None:
     """One bucket of scores again, less one phone."""
     real_open = Keys.open
 
@@ -106,7 +130,8 @@ def _ask_for_a_second_plan(is_on: Switch) -> None:
             second.plan = Plan(round, [Cell(slot, bucket.maker, "", members[1:])], noises)
             with contextlib.suppress(LayerfoldError):
                 second._votes = await self._holders.certify(round, second.plan.digest, 2.0)
-                await second._shares(slot, False, None)
+                if any((await second._shares(slot, False, None)).rows.values()):
+                    mark(OPENED_TWICE)
         return found
 
     patch.object(Keys, "open", open_twice).start()
@@ -124,43 +149,49 @@ def _replay_twice(is_on: Switch) -> None:
     real_read = log.read
 
     def read(*arguments: Any) -> list[Scaled | Summed]:
-        more_bits = 1 if is_on("double_replay") else 0
+        logged = list(real_read(*arguments))
+        more_bits = 1 if any(one.peak for one in logged) and is_on("double_replay") else 0
         return [
             one._replace(counted=replace(one.counted, shift=one.counted.shift + more_bits))
             if isinstance(one, Scaled)
             else one._replace(shift=one.shift + more_bits)
-            for one in real_read(*arguments)
+            for one in logged
         ]
 
     patch.object(log, "read", read).start()
 
 
-def _serve_uncommitted_updates(is_on: Switch, once: Switch, mark: Callable[[str], None]) -> None:
+def _serve_uncommitted_updates(strikes: Switch, mark: Mark) -> None:
     """One commit never lands, and the live sums that hold its updates are tagged as of the one before.
 
-    That spoils a total only if the lost updates do not round to zero, the ledger lists others in their layer,
-    and the close does not take the share from storage, as it may at any time. The marks tell the run.
+    That spoils a share only if the lost updates do not round to zero, and the ledger lists others in it.
     """
-    real_commit, real_from_storage = Tally._commit, Shares._from_storage
+    real_commit = Tally._commit
 
     async def commit(self: Tally) -> bool:
         counted, layers = self._committer._counted, self.book.base.layout.layers
         async with self._sums_lock:
             lost = [one for receipt in self._drafts[0].receipts for one in receipt.layers]
             felt = (one.layer for one in lost if (one.norm * one.multiplier) ** 2 >= layers[one.layer].size)
-            if (wrong := {layer for layer in felt if counted[layer].phones}) and once(LOST_COMMIT):
+            if (wrong := {layer for layer in felt if counted[layer].phones}) and strikes("zombie_live_sum"):
                 for layer in wrong:
                     mark(f"{WRONG}{self.book.number}-{self.me.id}-{layer}")
                 self.sums.counts, self.sums.is_frozen = list(counted), True
                 return False
         return await real_commit(self)
 
+    patch.object(Tally, "_commit", commit).start()
+
+
+def _mark_shares_from_storage(is_on: Switch, mark: Mark) -> None:
+    """A close may take any share from there, and a wrong live sum then does no harm."""
+    real_from_storage = Shares._from_storage
+
     async def from_storage(self: Shares, holding: Holding, layer: int, *more: Any) -> None:
-        if is_on("zombie_live_sum"):
+        if any(map(is_on, MISCOUNTS)):
             mark(f"{FROM_STORAGE}{self.book.number}-{holding.owner}-{layer}")
         await real_from_storage(self, holding, layer, *more)
 
-    patch.object(Tally, "_commit", commit).start()
     patch.object(Shares, "_from_storage", from_storage).start()
 
 

@@ -24,7 +24,7 @@ class Reader:
 
     async def begin(self) -> Manifest:
         self.first_version = self.seen_version = await self._latest()
-        if manifest := await self._manifest(self.first_version):
+        if manifest := await self.manifest(self.first_version):
             return manifest
         raise LayerfoldError(f"cannot download the manifest of version {self.first_version}")
 
@@ -54,7 +54,7 @@ class Reader:
         names: set[str] = set()
 
         async def read_version(number: int) -> None:
-            if manifest := await self._manifest(number):
+            if manifest := await self.manifest(number):
                 names.update(public_files(manifest))
             for maker, token in self._maker_tokens.items() if number > self.first_version else ():
                 await wire.insist(partial(wire.receipts, token=token, maker=maker, number=number))
@@ -76,7 +76,7 @@ class Reader:
             return reference.version
         raise LayerfoldError(f"cannot read the latest version: {exchange.answer}")
 
-    async def _manifest(self, number: int) -> Manifest | None:
+    async def manifest(self, number: int) -> Manifest | None:
         wire = self._wire
         if reference := said(
             await wire.insist(partial(wire.version, token=self._token, number=number)), VersionRef

@@ -14,13 +14,11 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
-from layerfold.sim.chaos import checker, model, planted, switches
+from layerfold.sim.chaos import checker, harm, model, planted, switches
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.faults import FAULTS
 from layerfold.sim.chaos.faults.disasters import DISASTERS
-from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
-from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.record import MODELS, Record
 from layerfold.sim.chaos.stage import Fault, Stage, open_stage
@@ -28,7 +26,6 @@ from layerfold.storage import connect
 from layerfold.trust.keys import load_key
 
 _MAX_DETAILS = 20
-_MAX_ZOMBIES = 20
 _AFTER = "after-"
 
 
@@ -128,18 +125,6 @@ async def _running(load: Load, plan: Plan, report: Report) -> AsyncIterator[None
     report.longest_gap_s = round(load.longest_gap_s, 2)
 
 
-async def _make_zombies(stage: Stage) -> None:
-    """One a round, until a published total holds a wrong live sum."""
-    switches, load = stage.switches, stage.load
-    for _ in range(_MAX_ZOMBIES):
-        with switches.on(planted.LOST_COMMIT, "planted"):
-            await load.until(lambda: switches.felt_by(planted.LOST_COMMIT), "no commit was lost")
-        await load.progress()
-        if switches.marks(planted.WRONG) - switches.marks(planted.FROM_STORAGE):
-            return
-    raise Stall("every close took the zombie's shares from storage")
-
-
 async def _go_through(disaster: str, stage: Stage, plan: Plan, directory: Path) -> None:
     """It loses rounds, so only the record that begins after it is judged. The holders' notes span both."""
     cluster, settings = stage.cluster, model.settings(plan.seed, plan.private, masked=True)
@@ -179,18 +164,8 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
         faults = [fault for fault in faults if not fault.name.endswith(("_log", "_replay"))]
     async with open_stage(directory, plan, isolated) as stage, _running(stage.load, plan, report):
         await stage.load.progress()
-        if bug := plan.plant:
-            with stage.switches.on(bug, "planted"):
-                if bug == "double_replay":
-                    await cause_replays(stage, Random(plan.seed), bug)
-                if bug == "zombie_live_sum":
-                    await _make_zombies(stage)
-                else:
-                    await stage.load.until(lambda: stage.switches.felt_by(bug), f"{bug} did not run")
-                await stage.load.progress()
-                await stage.load.progress()
-                if bug == planted.PIECE_TOO_FEW:
-                    await destroy_largest_holders(stage, Random(plan.seed))
+        if plan.plant:
+            await harm.cause(stage, plan.plant)
         await _inject(stage, plan, faults, report)
         await stage.load.progress()
         await stage.load.stop()

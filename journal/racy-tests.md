@@ -1,0 +1,43 @@
+# Tests that hold whatever the timing
+
+**The problem.** Two of three runs of CI on another machine failed, each for one test in over 4,000, with nothing wrong in the product. A test that fails once in
+a hundred runs passes every check that its author makes. A few dozen of them make a suite that seldom passes.
+
+## A planted bug that ran and did no harm
+
+The second failure was `double_count` under masks: 274 receipts, 5 versions, no stall and no violation. So the plant had run. Either it did no harm, or the checker was blind.
+
+Repeating the test showed nothing: 36 of 36 runs caught it. What worked was to plant dozens of double counts in one run, note each one's cell, and ask what became of each.
+
+| Runs | Planted | Bucket spoiled | Of those, found by the checker |
+|---|---|---|---|
+| 4 of 90 s | 37 | 37 | 37 |
+| 3 of 45 s, at 2.5 times the load | 51 | 51 | 51 |
+| 1 of 45 s, with every live sum late | 18 | 12 | 12 |
+
+The checker is not blind. The plant spoiled a sum in memory, and there were three ways for that to do no harm:
+
+1. The close takes the share from the logs, which are right. One late answer or one fence is enough. That is the 6 of 18 above.
+2. The bucket is too long anyway, from its own phones' values: 4 of 640 opened buckets were. It is dropped either way, and rightly.
+3. The bucket is lopsided, and is never opened. This was seen only of smaller cells than the plant chose.
+
+The failed run's record was not kept, so which of them it met is not known. Its rounds had 55 receipts each, against 33 here, which suggests a pause and so the first.
+The first guess, the third way, was the least likely.
+
+| Option | Verdict |
+|---|---|
+| Plant in every sum | A checker that finds one in ten would pass. |
+| Plant again until the checker objects | The same fault. |
+| **Plant again until something other than the checker's rules shows the harm** | Chosen. The zombie's plant already did, and the others had not been looked at then. |
+
+`sim/chaos/harm.py` now has a witness for each:
+
+| Bug | How it could run in vain | Witness |
+|---|---|---|
+| `double_count`, `dropped_update` | The update is never committed, or the share comes from the logs. | A committed share is wrong, and no close took it from storage. |
+| `double_count` under masks | The three ways above. | It now strikes in the close, in a bucket that has just been seen to open. The published manifest drops that cell. |
+| `double_replay` | The log holds only zeros. | It strikes only a log with other values. |
+| `stale_update` | The old ticket only asks for a receipt. | A phone got a receipt of a later round than its own. |
+| `skipped_quorum` | No layer has between 1 and Q - 1 phones. | A manifest says that one had, and stepped. |
+| `version_going_back` | The older answer overlaps the newer one. | One began after the other ended. |
+| `second_plan` | The holders do not vote within 2 s. | They gave shares. |

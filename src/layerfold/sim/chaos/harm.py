@@ -1,0 +1,92 @@
+"""Keeps a planted bug on until it has surely done harm. That it ran is not enough: journal/racy-tests.md.
+
+None of the checker's rules has a part in this, so they must find the first harm, with no second chance.
+"""
+
+from collections.abc import Awaitable, Callable
+from itertools import pairwise
+from random import Random
+
+from layerfold.sim.chaos import model, planted
+from layerfold.sim.chaos.bare_http import Stall
+from layerfold.sim.chaos.checker.history import History
+from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
+from layerfold.sim.chaos.faults.steps import cause_replays
+from layerfold.sim.chaos.stage import Stage
+
+_TRIES = 20
+"""Each takes at least a round."""
+
+
+async def cause(stage: Stage, bug: str) -> None:
+    load, switches, rng = stage.load, stage.switches, Random(stage.plan.seed)
+    with switches.on(bug, "planted"):
+        if bug == "double_replay":
+            await cause_replays(stage, rng, bug)
+        await load.until(lambda: switches.felt_by(bug), f"{bug} did not run")
+        if bug in _ATTEMPTS:
+            await _until_harmed(stage, bug)
+        if bug == planted.SECOND_PLAN:
+            await load.until(lambda: switches.marks(planted.OPENED_TWICE), "no second plan was opened")
+        await load.progress()
+        await load.progress()
+        if bug == planted.PIECE_TOO_FEW:
+            await destroy_largest_holders(stage, rng)
+
+
+async def _until_harmed(stage: Stage, bug: str) -> None:
+    for _ in range(_TRIES):
+        if await _ATTEMPTS[bug](stage):
+            return
+    raise Stall(f"{bug} did no harm in {_TRIES} tries")
+
+
+async def _publishes_a_wrong_sum(stage: Stage) -> bool:
+    load, switches = stage.load, stage.switches
+    with switches.on(planted.SPOIL_ONE, "planted"):
+        await load.until(lambda: switches.felt_by(planted.SPOIL_ONE), "no sum was spoiled")
+    await load.progress()
+    for doubled in switches.marks(planted.DOUBLED):
+        number, layer, cell = map(int, doubled.split("-"))
+        manifest = await load.reader.manifest(number)
+        dropped = manifest.round.layers[layer].dropped if manifest and manifest.round else None
+        if any(cell in one.cells for one in dropped or ()):
+            return True
+    return bool(switches.marks(planted.WRONG) - switches.marks(planted.FROM_STORAGE))
+
+
+async def _a_round_later(stage: Stage) -> History:
+    await stage.load.progress()
+    stage.note("looking for harm")  # It also writes the record out.
+    return History(stage.load.wire.recorder)
+
+
+async def _counts_a_stale_update(stage: Stage) -> bool:
+    history = await _a_round_later(stage)
+    receipts = (answer.said for answers in history.receipts.values() for answer in answers)
+    return any(receipt.round > history.updates[receipt.digest].round for receipt in receipts)
+
+
+async def _steps_below_quorum(stage: Stage) -> bool:
+    await stage.load.progress()
+    manifest = await stage.load.reader.manifest(stage.load.reader.seen_version)
+    if not (manifest and (outcome := manifest.round)):
+        return False
+    quorum = model.settings(stage.plan.seed).quorum
+    return any(layer.applied and layer.toward_quorum < quorum for layer in outcome.layers)
+
+
+async def _goes_back(stage: Stage) -> bool:
+    answers = [one for one in (await _a_round_later(stage)).references if one.exchange.ask == "latest"]
+    return any(
+        before.exchange.ended_s < after.exchange.began_s and before.said.version > after.said.version
+        for before, after in pairwise(answers)
+    )
+
+
+_ATTEMPTS: dict[str, Callable[[Stage], Awaitable[bool]]] = {
+    **dict.fromkeys(planted.MISCOUNTS, _publishes_a_wrong_sum),
+    "stale_update": _counts_a_stale_update,
+    "skipped_quorum": _steps_below_quorum,
+    "version_going_back": _goes_back,
+}
