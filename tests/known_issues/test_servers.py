@@ -1,18 +1,12 @@
 """Bugs of the aggregators that are still open."""
 
-import asyncio
-import contextlib
-
-import aiohttp
 import pytest
 
 from benchmarks import soak
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.sim import shapes
 from tests.kit.arrivals import SMALL
 from tests.kit.wire import share_held_by_stalled_readers
-from tests.trust.callers import call
 
 
 def known(reason):
@@ -40,25 +34,3 @@ async def test_readers_that_stall_in_turn_after_megabytes_leave_others_a_tenth_o
 @pytest.mark.xfail(run=False, reason="the C heap grows: `python benchmarks/soak.py --rounds 1500`")
 async def test_an_aggregators_memory_levels_off(tmp_path):
     assert soak.kb_per_round(await soak.soak(tmp_path, 1500))["aggregator"] < 1
-
-
-@known("`settings` knows nothing of the aggregators' memory")
-async def test_an_aggregator_can_restart_under_any_settings_that_were_taken(cli, start_cluster):
-    cluster = await start_cluster(
-        checkpoint=shapes.filled(shapes.of_sizes([800_000] * 8), 0),
-        makers=[f"maker-{number}" for number in range(40)],
-        holders=3,
-        aggregator_settings={"memory_gb": 1},
-    )
-    cli.use(cluster)
-    await cli.run("settings", "--set", "masks.bits=12", "--set", "goal=1000")
-    await cli.text("end-round")
-    await cluster.aggregators[0].stop()
-    await cluster.aggregators[0].start()
-    status, said = 0, ""
-    async with asyncio.timeout(120):
-        while status != 200 and "memory_gb" not in str(said):
-            await asyncio.sleep(0.1)
-            with contextlib.suppress(aiohttp.ClientError):
-                status, said = await call(cluster.urls[0] + "/readyz", "GET", "")
-    assert status == 200, said

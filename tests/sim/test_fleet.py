@@ -63,6 +63,17 @@ async def test_simulate_plays_rounds_of_a_population_smaller_than_its_workers(st
     assert [(line["version"], line["verified"]) for line in lines] == [(1, True), (2, True), (3, True)]
 
 
+async def test_simulate_plays_only_the_model_that_it_names(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster()
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    await cluster.operator_of("de").version()
+    command = "simulate", "-c", cluster.config_path, "--population", 12, "--vanish", 0, "--json"
+    assert "Pass --name" in (await layerfold(*command))[2]
+    status, lines, errors = await layerfold(*command, "--name=de")
+    assert (status, [line["verified"] for line in lines]) == (0, [True]), errors
+    assert (await cluster.operator.version()).version == 0
+
+
 async def test_slices_verify_together_and_not_alone(start_cluster, tiny_settings, tmp_path):
     cluster = await start_cluster(replace(tiny_settings, goal=21))
     files = [tmp_path / f"{index}.json" for index in range(2)]

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -27,6 +27,7 @@ from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.archive import Archive
+from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.tracker import State, Tracker, is_paced
@@ -85,6 +86,7 @@ class Aggregator:
         self.tracker: Tracker = Tracker(
             self._ledger, blobs, settings, process, seal_key, holders, self.schemes.open, its
         )
+        self.tracker.budget.foresee = self._foresee
         self.fitness, self._reported = Fitness(), "starting"
         self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
         self.archive = Archive(self._ledger, blobs)
@@ -114,6 +116,12 @@ class Aggregator:
     def me(self) -> Incarnation | None:
         return self._presence.me
 
+    def _foresee(self, changes: Mapping[str, object]) -> Book | None:
+        if not (state := self.tracker.state):
+            return None
+        scheme = self.schemes.sketch(state.view, replace(state.view.config, **changes), state.book.base)
+        return Book(replace(state.view.round, settings=scheme.settings), scheme, 0, 0)
+
     def patience(self, late: Reason = Reason.UNAVAILABLE) -> Patience:
         return Patience(self.tracker, self.fitness, self.settings.answer_s, late)
 
@@ -129,6 +137,7 @@ class Aggregator:
         while not self._ledger.has_gone_back:
             try:
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
+                member = replace(member, memory_bytes=self.settings.memory_bytes)
                 await self._live(await self._presence.join(self._seal_key.fingerprint, member))
             except Unavailable as error:
                 self._report(error)

@@ -3,12 +3,16 @@
 import asyncio
 import functools
 import math
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
+from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import FileRef
-from layerfold.protocol.records import MOST_MODELS
+from layerfold.protocol.records import MOST_MODELS, Member
 from layerfold.support import pages, spill
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import wait_for_event
@@ -175,12 +179,15 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
     )
 
 
+def _enough_gb(settings: AggregatorSettings, least_bytes: int) -> float:
+    return math.ceil((least_bytes - 2 * settings.kernel_bytes) / (1 - 2 * KERNEL_SHARE) / 1e8) / 10
+
+
 def shortage(settings: AggregatorSettings, book: Book, others_bytes: int = 0) -> str | None:
     if (least_bytes := plan(settings, book).least_bytes + others_bytes) <= settings.memory_bytes:
         return None
-    enough_bytes = (least_bytes - 2 * settings.kernel_bytes) / (1 - 2 * KERNEL_SHARE)
     return (
-        f"this model's rounds need a memory_gb of {math.ceil(enough_bytes / 1e8) / 10:g}"
+        f"this model's rounds need a memory_gb of {_enough_gb(settings, least_bytes):g}"
         f"{' beside the other models' * bool(others_bytes)}, and it has "
         f"{settings.memory_bytes / 1e9:.3g}{'' if settings.memory_gb else ' by default on this machine'}. "
         "Raise that setting, and restart it"
@@ -197,6 +204,8 @@ class Budget:
         """Of the models that have yet to ask for their parts, the oldest first."""
         self._has_asked = asyncio.Event()
         self._line.append(self._has_asked)
+        self.foresee: Callable[[Mapping[str, object]], Book | None] = lambda _: None
+        """The model's next round, were those fields of its config changed."""
 
     async def wait_for_turn(self) -> None:
         """Older models go first, so a restart leaves out the same ones. One that is broken is passed."""
@@ -215,6 +224,26 @@ class Budget:
 
     def shortage(self, book: Book) -> str | None:
         return shortage(self._settings, book, self._others_bytes())
+
+    def require_room(self, members: Iterable[Member], changes: Mapping[str, object], is_shared: bool) -> None:
+        """Else a server would stay out once restarted. A change that needs no more is always taken."""
+        name, settings = self._settings.name, self._settings
+        for one in members:
+            if 0 < one.memory_bytes < settings.memory_bytes:
+                name, settings = one.name, replace(settings, memory_gb=one.memory_bytes / 1e9)
+        common_bytes = _common_bytes(settings)
+
+        def least_bytes(changes: Mapping[str, object]) -> int:
+            books = (one.foresee(changes if is_shared or one is self else {}) for one in {self, *self._taken})
+            return common_bytes + sum(
+                plan(settings, book).least_bytes - common_bytes for book in books if book
+            )
+
+        if (needed_bytes := least_bytes(changes)) > settings.memory_bytes and needed_bytes > least_bytes({}):
+            raise LayerfoldError(
+                f"not changed. Rounds would need a memory_gb of {_enough_gb(settings, needed_bytes):g}, and "
+                f"{name} has {settings.memory_bytes / 1e9:.3g}. First raise that on every aggregator"
+            )
 
     def take(self, planned: Plan) -> None:
         self._taken[self] = planned

@@ -12,7 +12,9 @@ from typing import Annotated, Any
 import typer
 
 from layerfold import cli
+from layerfold.cli._operator import NAMED_MODEL
 from layerfold.errors import LayerfoldError
+from layerfold.protocol import advice
 from layerfold.support import numbers, paths
 
 
@@ -44,6 +46,15 @@ def _refusing_urls(command: Callable[..., Any]) -> Callable[..., Any]:
     return checked
 
 
+def _noting_the_model(command: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(command)
+    def noted(**arguments: Any) -> Any:
+        NAMED_MODEL.set(arguments["name"])
+        return command(**arguments)
+
+    return noted
+
+
 def _guard_paths(app: typer.Typer) -> None:
     """Here and not in each command, so that no new one can forget it."""
     if (own := app.registered_callback) and own.callback:
@@ -67,6 +78,12 @@ def gathered() -> typer.Typer:
         if not module.name.startswith("_"):
             importlib.import_module(f"{cli.__name__}.{module.name}").register(app)
     _guard_paths(app)
+    for command in app.registered_commands:
+        if (
+            command.callback
+            and (command.name or command.callback.__name__.replace("_", "-")) in advice.OF_ONE_MODEL
+        ):
+            command.callback = _noting_the_model(command.callback)
     return app
 
 
@@ -80,4 +97,6 @@ def run() -> None:
                 numbers.refuse_ambiguous(value)
         app()
     except LayerfoldError as error:
-        sys.exit(f"layerfold: {error}")
+        sys.exit(f"layerfold: {advice.about(NAMED_MODEL.get(), str(error))}")
+    finally:
+        NAMED_MODEL.set(None)

@@ -3,12 +3,14 @@
 import asyncio
 import sys
 from collections.abc import Awaitable, Callable, Iterable
+from contextvars import ContextVar
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
 from layerfold.errors import LayerfoldError
+from layerfold.protocol import advice
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
@@ -20,6 +22,9 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 _HIGHEST_USUAL_RATE = 10
 _PUBLISH_PATIENCE_S = 120.0
+
+NAMED_MODEL: ContextVar[str | None] = ContextVar("model", default=None)
+"""The running command's --name."""
 
 KeyOption = Annotated[
     Path | None, typer.Option(help="The private key. Default: the one that the operator's settings name.")
@@ -147,7 +152,7 @@ def confirm(consequence: str, yes: bool) -> None:
     """On standard error, so that --json stays one line. Where nobody can answer, the answer is no."""
     if not (yes or sys.stdin.isatty()):
         raise LayerfoldError(f"nothing was changed. {consequence} To go ahead, pass --yes")
-    print(consequence, file=sys.stderr, flush=True)
+    print(advice.about(NAMED_MODEL.get(), consequence), file=sys.stderr, flush=True)
     if not (yes or typer.confirm("Go ahead?", err=True)):
         raise LayerfoldError("nothing was changed")
 
@@ -164,7 +169,7 @@ def question_rate(learning: "LearningSettings", yes: bool) -> None:
 
 def say(lines: Iterable[str]) -> None:
     """Names come from checkpoints and servers, and must not steer the terminal."""
-    for line in lines:
+    for line in (advice.about(NAMED_MODEL.get(), one) for one in lines):
         print("".join(c if c.isprintable() else repr(c)[1:-1] for c in line), flush=True)
 
 

@@ -17,6 +17,7 @@ from layerfold.protocol.records import MOST_MODELS
 if TYPE_CHECKING:
     from layerfold.sim.bench.load import Load
 
+Aggregators = Annotated[int, typer.Option(min=1, help="How many aggregators to start.")]
 Phones = Annotated[int, typer.Option(min=1, help="How many updates the round counts.")]
 PopulationSize = Annotated[int, typer.Option(min=1, help="How many phones are enrolled.")]
 WireType = Annotated[Wire | None, typer.Option(help="The type of the uploads. Default: float32.")]
@@ -145,8 +146,8 @@ def local(
         Literal["none", "aggregator", "leader", "storage"] | None,
         typer.Option(help="Kill this server halfway. Default: an aggregator with --paced, else none."),
     ] = None,
-    aggregators: Annotated[int, typer.Option(min=1)] = 2,
-    storage_nodes: Annotated[int, typer.Option(min=1)] = 5,
+    aggregators: Aggregators = 2,
+    storage_nodes: Annotated[int, typer.Option(min=1, help="How many storage nodes to start.")] = 5,
     warm_up: Annotated[
         bool, typer.Option("--warm-up", help="Play two rounds. The first is reported as first_round.")
     ] = False,
@@ -231,7 +232,7 @@ def one_slice(
     senders: Senders = 32,
     processes: Processes = 4,
     no_churn: NoChurn = False,
-    seed: Annotated[int, typer.Option(min=0)] = 0,
+    seed: Annotated[int, typer.Option(min=0, help="It decides the phones and their updates.")] = 0,
     cdn: Cdn = False,
     start_at: Annotated[float, typer.Option(help="Hold the load until this Unix time.")] = 0,
     crest: Annotated[float, typer.Option(min=1, help="Come in waves of this times the mean rate.")] = 1,
@@ -274,7 +275,7 @@ def storm(
     config: Annotated[
         Path | None, typer.Option("--config", "-c", help="Use this test cluster, not a fresh local one.")
     ] = None,
-    seconds: Annotated[float, typer.Option(min=1)] = 20,
+    seconds: Annotated[float, typer.Option(min=1, help="How long to measure.")] = 20,
     connections: Annotated[
         int | None, typer.Option(min=1, help="Open at once. Default: 10,000 slow uploads, or else 256.")
     ] = None,
@@ -288,7 +289,7 @@ def storm(
     ] = 0,
     processes: Processes = 4,
     model: Model = "tallow",
-    aggregators: Annotated[int, typer.Option(min=1)] = 2,
+    aggregators: Aggregators = 2,
     aggregator_settings: AggregatorSet = None,
     tls: Tls = False,
     as_json: JsonOption = False,
@@ -323,7 +324,7 @@ def fleet(
     population: PopulationSize = 2_000_000,
     seconds: Annotated[float, typer.Option(min=1, help="How long to measure.")] = 600,
     processes: Processes = 2,
-    aggregators: Annotated[int, typer.Option(min=1)] = 2,
+    aggregators: Aggregators = 2,
     tls: Tls = False,
     as_json: JsonOption = False,
 ) -> None:

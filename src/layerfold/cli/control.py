@@ -45,7 +45,7 @@ def pause(name: NameOption = None, config: ConfigOption = None, as_json: JsonOpt
             await client.pause_all()
             return "Paused every model. `layerfold resume --all` carries on."
         await client.pause()
-        return f"Paused. `layerfold resume{f' --name {name}' if name else ''}` carries on."
+        return "Paused. `layerfold resume` carries on."
 
     show(as_json, {"paused": True}, with_aggregators(config, work, name))
 

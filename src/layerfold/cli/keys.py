@@ -43,7 +43,9 @@ def register(app: typer.Typer) -> None:
     app.command()(voucher)
 
 
-def generate(path: Path, as_json: JsonOption = False) -> None:
+def generate(
+    path: Annotated[Path, typer.Argument(help="The file for the private key.")], as_json: JsonOption = False
+) -> None:
     """Write an Ed25519 private key to PATH, and its public key to PATH.pub, as PEM. It overwrites no key."""
     from layerfold.support import files
     from layerfold.trust import keys
@@ -191,7 +193,10 @@ def _endorse(
 
 
 def token(
-    role: Literal["phone", "maker", "shipper", "operator", "viewer", "scorer"],
+    role: Annotated[
+        Literal["phone", "maker", "shipper", "operator", "viewer", "scorer"],
+        typer.Argument(help="Whom the token is for."),
+    ],
     maker: Annotated[str | None, typer.Option(help="For a phone's or a maker's token.")] = None,
     phone: Annotated[str | None, typer.Option(help="The phone's name within its maker.")] = None,
     models: Annotated[
@@ -240,7 +245,7 @@ def token(
 
 def voucher(
     phone_key: Annotated[str, typer.Argument(help="The phone's public key: a PEM file, or 64 hex digits.")],
-    maker: Annotated[str, typer.Option()],
+    maker: Annotated[str, typer.Option(help="The maker's name.")],
     phone: Annotated[str, typer.Option(help="The phone's name, as in its token.")],
     key: KeyOption = None,
     hours: Hours = 24,

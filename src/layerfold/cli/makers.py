@@ -15,6 +15,7 @@ from layerfold.errors import LayerfoldError
 if TYPE_CHECKING:
     from layerfold.storage.interfaces import Ledger
 
+Maker = Annotated[str, typer.Argument(help="The maker's name.")]
 PublicKey = Annotated[str, typer.Argument(help="A PEM file with the public key, or its 64 hex digits.")]
 Listing = dict[str, list[str]]
 _STORAGE_PATIENCE_S = 3.0
@@ -39,7 +40,9 @@ def list_makers(config: ConfigOption = None, as_json: JsonOption = False) -> Non
     _show(_with_makers(config, lambda client: client.makers()), as_json)
 
 
-def add(maker: str, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False) -> None:
+def add(
+    maker: Maker, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False
+) -> None:
     """Trust a key beside any that the maker has. The first key makes it a maker.
 
     It works before `init` too. Two makers' names may not differ only in case.
@@ -56,7 +59,7 @@ def add(maker: str, public_key: PublicKey, config: ConfigOption = None, as_json:
 
 
 def rotate(
-    maker: str, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False
+    maker: Maker, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False
 ) -> None:
     """Trust a new key and revoke the maker's others now. To let old tokens run out first, use `add`."""
     from layerfold.protocol.tokens import key_id
@@ -74,7 +77,12 @@ def rotate(
     _show(_with_makers(config, work), as_json)
 
 
-def revoke(maker: str, key_id: str, config: ConfigOption = None, as_json: JsonOption = False) -> None:
+def revoke(
+    maker: Maker,
+    key_id: Annotated[str, typer.Argument(help="As `makers list` gives it.")],
+    config: ConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
     """Stop trusting a key. Updates that were counted stay counted.
 
     Its tokens are refused at once, and its phones' tickets within three times `poll_s`.

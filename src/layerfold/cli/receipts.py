@@ -119,7 +119,8 @@ def check_receipts(
 def channel(
     maker: MakerOption,
     action: Annotated[
-        Literal["hold", "approve", "promote", "rollback", "follow"] | None, typer.Argument()
+        Literal["hold", "approve", "promote", "rollback", "follow"] | None,
+        typer.Argument(help="Default: show the channel."),
     ] = None,
     version: Annotated[
         int | None, typer.Argument(min=0, help="For `approve`. Default: the operator's release.")

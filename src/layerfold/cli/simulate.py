@@ -8,7 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import require_one_model
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.cli._signals import run_stoppably
 from layerfold.cli._torch import require_torch
 from layerfold.cli.bench import Layers, PopulationSize
@@ -48,18 +49,18 @@ def _print(report: "RoundReport", as_json: bool) -> None:
     print("  " + "\n  ".join(report.problems or [f"Every receipt is in the {checked}."]), flush=True)
 
 
-def _operator(cluster: "OperatorSettings") -> "OperatorClient":
+def _operator(cluster: "OperatorSettings", name: str | None) -> "OperatorClient":
     from layerfold.operator.client import OperatorClient
 
-    return OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context())
+    return OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context(), model=name)
 
 
-async def _narrate(cluster: "OperatorSettings") -> None:
+async def _narrate(cluster: "OperatorSettings", name: str | None) -> None:
     """Phones are not told why a round is slow, so ask as the operator."""
     while True:
         await asyncio.sleep(_NARRATE_S)
         try:
-            status = await _operator(cluster).status(history=1)
+            status = await _operator(cluster, name).status(history=1)
             print(f"Round {status.round.number}: {status.waiting_for}", file=sys.stderr, flush=True)
         except LayerfoldError as error:
             print(error, file=sys.stderr, flush=True)
@@ -67,7 +68,7 @@ async def _narrate(cluster: "OperatorSettings") -> None:
 
 def simulate(
     config: ConfigOption = None,
-    rounds: Annotated[int, typer.Option(min=1)] = 1,
+    rounds: Annotated[int, typer.Option(min=1, help="How many rounds to play.")] = 1,
     train: Annotated[
         bool,
         typer.Option("--train", help="Really train the stand-in model. Without it, send generated updates."),
@@ -84,7 +85,8 @@ def simulate(
     layers: Layers = "priced",
     vanish: Annotated[float, typer.Option(min=0, max=0.9, help="The share that never finishes.")] = 0.15,
     shuffled: Annotated[float, typer.Option(min=0, max=1, help="The share with a random maker label.")] = 0,
-    seed: Annotated[int, typer.Option(min=0)] = 0,
+    seed: Annotated[int, typer.Option(min=0, help="It decides the phones, and their text or updates.")] = 0,
+    name: NameOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Play rounds with simulated phones, and check each version against their receipts."""
@@ -105,9 +107,11 @@ def simulate(
     busy = workers or (os.cpu_count() or 1 if train else 16)
 
     async def play() -> bool:
-        layout, verified = await current_layout(cluster), True
+        if name is None:
+            await require_one_model(_operator(cluster, None))
+        layout, verified = await current_layout(cluster, name or ""), True
         blocks = sum(layer.kind == "block" for layer in layout.layers)
-        makers = makers_for((await _operator(cluster).status(history=0)).next_settings)
+        makers = makers_for((await _operator(cluster, name).status(history=0)).next_settings)
         if makers < len(MAKERS):
             print(f"The phones have {makers} makers: more could not fill their buckets.", file=sys.stderr)
         phones = Population(population, seed, blocks, shuffled, makers=makers)
@@ -122,7 +126,7 @@ def simulate(
                 write_pool(pool, layout, wire or "float32", seed)
                 source = stack.enter_context(open_pool(pool, layers))
             # Two spare phones keep the training processes busy while others upload.
-            plan = FleetSettings(workers=busy + 2 * train, churn=Churn(vanish=vanish))
+            plan = FleetSettings(workers=busy + 2 * train, churn=Churn(vanish=vanish), model=name or "")
             fleet = Fleet(
                 cluster.aggregators,
                 cluster.load_maker_keys(),
@@ -132,7 +136,7 @@ def simulate(
                 cluster.ssl_context(),
                 holders=cluster.holders,
             )
-            stack.callback(asyncio.create_task(_narrate(cluster)).cancel)
+            stack.callback(asyncio.create_task(_narrate(cluster, name)).cancel)
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(rounds))):
                 _print(report, as_json)
                 verified &= not report.problems

@@ -31,7 +31,7 @@ def up(
     ledger_nodes: Annotated[
         int | None, typer.Option(min=0, max=7, help="The ledger's own. Default: 5 above 7 storage nodes.")
     ] = None,
-    aggregators: Annotated[int, typer.Option(min=1, max=64)] = 2,
+    aggregators: Annotated[int, typer.Option(min=1, max=64, help="How many aggregators to start.")] = 2,
     holders: Annotated[
         int | None, typer.Option(min=0, max=15, help="Key holders, for masked rounds.")
     ] = None,

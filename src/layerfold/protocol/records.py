@@ -345,6 +345,7 @@ class Member(Struct, frozen=True, omit_defaults=True):
     """Where other aggregators fetch its sums."""
     certified_name: str = ""
     """A name in the certificate that it shows there."""
+    memory_bytes: int = 0
 
 
 class Clock(Struct, frozen=True):

@@ -49,6 +49,8 @@ class OperatorRoutes:
     ) -> web.Response:
         async def make(state: State) -> tuple[Transaction, object]:
             view, config = state.view, change(state)
+            if config.settings != view.config.settings:
+                await self._require_memory(False, settings=config.settings)
             names_the_round = config.ended_round != view.config.ended_round or view.config.paused
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
@@ -69,6 +71,8 @@ class OperatorRoutes:
             every, first = await self._every_model(request, state, records.CONFIG), change(state)
             if len(json.encode(first)) > len(json.encode(state.view.config)):
                 every_model.require_room(first, len(every.seen))
+            if len(first.makers) > len(state.view.config.makers):  # A masked round has sums for each.
+                await self._require_memory(True, makers=first.makers)
             changes = {FIRST_SCOPE: transactions.configure(state.view, first)}
             for scope, seen in every.having(records.CONFIG).items():
                 config = replace(
@@ -80,6 +84,13 @@ class OperatorRoutes:
             return every.as_one(changes), answer(first)
 
         return json_answer(await make_shared_change(request, make, subject))
+
+    async def _require_memory(self, is_shared: bool, **changes: object) -> None:
+        tracker = self._aggregator.tracker
+        seen = await tracker.ledger.read(under(records.MEMBER))
+        tracker.budget.require_room(
+            seen.decoded_under(records.MEMBER, records.Member).values(), changes, is_shared
+        )
 
     async def _every_model(
         self, request: web.Request, state: Bare, key: str | Span

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.reports.overview import OtherStatuses, Overviews
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.errors import Unavailable
-from layerfold.protocol import model_ids, tokens
+from layerfold.protocol import advice, model_ids, tokens
 from layerfold.protocol.operator import REACHES_HEADER, NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.storage import outage
@@ -115,7 +116,15 @@ class WatchRoutes:
                 counted = await with_counts(self._tracker, state)
                 own = self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
                 status, overview = await asyncio.gather(own, self._cluster(request).unless_alone(who))
-                return structs.replace(status, overview=overview)
+                named = functools.partial(
+                    advice.about, status.model if overview or model_ids.scope_of(state.view.model) else None
+                )
+                return structs.replace(
+                    status,
+                    overview=overview,
+                    waiting_for=named(status.waiting_for),
+                    warnings=list(map(named, status.warnings)),
+                )
         nodes = await self._health()
         if not state and outage.ledger_runs(nodes):
             raise Unavailable(self._aggregator.fitness.trouble or "This aggregator cannot read the round.")

@@ -1,7 +1,11 @@
 """Chooses a round's scheme, and reads what it needs. No other file names a kind."""
 
+import copy
 import logging
-from collections.abc import Callable
+from collections.abc import Mapping
+from functools import partial
+
+from msgspec.structs import replace
 
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
 from layerfold.aggregator.schemes.noised import NoisedScheme
@@ -14,7 +18,9 @@ from layerfold.errors import LayerfoldError
 from layerfold.holder.client import Holders
 from layerfold.learning.state import LearningState, decode_state, initial_state
 from layerfold.privacy.rounds import PrivateRound
+from layerfold.privacy.turns import Entries
 from layerfold.protocol.messages import Manifest
+from layerfold.protocol.records import Config
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.supervisor import words_for
@@ -41,7 +47,8 @@ class Schemes:
         settings = view.round.settings
         base = decode_manifest(await self._blobs.get(view.round.base.manifest))
         stored = await self._blobs.get(base.learning.name)
-        make, learning = await self._kind(view, base), initial_state(base.layout)
+        turns = await self.turn_files.read(base.privacy.turns if settings.budget and base.privacy else ())
+        make, learning = partial(self._make, view, turns), initial_state(base.layout)
         try:
             return make(Start(settings, base, learning := decode_state(stored)))
         except (MemoryError, LayerfoldError):
@@ -51,18 +58,19 @@ class Schemes:
             failure = f"reading the learning state failed with {words_for(error)}"
             return make(Start(settings, base, _only_the_clips(learning, base), failure))
 
-    async def _kind(self, view: View, base: Manifest) -> Callable[[Start], AnyScheme]:
-        budget, masks = view.round.settings.budget, view.round.settings.masking
-        turns = await self.turn_files.read(base.privacy.turns if budget and base.privacy else ())
+    def sketch(self, view: View, config: Config, base: Manifest) -> AnyScheme:
+        """It has the sizes of a round under that config, and is of no other use."""
+        (view := copy.copy(view)).config = config
+        base = replace(base, privacy=base.privacy and replace(base.privacy, turns=()))
+        return self._make(view, {}, Start(config.settings, base, initial_state(base.layout)))
 
-        def make(start: Start) -> AnyScheme:
-            if not budget:
-                return MaskedScheme(start, masks, view, self._services) if masks else PlainScheme(start)
-            private = start, PrivateRound(budget, base, start.learning, turns), self.turn_files
-            return (
-                NoisedScheme(*private, masks, view, self._services)
-                if masks
-                else PrivateScheme(*private, self._key)
-            )
-
-        return make
+    def _make(self, view: View, turns: Mapping[str, Entries], start: Start) -> AnyScheme:
+        budget, masks = start.settings.budget, start.settings.masking
+        if not budget:
+            return MaskedScheme(start, masks, view, self._services) if masks else PlainScheme(start)
+        private = start, PrivateRound(budget, start.base, start.learning, turns), self.turn_files
+        return (
+            NoisedScheme(*private, masks, view, self._services)
+            if masks
+            else PrivateScheme(*private, self._key)
+        )

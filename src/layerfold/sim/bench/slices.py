@@ -24,15 +24,15 @@ from layerfold.sim.phones.payloads import open_pool, write_pool
 _PROBLEMS_SHOWN = 10
 
 
-async def current_layout(cluster: OperatorSettings) -> Layout:
-    return (await latest_manifest(cluster)).layout
+async def current_layout(cluster: OperatorSettings, model: str = "") -> Layout:
+    return (await latest_manifest(cluster, model)).layout
 
 
-async def latest_manifest(cluster: OperatorSettings) -> Manifest:
+async def latest_manifest(cluster: OperatorSettings, model: str = "") -> Manifest:
     token, trust = cluster.operator_token(), cluster.ssl_context()
     pins = await OperatorClient(cluster.aggregators, token, trust).pins()
     async with Client(cluster.aggregators, token, ca=trust, **pins) as client:
-        return await client.manifest(await client.latest())
+        return await client.manifest(await client.latest(model))
 
 
 async def send(cluster: OperatorSettings, load: Load, processes: int, start_at: float) -> Record:

@@ -1,0 +1,47 @@
+"""Help for every option, and advice that can be pasted on a cluster of several models."""
+
+import asyncio
+
+import typer
+
+from layerfold.cli._app import gathered
+from layerfold.protocol import advice
+
+
+def options(command, path=""):
+    yield from ((path, one) for one in command.params)
+    for name, each in getattr(command, "commands", {}).items():
+        yield from options(each, f"{path} {name}".strip())
+
+
+def test_every_option_has_help_and_every_command_about_one_model_is_listed():
+    found = list(options(typer.main.get_command(gathered())))
+    assert not [(path, one.name) for path, one in found if not (one.help or one.hidden)]
+    named = {path for path, one in found if (one.name, one.metavar) == ("name", "MODEL")}
+    assert named - {"init"} == set(advice.OF_ONE_MODEL)
+
+
+def test_only_a_command_that_lacks_its_model_gets_it():
+    kept = "`layerfold resume --all`, `layerfold pin 1 --name en`, `layerfold backup`, `layerfold pink`"
+    said = advice.about("de", f"`layerfold revert 3`, {kept} or `layerfold end-round`.")
+    assert said == f"`layerfold revert 3 --name de`, {kept} or `layerfold end-round --name de`."
+
+
+async def test_advice_names_its_model_once_there_are_several(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    async def resumes_with(*words):
+        """A slow server may have other things to say first."""
+        async with asyncio.timeout(120):
+            while "paused" not in (said := (await cli.json("status", *words))["waiting_for"]):
+                await asyncio.sleep(0.1)
+        return said.split("`")[1]
+
+    cli.use(cluster := await start_cluster())
+    await cli.text("pause")
+    assert await resumes_with() == "layerfold resume"
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    assert "`layerfold resume --name de`" in await cli.text("pause", "--name=de")
+    assert await resumes_with("--name=de") == "layerfold resume --name de"
+    assert await resumes_with() == "layerfold resume --name default"
+    assert "`layerfold resume --name de` alone" in await cli.error("resume", "--name=de", "--last-version=1")

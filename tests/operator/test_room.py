@@ -1,0 +1,42 @@
+"""A change is refused if an aggregator could not start again under it."""
+
+import re
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from layerfold.operator.client import OperatorClient
+from layerfold.protocol import tokens
+from layerfold.protocol.reasons import Refusal
+from layerfold.sim import shapes
+
+
+async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers_that_were_taken(
+    cli, start_cluster
+):
+    cluster = await start_cluster(
+        checkpoint=shapes.filled(shapes.of_sizes([800_000] * 8), 0),
+        makers=[f"maker-{number}" for number in range(16)],
+        aggregators=2,
+        holders=3,
+        aggregator_settings={"memory_gb": 4},
+    )
+    cli.use(cluster)
+    large, small = cluster.aggregators
+
+    async def restart():
+        await small.stop()
+        await small.start()
+        await cluster.ready()
+
+    small.config_path.write_text(re.sub("memory_gb = .*", "memory_gb = 1", small.config_path.read_text()))
+    await restart()
+    operator = OperatorClient([large.url], cluster.operator_token, patience_s=60)
+    with pytest.raises(Refusal, match=f"{small.name} has 1"):
+        await operator.change_settings({"masks": {"bits": 16}, "goal": 1000})
+    await operator.change_settings({"masks": {"bits": 8}, "goal": 1000})
+    with pytest.raises(Refusal, match="memory_gb"):
+        for number in range(24):
+            await operator.add_key(f"new-{number}", tokens.public_hex(Ed25519PrivateKey.generate()))
+    await cli.text("end-round")
+    await restart()
