@@ -109,3 +109,8 @@ With the checks, the fold and 1.5 for opening, a round of 5,000 spends 22 to 28 
 | **Only six holders hear envelopes ahead.** The others are sent what they need, when one fails or a bucket stays shut. | A third: 25.9 to 12.1 core-s in one run each, of which the rest was the machine's load | Kept. If two of the six fail in a close, feeding a spare takes about 2 s, or 70 s at 200,000 phones (computed). |
 | Check only each bucket's ten heaviest phones | About half (computed) | Unsafe as it stands. With a head that nobody checks, the operator gives one honest holder the victim's box and another its own, and four colluders subtract. A MAC of the head in each box would mend that. It is worth 2% of a round, and I left it for after a review. |
 | ECDSA on P-256 | 56 µs against 77 | Makers' keys are Ed25519. |
+
+## The written format
+
+[The reference](../docs/reference/masked-body.md) was checked by a third writer of bodies, in NumPy, that follows the page and calls none of the product's code. Its author had read that code, so the check shows that the page is right, and less that it is enough.
+With one, four and nine holders, at 8, 13 and 16 bits, with scales and with a budget, its integers were within 1 of the product's, and its buckets opened. It did not try slots -2 to -4.

@@ -167,7 +167,7 @@ def _commands(words: str, command: Any) -> Iterator[tuple[str, Any]]:
 def _spelling(parameter: Any) -> str:
     more = "..." * (parameter.multiple or parameter.nargs == -1)
     if parameter.param_type_name == "argument":
-        name = (parameter.metavar or parameter.name.upper()) + more
+        name = (parameter.metavar or parameter.name.upper()).removesuffix("...") + more
         return name if parameter.required or name.startswith("[") else f"[{name}]"
     names = ", ".join(parameter.opts + parameter.secondary_opts)
     return names if parameter.is_flag else f"{names} {parameter.metavar or 'VALUE'} {more}".strip()

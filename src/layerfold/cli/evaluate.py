@@ -50,7 +50,7 @@ def evaluate(
     once: Annotated[bool, typer.Option("--once", help="Score the latest version and stop.")] = False,
     version: Annotated[int | None, typer.Option(min=0, help="Score this version and stop.")] = None,
     sequences: Annotated[
-        int, typer.Option(min=1, max=100_000, help="The most to score for each maker.")
+        int, typer.Option(min=1, max=100_000, help="The most to score for each maker, of up to 256 tokens.")
     ] = 64,
     as_json: JsonOption = False,
 ) -> None:

@@ -95,7 +95,10 @@ def compare(
     against: Annotated[str, typer.Option(help="The version to beat.")] = "release",
     phones: Annotated[
         int | None,
-        typer.Option(min=2, help="How many of each maker to ask. Default: three times Q, and at least 60."),
+        typer.Option(
+            min=2,
+            help="How many of each maker to ask. Default: three times Q, and at least 60 (500 if private).",
+        ),
     ] = None,
     precision: Annotated[Precision, typer.Option(help="The weights that they fetch.")] = "average",
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the result.")] = 0,

@@ -47,6 +47,7 @@ class Client(Phone):
     - `keyring`, `seen_version`, `seen_release`, `next_check_in_at`: the attributes of these names, saved from
       the last run. A keyring of another root or cluster is ignored.
     - `seen_models`: saved in place of `seen_version` and `seen_release` by an app that names models.
+      An app with `max_epsilon` must save it too.
     """
 
     def __init__(

@@ -61,6 +61,7 @@ class Trainer(Generic[Batch]):
     steps add up in float32 either way. With `recompute`, a block keeps only its input and runs again
     on the way back, which lets a small memory reach deep layers. `rate` holds until `follow` brings
     the operator's. Calls on one module wait for each other. Hold `lock` to keep several together.
+    It turns the module's gradients off.
     """
 
     def __init__(

@@ -75,7 +75,7 @@ class Text:
         return [runs[index][None] for index in rng.permutation(len(runs))[: recipe.steps]]
 
     def held_out(self, recipe: Recipe, module: nn.Module, rng: np.random.Generator) -> list[Tensor]:
-        """Up to as many batches of the tenth that `batches` never gives."""
+        """Up to as many batches of the tenth that `batches` never gives. No trained text joins it later."""
         places = self._marks().nonzero().flatten()
         passages = self.tokens[places].tensor_split(((places.diff() > 1).nonzero().flatten() + 1).tolist())
         runs = [run for passage in passages for run in self._cut(passage, _window(recipe, module))]

@@ -54,7 +54,8 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     name: str
     """This node's key in `nodes` or `ledger_nodes`."""
     data_dir: str
-    """A folder for this node alone."""
+    """A folder for this node alone. If it is emptied, or a disk is mounted on it or taken away, the node
+    starts again by itself."""
     nodes: dict[str, str]
     """`NAME = "URL"` for every storage node. Once the cluster exists the ledger's list wins, but keep this
     one up to date."""
