@@ -38,7 +38,8 @@ def backup(
     It also takes the scores, the latest optimiser state and the makers' public keys, but not the open round.
     A folder takes one cluster, and one `backup` at a time. Earlier backups in it still restore.
     It deletes only receipts that the retention has ended, and never those that a restore left behind.
-    If storage has lost a file of a model other than the first, it saves the other models and fails.
+    If storage has lost a file, it saves the rest and fails.
+    `restore` takes such a backup only by its file's name, and goes on from the newest whole weights.
     """
     from layerfold.operator.backup import back_up
 
