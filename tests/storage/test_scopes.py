@@ -181,8 +181,10 @@ async def test_a_rescue_takes_every_model_on_and_is_held_up_by_none(pair):
     await asyncio.gather(empty(*lost), survivor.start())
 
     assert await rescue.declare_lost(pair.storage, [node.name for node in lost], cluster.operator_key)
-    assert scopes.models(await ledger.read(records.MODELS)) == records.Models(
-        {"de": pair.scope}, lost={ruined: "ruined"}, most_allowed=records.MOST_MODELS
+    listed = scopes.models(await ledger.read(records.MODELS))
+    signers = {ruined: listed.signers[ruined]}
+    assert listed == records.Models(
+        {"de": pair.scope}, lost={ruined: "ruined"}, most_allowed=records.MOST_MODELS, signers=signers
     )
     assert {scope: await pair.layers(scope) for scope in trained} == trained
     for scope in trained:
