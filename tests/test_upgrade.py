@@ -23,6 +23,7 @@ from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support.tls import client_context
 from tests.aggregator import twin
 from tests.kit import releases
+from tests.trust.callers import published
 
 LAY_OUT = """
 import asyncio, sys
@@ -59,7 +60,11 @@ async def phone(cluster, name):
             await asyncio.sleep(0.1)
         manifest = (await client.download(invitation)).manifest
         deltas = np.random.default_rng(ord(name)).normal(0, 0.01, (3, 4096)).astype(np.float32)
-        receipt = await client.upload(invitation, encode_update(manifest.layout, dict(enumerate(deltas)), 1))
+        if invitation.private_layers:
+            receipt = await client.submit(invitation, {i: deltas[i] for i in invitation.private_layers}, 1)
+        else:
+            body = encode_update(manifest.layout, dict(enumerate(deltas)), 1)
+            receipt = await client.upload(invitation, body)
         return msgspec.to_builtins([receipt, deltas.tolist(), manifest.round])
 
 async def main():
@@ -129,6 +134,9 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         await asyncio.gather(first.ready(), second.ready())
         assert await in_flight == [2] * 2
         assert await train("f") == [2]
+        await python(
+            new_env, "-m", "layerfold", "init", "--from=default:1", "--name=other", "--config", config
+        )
         assert await train(*"abcdef") == [3] * 6
 
         status = json.loads(await python(new_env, "-m", "layerfold", "status", "--json", "--config", config))
@@ -145,3 +153,13 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         old, new = [json.loads(await python(env, *figures))["history"][1] for env in (old_env, new_env)]
         assert old["score"] == new["score"] == {"loss": 3, "top1": 0.2, "top3": 0.3}
         assert new["words"] == [0.1, 0.25]
+
+        await published(client, 3)
+        await client.change_settings({"privacy": {"epsilon": 8, "rounds": 10, "turns": 10, "layers": 2}})
+        assert await train(*"abcdef") == [4] * 6
+        await published(client, 4)
+        private = json.loads(await python(old_env, "-c", PHONES, config, *"abcdef"))
+        assert [receipt["round"] for receipt, _, _ in private] == [5] * 6
+        await published(client, 5)
+        assert (await client.manifest(5)).privacy.rounds == 1
+        assert await client.model_names() == ["default", "other"]
