@@ -67,3 +67,13 @@ def test_the_vector_of_a_key_holds():
     vector = json.loads((ROOT / "docs/vectors.json").read_text())["key"]
     public = tokens.public_hex(Ed25519PrivateKey.from_private_bytes(bytes.fromhex(vector["private"])))
     assert (public, tokens.key_id(public)) == (vector["public"], vector["kid"])
+
+
+def test_everything_that_ships_has_the_changelogs_version():
+    version = re.search(r"## (\S+)", (ROOT / "CHANGELOG.md").read_text())[1]
+    assert f'\nversion = "{version}"' in (ROOT / "pyproject.toml").read_text()
+    assert (
+        f"version: {version}\nappVersion: {version}"
+        in (ROOT / "deploy/helm/layerfold/Chart.yaml").read_text()
+    )
+    assert f"layerfold VERSION {version} " in (ROOT / "phone/CMakeLists.txt").read_text()
