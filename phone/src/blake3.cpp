@@ -67,10 +67,12 @@ Chain of_pair(const Chain& left, const Chain& right, uint32_t flags) {
 }
 
 VECTORISED void of_many_chunks(Chain* chains, const uint8_t* data, uint64_t first) {
-    Lanes chain[8], block[16], counter[2] = {};
+    Lanes chain[8], block[16], counter[2];
     for (size_t i = 0; i < 8; i++) chain[i] = Lanes{} + START[i];
+    uint32_t halves[2][LANES];
     for (size_t lane = 0; lane < LANES; lane++)
-        counter[0][lane] = first + lane, counter[1][lane] = (first + lane) >> 32;
+        halves[0][lane] = first + lane, halves[1][lane] = (first + lane) >> 32;
+    memcpy(counter, halves, sizeof counter);
     for (size_t at = 0; at < CHUNK_BYTES; at += BLOCK_BYTES) {
         for (size_t lane = 0; lane < LANES; lane += 4)
             for (size_t word = 0; word < 16; word += 4)

@@ -168,7 +168,8 @@ def declare_lost(
             print(
                 "The ledger may have gone back, so the cluster is paused and ships nothing. Start the "
                 "aggregators, revoke again any key that was revoked lately, run `layerfold keys replace "
-                "ROOT_KEY`, release a version, and see `layerfold status`. "
+                "ROOT_KEY`, and resume as `layerfold status` says. Only then can a maker repeat a hold that "
+                "the ledger has forgotten, so let them all look at their channels before you release. "
                 "Today's versions are kept until `layerfold retention` is set again."
             )
             for name in scopes.models(await cluster.ledger.read(records.MODELS)).lost.values():
