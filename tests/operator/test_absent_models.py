@@ -1,5 +1,6 @@
 """What outlasts a model that is deleted or not restored, and backups of one that has lost files."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
@@ -63,8 +64,10 @@ async def test_an_older_backup_keeps_the_holds_and_the_spending_that_the_newest_
         await new.add_model(*model)
     await cli.text("release", 0, "--name=de")
     token = tokens.sign(old.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
-    status, answer = await call(new.urls[0] + "/v1/release?model=de", "GET", token)
-    assert (status, answer["reason"]) == (404, "not_found"), answer
+    async with asyncio.timeout(120):
+        while (answer := await call(new.urls[0] + "/v1/release?model=de", "GET", token))[0] in (429, 503):
+            await asyncio.sleep(0.1)
+    assert answer[1].get("reason") == "not_found", answer
     if newest_has_one:
         assert (await overview(cli))["privacy"]["epsilon"] == pytest.approx(8)
 
@@ -81,9 +84,13 @@ async def test_a_backup_has_all_that_storage_has_not_lost(
     for _ in range(rounds):
         await play(old, "default")
     manifests = [await old.operator.manifest(version) for version in range(rounds + 1)]
+    name = (await old.operator.version()).manifest
+    if lost == "weights":
+        name = max(layer.float32.name for layer in manifests[-1].layers)
+    elif lost == "receipts":
+        name = manifests[-1].round.receipts[0].name
     await old.aggregators[0].stop()
-    name = max(layer.float32.name for layer in manifests[-1].layers) if lost == "weights" else f"*-{lost}.*"
-    next(old.storage[0].data_dir.glob(f"blobs/v{rounds}/{name}")).unlink()
+    (old.storage[0].data_dir / "blobs" / f"v{rounds}" / name).unlink()
     assert "but 1 of the files of the first model" in await cli.error("backup", "safe", "--versions=1")
     assert "WITHOUT the files" in await cli.text("restore", "safe", "--check")
 

@@ -19,7 +19,7 @@ async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers
         makers=[f"maker-{number}" for number in range(16)],
         aggregators=2,
         holders=3,
-        aggregator_settings={"memory_gb": 4},
+        aggregator_settings={"memory_gb": 4, "fence_after_s": 60},  # Only a member's memory is known.
     )
     cli.use(cluster)
     large, small = cluster.aggregators

@@ -109,7 +109,7 @@ def restore(
         *_came_back(index, restored_settings(found)),
         "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
         "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
-        "Then run `layerfold release VERSION`. `layerfold resume` asks what privacy the lost rounds spent.",
+        "`layerfold resume` asks what privacy the lost rounds spent. Then run `layerfold release VERSION`.",
     )
 
 
