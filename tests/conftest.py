@@ -3,6 +3,7 @@
 import itertools
 from contextlib import AsyncExitStack
 
+import hypothesis
 import numpy as np
 import pytest
 
@@ -13,6 +14,11 @@ from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.settings import RoundSettings
 
 pytest.register_assert_rewrite("tests.kit")
+# By default an example fails if it takes 200 ms, and each run draws others.
+hypothesis.settings.register_profile(
+    "steady", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("steady")
 
 
 @pytest.fixture

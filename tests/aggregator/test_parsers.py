@@ -77,7 +77,7 @@ ODD_VALUES += [
     {"": 1},
 ]
 
-property_test = settings(max_examples=100, deadline=None, derandomize=True, database=None)
+property_test = settings(max_examples=100, database=None)
 name_texts = st.text("aZ09._-", min_size=1, max_size=64)
 profiles = st.builds(Profile, st.integers(1, 65_535), st.integers(0, 65_535), st.integers(0, 7))
 

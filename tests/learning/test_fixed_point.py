@@ -74,7 +74,7 @@ def bodies(draw):
     return encode_update(LAYOUT, {0: values}, 1, draw(st.sampled_from(["float32", "bfloat16", "int8"])))
 
 
-@settings(deadline=None, max_examples=150, derandomize=True)
+@settings(max_examples=150)
 @given(
     st.lists(st.tuples(bodies(), st.sampled_from([1, 7, 1000, 2**20])), min_size=1, max_size=25),
     st.sampled_from([1e-12, 0.3, 1.0, 1e12]),

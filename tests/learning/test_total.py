@@ -26,7 +26,7 @@ def parts(draw):
     return draw(st.lists(value, min_size=3, max_size=3)), dtype, shift
 
 
-@settings(deadline=None, max_examples=300, derandomize=True)
+@settings(max_examples=300)
 @given(st.lists(parts(), max_size=8))
 @example([([2**62, -(2**62), 1], "<i8", 0)] * 2)
 def test_a_total_is_exact_on_both_sides_of_64_bits(given_parts):
@@ -38,7 +38,7 @@ def test_a_total_is_exact_on_both_sides_of_64_bits(given_parts):
     assert total.mean(-40, 7).tolist() == [np.float32(value * (2.0**-40 / 7)) for value in exact]
 
 
-@settings(deadline=None, max_examples=300, derandomize=True)
+@settings(max_examples=300)
 @given(st.lists(st.lists(parts(), max_size=4), max_size=3), st.booleans())
 def test_totals_that_are_passed_on_add_up_to_the_same_bits(groups, may_narrow):
     whole, relayed = Total(3), Total(3)

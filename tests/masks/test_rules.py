@@ -192,7 +192,7 @@ def test_only_distinct_seated_pinned_votes_for_this_plan_count():
     assert not passes([*six, vote("h9", key=stranger)], PARTIES.pins | {"h9": [tokens.public_hex(stranger)]})
 
 
-@settings(deadline=None, max_examples=150)
+@settings(max_examples=150)
 @given(st.lists(st.integers(1, 33), min_size=1, max_size=40), st.randoms(use_true_random=False))
 def test_a_plan_has_each_cell_once_in_any_order_and_drops_only_what_it_must(counts, rng):
     cells = [
