@@ -2,6 +2,8 @@ PYTHON ?= python3
 # Most tests wait for servers, so there are more workers than cores.
 TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)))
 FUZZ_RUNS ?= 300
+# So that a simulation repeats from its seed. Real servers still draw their own: see conftest.py.
+test test-quick test-newest-python: export PYTHONHASHSEED ?= 0
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
 .PHONY: setup demo test test-quick test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64

@@ -21,7 +21,7 @@ from layerfold.client.masking import Masking
 from layerfold.holder import core, link, messages
 from layerfold.holder.disk import BoxKey
 from layerfold.holder.settings import HolderSettings
-from layerfold.masks import vouchers
+from layerfold.masks import envelope, vouchers
 from layerfold.masks.terms import Round
 from layerfold.protocol import names, records, tickets, tokens
 from layerfold.protocol.masking import MaskSettings, Seat
@@ -29,7 +29,7 @@ from layerfold.protocol.messages import Invitation
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Score
 from tests.aggregator import twin
-from tests.kit import masks_twin
+from tests.kit import masks_twin, seeded_boxes
 from tests.simulation import world as plain
 from tests.simulation.storm import STORM_S, Storm
 
@@ -37,6 +37,10 @@ MASKS = MaskSettings(least_phones=3, most_phones=9)
 CODE_BYTES = 4096
 ROUTES = dict(hear=messages.Hear, vote=messages.AskVote, release=messages.Release, finish=messages.Request)
 ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes)
+
+
+def seeded_key():
+    return Ed25519PrivateKey.from_private_bytes(os.urandom(32))
 
 
 class Disk:
@@ -58,7 +62,7 @@ class Disk:
 
 class Holder:
     def __init__(self, name):
-        self.name, self.identity = name, Ed25519PrivateKey.from_private_bytes(os.urandom(32))
+        self.name, self.identity = name, seeded_key()
         self.disk, self.is_up, self.silent_on = Disk(), True, None
 
     def start(self, trust=None, is_wiped=False):
@@ -201,6 +205,8 @@ def masked_rounds():
     with (
         mock.patch.object(plain, "World", lambda rng: worlds.append(MaskedWorld(rng)) or worlds[-1]),
         mock.patch.object(link.Transport, "send", lambda _, *given: worlds[-1].send(*given)),
+        mock.patch.object(Ed25519PrivateKey, "generate", seeded_key),
+        mock.patch.object(envelope, "_SUITE", seeded_boxes),
         mock.patch.object(core, "_on", at_once),
         mock.patch.object(twin, "check_version", check_version),
     ):

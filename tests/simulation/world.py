@@ -267,6 +267,7 @@ def simulate(main, seed=0):
     with (
         mock.patch("time.time", world.date_s),
         mock.patch("os.urandom", random.Random(seed).randbytes),
+        mock.patch("random._urandom", random.Random(f"system/{seed}").randbytes),  # for `secrets`
         mock.patch.object(logging.Logger, "handle", on_log),
         mock.patch.multiple(backlog, is_worth_logging=is_worth_logging, LOG_OVER_SUMS=300),
         mock.patch.object(
