@@ -123,9 +123,10 @@ async def test_a_backup_that_retention_overtakes_is_still_whole(start_cluster, t
     class Overtaken:
         async def get(self, name):
             if name == old_layer:
+                files = list(cluster.storage[0].data_dir.rglob(name))  # Its folder is about to vanish.
                 await cluster.operator.change_retention({"versions": 1})
                 async with asyncio.timeout(60):
-                    while any(cluster.storage[0].data_dir.rglob(name)):
+                    while any(path.exists() for path in files):
                         await asyncio.sleep(0.1)
             return await storage.blobs.get(name)
 

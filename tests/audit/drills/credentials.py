@@ -101,9 +101,10 @@ class Credentials(Drill):
 
     async def replace_all(self):
         before, certs = self.cluster.ca.read_bytes(), self.cluster.folder / "certs"
+        copies = list(certs.rglob("ca.crt"))
 
         async def written():
-            return running.done() or all(path.read_bytes() != before for path in certs.rglob("ca.crt"))
+            return running.done() or all(path.read_bytes() != before for path in copies)
 
         running = asyncio.ensure_future(self.must("keys", "replace-all", "certs", "root.pem"))
         await self.faults.until("new folders", written)

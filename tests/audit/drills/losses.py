@@ -55,9 +55,9 @@ class Losses(Drill):
             return files | {"manifest_key": info["reply"]["manifest_key"]}
 
         async def written():
-            return running.done() or all(path.read_bytes() != authority for path in certs.rglob("ca.crt"))
+            return running.done() or all(path.read_bytes() != authority for path in copies)
 
-        before, authority = await secrets(), cluster.ca.read_bytes()
+        before, authority, copies = await secrets(), cluster.ca.read_bytes(), list(certs.rglob("ca.crt"))
         stolen = shutil.copytree(certs / "operator", cluster.folder / "stolen")
         await self.send(3)
         number = await self.latest() + 1

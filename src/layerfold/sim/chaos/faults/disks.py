@@ -182,7 +182,9 @@ async def _corrupt(stop: Literal["none", "those", "all"], stage: Stage, rng: Ran
     for node in nodes:
         # The files differ from run to run, so their draws must not move the fault's own.
         dice = Random(rng.getrandbits(64))
-        for path in sorted(path for path in node.data_dir.rglob("*") if path.is_file()):
+        # Unlike `rglob`, this passes over a folder that a running node removes meanwhile.
+        found = (Path(folder, name) for folder, _, files in os.walk(node.data_dir) for name in files)
+        for path in sorted(filter(Path.is_file, found)):
             is_blob = pieces.parse_blob(path.name) is not None
             if (is_blob or stopped) and dice.random() < (0.3 if is_blob else 0.6) and _damage(path, dice):
                 fired = True
