@@ -24,6 +24,8 @@ T = TypeVar("T")
 ASK_S = 2.0
 UPLOAD_S = 6.0
 """Far less than a phone should allow, so that retries often race an attempt that is still alive."""
+_PATIENCE_S = (0, 1, 4, 4, None, None, None, None)
+"""For `Prefer: wait`, by the update's digest. With 0 the answer comes before the commit, however quick."""
 _MAX_WAITING = 24
 _JSON = {"Content-Type": "application/json"}
 
@@ -164,6 +166,8 @@ class Wire:
         exchange = self._begin("upload", server, upload.update.digest, offset)
         headers = {"Content-Length": str(len(upload.body) - offset)}
         headers |= {"Upload-Offset": str(offset)} if offset else {}
+        if patience_s := _PATIENCE_S[int(exchange.subject[-1], 16) % len(_PATIENCE_S)]:
+            headers["Prefer"] = f"wait={patience_s}"
         body, path = (
             upload.body[offset:] if cut is None else part(),
             f"updates/{exchange.subject}?{upload.query}",
