@@ -119,10 +119,14 @@ async def measure(phones: int, folder: str, options: argparse.Namespace) -> None
         table, nothing = book.receipts.whole(), scores.RoundScores()
         await timed(
             "all that the leader lists, while reducing",
-            on_thread(listing.make, view, book, KEY, nothing, blobs),
+            on_thread(
+                lambda: listing.summed_up(
+                    view, book, KEY, nothing, listing.in_shards(view, book, listing.Noted())[1]
+                )
+            ),
         )
         await timed("  the receipts' files", on_thread(archive.encode_shards, table))
-        await timed("  the makers' hashes", on_thread(lambda: list_hashes(table.statements())))
+        await timed("  the makers' hashes", on_thread(lambda: list_hashes(table.statements().values())))
         await timed("  the scores", on_thread(summarise.summarise, view, book, KEY, nothing))
         await timed("  the learning state", on_thread(book.scheme.advance, table))
         await timed("the account and the turns", on_thread(book.scheme.spending, book.sealed(view)))

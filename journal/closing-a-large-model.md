@@ -68,3 +68,9 @@ The large close is shorter, and no cheaper. The bound may cost receipts too: fla
 The load varied too much to say how much of that is the bound.
 
 In a profile of a close on three cores, 18% was Muon's products, 13% the first touch of the pool's pages, which later rounds do not pay, 8% BLAKE3 and 5% copies.
+
+## The disk
+
+Three runs on a machine of their own closed in 24.7, 7.5 and 21.8 s, for much the same processor time. We suspected a time-out of 15 s. A fourth, of 19.1 s on a busy machine, logged none in any aggregator.
+Its one virtual disk, under all three nodes, was 70 to 100% busy in every second: the close wrote 13 GB and read 8, and writes ran at anything from 0.2 to 1.3 GB/s.
+So this close takes as long as its bytes do. Nodes with a disk each would have a third of them each, which we have not measured.

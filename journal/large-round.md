@@ -66,10 +66,26 @@ The old code was once ready in 17 s on those cores, so the other work counts for
 | Privacy off | 240 | 2.6, 10.8 | 8.7 | 6.6 | 3.1 | 25.2 |
 | Privacy on, beside a soak, and at its end the whole test suite | 210 asked, and about 200 kept | 3.4, 16.5 | 15.4 | 6.5 | 5.3 | 29.4 |
 
-In the first, etcd started after 5 s, the nodes were ready after 22, and the first receipt came 3 s later. Waiting phones retry on the same cores throughout. No round has yet had a machine to itself.
+In the first, etcd started after 5 s, the nodes were ready after 22, and the first receipt came 3 s later. Waiting phones retry on the same cores throughout.
 
 | Not built | Would gain | Why not |
 |---|---|---|
 | Serve once one witness agrees | A third of the reads | It changes who is told of damage, for perhaps 3 s. |
 | etcd's own hash of its keys | Nearly all of them | It checks no record's checksum, which is all that can decide between two copies. |
-| Hash phones and write statements as commits are read | About 0.4 s of the close | About 36 MB in each bookkeeper. |
+
+## A head start for the lists
+
+With sixteen quiet cores each, the restart met its aim (16.4 and 16.7 s) and the close did not (3.5 and 3.3 s). So crowding had been the cause of only one miss.
+
+Everything after the seal shares the leader's one interpreter lock. Alone on a core, for 200,000 receipts: hashing the phones takes 150 ms, the rest of the shards 250, the statements 290, their sort and hash 80, and the learning state 160.
+Storing the hundred shards then took 300 more, with the leader idle.
+
+| Option | Verdict |
+|---|---|
+| Every bookkeeper hashes and writes statements as it reads each commit | 25 to 36 MB in each for the whole round, and about 1.4 s more to catch up after a restart, by arithmetic. |
+| **Only the leader does, on a thread, once the close is near** | Chosen. After the seal it adds the last commits, and merging two sorted runs is quick. |
+| **The shards are stored while the scores and the learning state are worked out** | Chosen. It hides 0.27 s, by the timed stages. |
+
+Our first form took its head start once. A leader that had just restarted took it while still catching up, on a part of the receipts, and the close was 2.7 s. It now goes on whenever 20,000 more are waiting.
+
+In turns on the kept disks, with no phones and a load average of 70, seal to published took **1.89, 1.64 and 2.05 s against 2.57, 2.42 and 2.53.**

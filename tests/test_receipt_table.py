@@ -105,7 +105,7 @@ def test_a_rounds_files_and_statements_do_not_depend_on_its_commits(receipts, cu
         expected[place].append(one)
     assert [list(receipt_table.decode(shard)) for shard in shards] == expected
     makers = {one.maker for one in receipts}
-    assert sorted(map(sorted, whole.statements())) == sorted(
+    assert sorted(map(sorted, whole.statements().values())) == sorted(
         sorted(statement(one) for one in receipts if one.maker == maker) for maker in makers
     )
     for maker in (*makers, "nobody"):

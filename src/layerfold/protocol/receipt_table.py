@@ -8,7 +8,7 @@ import functools
 import itertools
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -139,8 +139,8 @@ class Table:
         names, places = self.makers
         return self.taken(np.flatnonzero(places == (names.index(maker) if maker in names else -1)))
 
-    def statements(self, model: str = "") -> Iterable[list[str]]:
-        """Each maker's."""
+    def statements(self, model: str = "") -> dict[str, list[str]]:
+        """By maker."""
         layers, ends = self.cells["layer"].astype("<u2").tobytes(), (2 * self._ends).tolist()
         text_of = functools.cache(
             lambda some: signed.in_model(signed.layers_text(np.frombuffer(some, "<u2").tolist()), model)
@@ -150,7 +150,7 @@ class Table:
         for key, digest, count, text in zip(self.phones, self.digests, examples, texts, strict=True):
             maker, _, phone = key.partition("/")
             by_maker[maker].append(signed.statement_of(self.round, maker, phone, digest, count, text))
-        return by_maker.values()
+        return dict(by_maker)
 
     def encode(self) -> bytes:
         digests, numbers = list(map(bytes.fromhex, self.digests)), (self.rows.tobytes(), self.cells.tobytes())

@@ -106,7 +106,7 @@ class Closer:
         if view.round.phase == "sealed":
             self._sealed.unchanged_s(book.number)
             return await self._finish_unless_idle(state)
-        self._lister.forget()
+        self._lister.forget(book)
         if self._shares and self._shares.book.number < book.number:
             self._shares.close()
             self._reducer = self._shares = None
@@ -133,6 +133,7 @@ class Closer:
 
     async def _plan(self, state: State) -> bool:
         view, book = state
+        self._lister.prepare(state)
         if view.reducers:
             return False
         planned = records.Plan(book.number, view.revision_of(records.ROSTER), plan.reducers(view, book))

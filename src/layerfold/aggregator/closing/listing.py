@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 from functools import partial
+from types import MappingProxyType
 from typing import NamedTuple
 
 from layerfold.aggregator.closing import summarise
@@ -18,13 +20,14 @@ from layerfold.errors import Unavailable
 from layerfold.learning.state import LearningState
 from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.messages import FileRef
+from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.receipts import list_hashes
 from layerfold.protocol.scores import RoundScores
-from layerfold.storage.interfaces import Blobs
 from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
 BYTES_A_RECEIPT = 400
+_LEAST_FOR_A_HEAD_START = 20_000
 
 
 class Listing(NamedTuple):
@@ -39,25 +42,45 @@ class Listing(NamedTuple):
     """They cannot be computed."""
 
 
-def make(view: View, book: Book, key: SealKey, before: RoundScores, blobs: Blobs) -> Listing:
+class Noted(NamedTuple):
+    """What needs one receipt at a time, for a book's first `commits`."""
+
+    commits: int = 0
+    hashes: bytes = b""
+    statements: Mapping[str, list[str]] = MappingProxyType({})
+
+    @property
+    def receipts(self) -> int:
+        return sum(map(len, self.statements.values()))
+
+
+def _note_the_rest(view: View, book: Book, noted: Noted) -> Noted:
+    tables = [commit.table for commit in book.receipts.commits[noted.commits :]]
+    rest, statements = Table.joined(book.number, tables), dict(noted.statements)
+    for maker, more in rest.statements(model_ids.in_receipts(view.model)).items():
+        statements[maker] = sorted([*statements.get(maker, ()), *more])  # Sorting again is then quick.
+    return Noted(noted.commits + len(tables), noted.hashes + archive.hashes_of(rest), statements)
+
+
+def in_shards(view: View, book: Book, noted: Noted) -> tuple[list[tuple[FileRef, bytes]], Noted]:
     assert view.is_booked and view.round.phase == "sealed"
-    encoded = archive.encode_shards(table := book.receipts.whole())
-    shards = tuple(names.version_file(book.number, "receipts", shard) for shard in encoded)
+    noted = _note_the_rest(view, book, noted)
+    encoded = archive.encode_shards(book.receipts.whole(), noted.hashes)
+    return [(names.version_file(book.number, "receipts", shard), shard) for shard in encoded], noted
+
+
+def summed_up(
+    view: View, book: Book, key: SealKey, before: RoundScores, noted: Noted
+) -> tuple[tuple[str, ...], RoundScores | None, LearningState | None, bool]:
+    """The last four fields of a `Listing`."""
 
     def score() -> list[RoundScores | None]:
         return [summarise.summarise(view, book, key, before)]
 
     scored = unless_passed("summing up the scores", view.is_ended, score, None)
-    return Listing(
-        shards,
-        DurableBlobs(blobs, {file.name: data for file, data in zip(shards, encoded, strict=True)}),
-        list_hashes(table.statements(model_ids.in_receipts(view.model))),
-        scored[0] if scored else None,
-        unless_passed(
-            "advancing the learning state", view.is_ended, partial(book.scheme.advance, table), None
-        ),
-        lacks_scores=scored is None,
-    )
+    advance = partial(book.scheme.advance, book.receipts.whole())
+    learning = unless_passed("advancing the learning state", view.is_ended, advance, None)
+    return list_hashes(noted.statements.values()), scored[0] if scored else None, learning, scored is None
 
 
 class Lister:
@@ -65,6 +88,19 @@ class Lister:
         self._tracker, self._me, self._key = tracker, me, key
         self._mark: tuple[int, int] | None = None
         self._task: asyncio.Task[Listing] | None = None
+        self._head_start: tuple[Book, asyncio.Task[Noted]] | None = None
+
+    def prepare(self, state: State) -> None:
+        """When a close is near. A commit that has been read never changes."""
+        view, book = state
+        noted = Noted()
+        if self._head_start:
+            if not (task := self._head_start[1]).done() or task.cancelled() or task.exception():
+                return
+            noted = task.result()
+        if len(book.receipts) - noted.receipts >= _LEAST_FOR_A_HEAD_START:
+            size_bytes = BYTES_A_RECEIPT * book.counted
+            self._head_start = book, spawn(compute(self._me, size_bytes, _note_the_rest, view, book, noted))
 
     def begin(self, state: State) -> asyncio.Task[Listing]:
         """Unless it has begun already, under the same configuration, and has not failed."""
@@ -73,15 +109,22 @@ class Lister:
             self._mark, self._task = mark, (task := spawn(self._make(state)))
         return task
 
-    def forget(self) -> None:
+    def forget(self, book: Book) -> None:
+        """All but what serves this round, which is not sealed."""
         self._task = None
+        if self._head_start and self._head_start[0] is not book:
+            self._head_start = None
 
     async def _make(self, state: State) -> Listing:
         view, book = state
         blobs, size_bytes = self._tracker.blobs, 2 * BYTES_A_RECEIPT * book.counted
         before = await summarise.stored(blobs, book.base.round)
         await book.scheme.gather_figures()
-        listing = await compute(self._me, size_bytes, make, view, book, self._key, before, blobs)
+        head_start, self._head_start = self._head_start, None
+        noted = await head_start[1] if head_start and head_start[0] is book else Noted()
+        shards, noted = await compute(self._me, size_bytes, in_shards, view, book, noted)
+        stored = DurableBlobs(blobs, {file.name: data for file, data in shards})
+        summing = spawn(compute(self._me, size_bytes, summed_up, view, book, self._key, before, noted))
         with contextlib.suppress(Unavailable):  # The publisher tries again.
-            await listing.stored.store(view)
-        return listing
+            await stored.store(view)
+        return Listing(tuple(file for file, _ in shards), stored, *await summing)

@@ -36,10 +36,14 @@ def shard_of(phone: str, shards: int) -> int:
     return int.from_bytes(_hash(phone)) % shards
 
 
-def encode_shards(table: Table) -> list[bytes]:
+def hashes_of(table: Table) -> bytes:
+    return b"".join(map(_hash, table.phones))
+
+
+def encode_shards(table: Table, hashes: bytes | None = None) -> list[bytes]:
     """One late phone's question then costs a small read, however large its round was."""
     count = math.ceil(len(table) / RECEIPTS_A_SHARD) or 1
-    places = np.frombuffer(b"".join(map(_hash, table.phones)), ">u4") % count
+    places = np.frombuffer(hashes or hashes_of(table), ">u4") % count
     order = np.argsort(places, kind="stable")
     shards = np.split(order, np.searchsorted(places[order], range(1, count)))
     by_name = (sorted(rows.tolist(), key=table.phones.__getitem__) for rows in shards)
