@@ -39,6 +39,7 @@ class Trust(NamedTuple):
 
     @classmethod
     def load(cls, settings: HolderSettings, folder: Path) -> "Trust":
+        settings = settings.with_pins_in_hex(folder)
         identities = [keys.load_key(folder / Path(path).expanduser()) for path in settings.identity_keys]
         if not set(map(tokens.public_hex, identities)) & set(settings.holders.get(settings.name, ())):
             raise LayerfoldError(

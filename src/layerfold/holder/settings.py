@@ -1,15 +1,19 @@
 """The settings of one holder. Its maker writes them, and takes no key in them from the operator."""
 
+from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
+from layerfold.errors import LayerfoldError
 from layerfold.masks.committee import Name
 from layerfold.protocol import tokens
-from layerfold.protocol.masking import LEAST_PHONES, MOST_IDENTITIES, Hex32
+from layerfold.protocol.masking import LEAST_PHONES, MOST_IDENTITIES
 from layerfold.support.tls import Identity
+from layerfold.trust.keys import load_public_key
 
-Keys = Annotated[tuple[Hex32, ...], Meta(min_length=1, max_length=8)]
+Keys = Annotated[tuple[str, ...], Meta(min_length=1, max_length=8)]
 
 
 class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -30,7 +34,7 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     clusters: tuple[Name, ...] = ()
     """The only ones that it serves, if any are listed."""
     holders: dict[Name, Keys]
-    """The public identity keys of every seat, its own included."""
+    """The public identity keys of every seat, its own included. Each is a PEM file, or 64 hex digits."""
     makers: dict[Name, Keys]
     """The public keys that vouch for each maker's phones."""
     least_phones: Annotated[int, Meta(ge=3)] = LEAST_PHONES
@@ -43,11 +47,22 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     kept_keys: Annotated[int, Meta(ge=2, le=1000)] = 14
     """A round that stays open while this many keys come and go can no longer be opened."""
 
-    def __post_init__(self) -> None:
-        for what, table in ("holders", self.holders), ("makers", self.makers):
-            publics = [public for keys in table.values() for public in set(keys)]
-            if len(set(publics)) < len(publics):
-                raise ValueError(f"two of the {what} have the same key, so each could act as the other")
+    def with_pins_in_hex(self, folder: Path) -> "HolderSettings":
+        holders, makers = _in_hex("holders", self.holders, folder), _in_hex("makers", self.makers, folder)
+        return replace(self, holders=holders, makers=makers)
 
     def maker_keys(self) -> dict[str, dict[str, str]]:
         return {maker: {tokens.key_id(key): key for key in keys} for maker, keys in self.makers.items()}
+
+
+def _in_hex(what: str, table: dict[str, Keys], folder: Path) -> dict[str, Keys]:
+    pins = {}
+    for name, keys in table.items():
+        try:
+            pins[name] = tuple(load_public_key(key, folder) for key in keys)
+        except LayerfoldError as error:
+            raise LayerfoldError(f"{what}.{name}: {error}") from None
+    publics = [public for keys in pins.values() for public in set(keys)]
+    if len(set(publics)) < len(publics):
+        raise LayerfoldError(f"two of the {what} have the same key, so each could act as the other")
+    return pins

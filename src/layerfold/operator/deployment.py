@@ -14,7 +14,7 @@ import tomli_w
 from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.support import config, files
-from layerfold.support.tls import Identity
+from layerfold.support.tls import Identity, is_loopback
 from layerfold.trust import seal
 from layerfold.trust.authority import CA_FILE, Authority, is_elsewhere, is_foreign
 from layerfold.trust.hosts import Hosts, Ports, address, listen_address, node_name, peer_port
@@ -162,8 +162,9 @@ def _write_holder(place: Path, host: str, old: Hosts, hosts: Hosts, authority: A
         _relative(authority.issue("holder", [host], folder=place, for_phones=True)),
     )
     is_new = not path.exists()
+    is_practice = is_loopback(host) and hosts.data_dir != Hosts().data_dir  # Else the disk is a maker's.
     first = {
-        "data_dir": "/var/lib/layerfold-holder",
+        "data_dir": _data_folder(hosts, "holder", place.name) if is_practice else "/var/lib/layerfold-holder",
         "identity_keys": ["identity.key"],
         "tls": tls | {"ca": CA_FILE},
     }

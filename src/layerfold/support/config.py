@@ -98,7 +98,11 @@ def _suggestion(error: str, known: Iterable[str]) -> str:
     unknown = re.search("unknown field `(.{1,80}?)`", error)
     names = {name.rpartition(".")[2]: name for name in sorted(known, key=len, reverse=True)}
     close = difflib.get_close_matches(unknown[1].lower(), names, 1) if unknown else []
-    return f". Did you mean {names[close[0]]}?" if close else ""
+    if not close:
+        return ""
+    fell_into_a_table = "." not in names[close[0]] and " - at `$." in error
+    where = " In a file, it goes above the first [table]." * fell_into_a_table
+    return f". Did you mean {names[close[0]]}?{where}"
 
 
 def _choices(error: str, known: Mapping[str, Kinds]) -> str:

@@ -1,5 +1,6 @@
 """Key files: Ed25519 in PEM, as `openssl genpkey -algorithm ed25519` and `openssl pkey -pubout` write."""
 
+import os
 import re
 from pathlib import Path
 
@@ -55,13 +56,13 @@ def load_root_key(path: Path) -> Ed25519PrivateKey:
     return load_key(path)
 
 
-def load_public_key(hex_or_path: str) -> str:
-    """Return a public key in hex, given in hex or as a PEM file."""
+def load_public_key(hex_or_path: str, folder: Path = Path()) -> str:
+    """Return a public key in hex, given in hex or as a PEM file, whose path starts from `folder`."""
     if re.fullmatch(r"[0-9a-fA-F]{64}", hex_or_path):
         return hex_or_path.lower()
     paths.refuse_url(hex_or_path, "a public key")
     try:
-        key = serialization.load_pem_public_key(Path(hex_or_path).read_bytes())
+        key = serialization.load_pem_public_key((folder / os.path.expanduser(hex_or_path)).read_bytes())
     except _UNREADABLE as error:
         raise LayerfoldError(
             f"{hex_or_path} is neither 64 hex digits nor a PEM file with a public key: {error}"
