@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from safetensors.numpy import save_file
 
 from layerfold.client import Client, Masking, NotMasked
 from layerfold.errors import LayerfoldError, Unavailable
@@ -104,6 +105,27 @@ async def test_an_operator_turns_masks_on_and_an_app_sends_nothing_without_them(
     proof = await OperatorClient(cluster.urls, token).proof(first.round)
     ring = Keyring(number=1, manifest_key=(await cluster.operator.pins())["manifest_key"])
     assert receipts.check(proof, [receipt], ring).dropped == ["alone"]
+
+
+async def test_slips_in_setting_up_masks_are_named(cli, start_cluster, tiny_settings, tiny_checkpoint):
+    cli.use(cluster := await start_cluster(holders=1))
+    ((name, seat),) = cluster.seats.items()
+    bare = seat.url.partition("//")[2]
+    assert "https://HOST:PORT" in await cli.error("holders", "add", name, bare, *seat.keys)
+    assert "https://HOST:PORT" in await cli.error("figures", "--maker=maker-0", "--server", bare)
+    await cli.text("holders", "remove", name)
+    await cli.text("holders", "add", "misspelt", seat.url, *seat.keys)
+    async with asyncio.timeout(60):  # A busy holder may miss a greeting.
+        while f"has the name {name}" not in await cli.text("holders", "list"):
+            await asyncio.sleep(0.2)
+    said = await cli.text("keys", "generate", "identity.key")
+    assert keys.load_public_key("identity.key.pub") in said
+
+    save_file(tiny_checkpoint.tensors, "tiny.safetensors")
+    await cli.text("settings", "--set", "masks.bits=8", "--set", "goal=100")
+    await cli.text("retention", "--versions", 100)
+    said = await cli.text("init", "tiny.safetensors", "--name=de")
+    assert "masks.bits=8 --name de`" in said and "--versions N --name de`" in said
 
 
 async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, tiny_settings):

@@ -234,7 +234,9 @@ async def test_a_restore_keeps_ids_receipts_and_what_deleted_models_spent(
     assert [one["id"] for one in after["models"]] == ["", de.model]
     assert after["privacy"]["epsilon"] == before["privacy"]["epsilon"] > after["models"][1]["epsilon"]
     await cli.text("keys", "replace", "root.pem")
-    assert "because of the model default" in await cli.error("resume", "--last-version=3", "--yes")
+    said = await cli.error("resume", "--last-version=3", "--yes")
+    assert "because of the model default" in said and "--without-privacy --name default`" in said
+    assert "--last-version N --name de`" in await cli.error("resume", "--all")
     assert "lost rounds of de" in await cli.error("resume", "--last-version=3", "--without-privacy")
     assert set((await states(cli)).values()) == {"waiting"}
     await cli.text("resume", "--last-version=3", "--without-privacy", "--yes")

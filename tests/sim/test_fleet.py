@@ -7,11 +7,14 @@ from collections import Counter
 
 import numpy as np
 import pytest
+import tomli_w
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
+from layerfold.protocol.masking import MaskSettings
 from layerfold.sim.fleet import Churn, Fleet, FleetSettings
 from layerfold.sim.phones.population import Population
+from layerfold.support import config
 from tests.kit.bodies import encode_update
 
 EVERY_FATE = Churn(vanish=0.3, late=0.1, cut=0.15, lost_receipt=0.15, duplicate=0.15)
@@ -61,6 +64,13 @@ async def test_simulate_plays_rounds_of_a_population_smaller_than_its_workers(st
     )
     assert status == 0, errors
     assert [(line["version"], line["verified"]) for line in lines] == [(1, True), (2, True), (3, True)]
+
+
+async def test_simulate_masks_for_holders_that_only_the_cluster_lists(start_cluster, tiny_settings):
+    cluster = await start_cluster(replace(tiny_settings, goal=40, masks=MaskSettings()), holders=1)
+    cluster.config_path.write_text(tomli_w.dumps(config.read_toml(cluster.config_path) | {"holders": {}}))
+    status, lines, errors = await layerfold("simulate", "-c", cluster.config_path, "--vanish", 0, "--json")
+    assert status == 0 and lines[0]["verified"], errors
 
 
 async def test_simulate_plays_only_the_model_that_it_names(start_cluster, tiny_checkpoint, tiny_settings):

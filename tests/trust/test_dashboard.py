@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import shutil
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -119,6 +120,19 @@ async def test_the_page_follows_a_round(start_cluster, page):
     await cluster.storage[0].kill()
     await expect(page.get_by_role("alert")).to_contain_text("No storage node answers")
     await expect(page.locator("#outage")).to_be_hidden()
+
+
+async def test_key_holders_are_among_the_servers(start_cluster, page):
+    cluster = await start_cluster()
+    seat = {"url": "https://holder:7500", "keys": []}
+    holders = [seat | {"name": "acme", "trouble": ""}, seat | {"name": "bolt", "trouble": MARKUP}]
+    status = msgspec.to_builtins(await cluster.operator.status()) | {"holders": holders}
+    await page.route("**/v1/admin/status*", lambda route: route.fulfill(json=status))
+    await page.goto(f"{cluster.urls[0]}/#token={tokens.sign(cluster.operator_key, 'viewer')}")
+    await expect(page.locator("#nodes tr", has_text="key holder").locator("td")).to_have_text(
+        ["acme", "key holder", "ready", "https://holder:7500", "bolt", "key holder", "not ready", MARKUP]
+    )
+    await page.unroute_all(behavior="ignoreErrors")
 
 
 async def test_charts_survive_a_restore_and_a_huge_loss_and_old_scores_say_so(start_cluster, page):

@@ -1,6 +1,7 @@
 """What the operator's commands share. Every server loads the commands too, so imports wait for a call."""
 
 import asyncio
+import re
 import sys
 from collections.abc import Awaitable, Callable, Iterable
 from contextvars import ContextVar
@@ -42,6 +43,12 @@ def load(path: Path | None) -> "OperatorSettings":
     from layerfold.operator import settings
 
     return settings.load(path)
+
+
+def server_url(text: str) -> str:
+    if not re.fullmatch(r"https?://[^/\s]+/?", url := text.strip()):
+        raise LayerfoldError("write a server's address as https://HOST:PORT, with nothing after it")
+    return url
 
 
 def key_in_settings(config: Path | None, maker: str | None) -> Path:

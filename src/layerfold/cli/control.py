@@ -76,6 +76,7 @@ def resume(
     from layerfold.operator import resuming
     from layerfold.privacy.accounting import epsilon_of
     from layerfold.privacy.lost_rounds import Word
+    from layerfold.protocol import advice
     from layerfold.protocol.privacy import MAX_EPSILON, shown
 
     if spent is not None and not 0 <= spent <= MAX_EPSILON:
@@ -112,7 +113,7 @@ def resume(
         except LayerfoldError as error:
             if len(names) < 2:
                 raise
-            failures.append(f"{one} stays paused: {error}")
+            failures.append(f"{one} stays paused: {advice.about(one, str(error))}")
     if failures:
         raise LayerfoldError(
             "\n".join([f"{len(names) - len(failures)} of {len(names)} models run.", *failures])

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import show, with_aggregators
+from layerfold.cli._operator import server_url, show, with_aggregators
 from layerfold.cli._options import ConfigOption, JsonOption
 
 if TYPE_CHECKING:
@@ -40,7 +40,7 @@ def add(
     from layerfold.protocol.masking import Seat
     from layerfold.trust import keys
 
-    seat = Seat(url.strip(), tuple(map(keys.load_public_key, public_keys)))
+    seat = Seat(server_url(url), tuple(map(keys.load_public_key, public_keys)))
     keys.check_name("a holder", name)
     _show_after(lambda client: client.seat_holder(name, seat), config, as_json)
 

@@ -59,6 +59,7 @@ def generate(
         as_json,
         {"key_id": key_id, "public_key": public, "private_file": str(path), "public_file": str(public_path)},
         f"Wrote the key {key_id}. Keep {path} secret, and give {public_path} to the operator.",
+        f"In hex, as apps pin it, the public key is {public}.",
     )
 
 
@@ -133,8 +134,8 @@ def replace_all(
         as_json,
         {"keyring": ring.number, "manifest_key": ring.manifest_key, "paused": True},
         f"Every key is new{' but those below' * bool(left)}, and the cluster is paused.",
-        "The thief may have changed it, so check `layerfold makers list`, `layerfold settings` and",
-        "`layerfold status`. Then run `layerfold resume`.",
+        "The thief may have changed it, so check `layerfold makers list`, `layerfold holders list`, and each",
+        "model's `layerfold settings` and `layerfold status`. Then run `layerfold resume --all`.",
         "Give out the new ca.crt and new viewers' and scorers' tokens, and take a backup.",
         *left,
     )

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from layerfold.cli._operator import KeyOption, key_in_settings, load, require_one_model, show
+from layerfold.cli._operator import KeyOption, key_in_settings, load, require_one_model, server_url, show
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.cli.versions import fraction_of
 from layerfold.errors import LayerfoldError
@@ -226,6 +226,7 @@ def _client(
     from layerfold.support.config import convert
     from layerfold.trust import keys
 
-    servers = convert({"aggregators": server, "ca": ca}, Servers, "--server") if server else load(config)
+    urls = [server_url(url) for url in server or ()]
+    servers = convert({"aggregators": urls, "ca": ca}, Servers, "--server") if urls else load(config)
     credential = tokens.sign(keys.load_key(key or key_in_settings(config, maker)), role, maker=maker)
     return OperatorClient(servers.aggregators, credential, servers.ssl_context(), model=name)

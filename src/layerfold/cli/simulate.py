@@ -95,6 +95,7 @@ def simulate(
     from contextlib import AsyncExitStack, aclosing
 
     from layerfold.operator import settings
+    from layerfold.protocol.masking import Seat
     from layerfold.sim.bench.slices import current_layout
     from layerfold.sim.fleet import Churn, Fleet, FleetSettings, Source
     from layerfold.sim.phones.payloads import open_pool, write_pool
@@ -111,7 +112,8 @@ def simulate(
             await require_one_model(_operator(cluster, None))
         layout, verified = await current_layout(cluster, name or ""), True
         blocks = sum(layer.kind == "block" for layer in layout.layers)
-        makers = makers_for((await _operator(cluster, name).status(history=0)).next_settings)
+        status = await _operator(cluster, name).status(history=0)
+        makers = makers_for(status.next_settings)
         if makers < len(MAKERS):
             print(f"The phones have {makers} makers: more could not fill their buckets.", file=sys.stderr)
         phones = Population(population, seed, blocks, shuffled, makers=makers)
@@ -134,7 +136,7 @@ def simulate(
                 source,
                 plan,
                 cluster.ssl_context(),
-                holders=cluster.holders,
+                holders={holder.name: Seat(holder.url, holder.keys) for holder in status.holders},
             )
             stack.callback(asyncio.create_task(_narrate(cluster, name)).cancel)
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(rounds))):

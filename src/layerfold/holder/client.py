@@ -113,7 +113,9 @@ class Holders:
         calls = {name: link.call("offer", None, messages.Greeting) for name, link in links.items()}
         found, _ = await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
         for name, greeting in list(found.items()):
-            if greeting.offer.holder != name or not greeting.offer.is_sound(self.pins):
+            if greeting.offer.holder != name:
+                links[name].note(f"the holder at that address has the name {greeting.offer.holder}")
+            elif not greeting.offer.is_sound(self.pins):
                 links[name].note("its offer is not signed by a key that is listed for it")
             elif greeting.clusters and cluster not in greeting.clusters:
                 links[name].note(f"its `clusters` do not have {cluster}")
@@ -220,7 +222,7 @@ class Holders:
         missing = self._waiting_for(round.positions.keys() - votes)
         raise (Unseated if len(votes) == len(calls) else Unavailable)(
             f"all key holders must vote, or {round.thresholds.votes} that have not restarted in this round "
-            f"({len(restarted)} have). {missing}"
+            f"({len(restarted)} restarted). {missing}"
         )
 
     async def shares(

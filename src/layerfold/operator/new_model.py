@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec import json
@@ -19,7 +19,7 @@ from layerfold.operator.first_round import first_records
 from layerfold.operator.initialise import initialise, write_version_0
 from layerfold.privacy import accounting, across_models, choice, worth
 from layerfold.privacy.blinding import new_salt
-from layerfold.protocol import model_ids, records, weights
+from layerfold.protocol import advice, model_ids, records, weights
 from layerfold.protocol.channels import Channel
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Budget, shown
@@ -61,6 +61,7 @@ async def load(
                     own_ledger, own_blobs, bytes(await source.read(blobs, kit.name)), kit.window
                 )
         notes = _privacy_notes(await models.accounts(ledger, blobs), ref.model, config.settings.budget)
+        notes += [advice.about(name, note) for note in _unlike_the_first(config, first)]
     else:
         assert isinstance(source, Checkpoint)
         check_seated(config.settings, len(config.holders))
@@ -69,6 +70,14 @@ async def load(
     return Loaded(
         ref, (await own_ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config) or config, notes
     )
+
+
+def _unlike_the_first(own: records.Config, first: records.Config) -> Iterator[str]:
+    """An operator may think that it chose these for the whole cluster."""
+    if first.settings.masking and not own.settings.masking:
+        yield "Unlike the first model, it has no masks: see `layerfold settings --set masks.bits=8`."
+    if first.retention.versions and not own.retention.versions:
+        yield "Unlike the first model, it keeps every version: see `layerfold retention --versions N`."
 
 
 def _privacy_notes(known: records.Models, model: str, budget: Budget | None) -> list[str]:

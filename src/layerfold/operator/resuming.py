@@ -6,7 +6,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import models, rekey, rescue
 from layerfold.privacy import choice
 from layerfold.privacy.lost_rounds import Word
-from layerfold.protocol import records
+from layerfold.protocol import advice, records
 from layerfold.protocol.privacy import Settlement
 from layerfold.storage import every_model, scopes
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -58,9 +58,8 @@ async def settle(
             except LayerfoldError as error:
                 if len(served) == 1 or isinstance(error, Unavailable):
                     raise
-                raise LayerfoldError(
-                    f"nothing was resumed, because of the model {its_name}. {error}"
-                ) from None
+                why = advice.about(its_name, str(error))
+                raise LayerfoldError(f"nothing was resumed, because of the model {its_name}. {why}") from None
         if rekey.were_replaced(every):
             raise LayerfoldError(rescue.REPLACED_KEY)
         approve(paid)

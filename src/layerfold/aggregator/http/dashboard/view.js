@@ -30,7 +30,7 @@ export function draw(status) {
   drawCoverage(status);
   drawScores(status);
   drawShipping(status);
-  fill("nodes", aggregatorRows(status), storageRows(status.storage));
+  fill("nodes", aggregatorRows(status), storageRows(status.storage), holderRows(status));
   drawRefusals(status);
 }
 
@@ -119,6 +119,11 @@ export const storageRows = (storage) =>
     ready
       ? row(name, "storage", pill("good", "ready"), prose(detail === "ready" ? url : detail))
       : row(name, "storage", pill("bad", FAULTS[fault] ?? "not ready"), prose(detail)),
+  );
+
+const holderRows = ({ holders = [] }) =>
+  holders.map(({ name, url, trouble }) =>
+    row(name, "key holder", trouble ? pill("bad", "not ready") : pill("good", "ready"), trouble || url),
   );
 
 function drawRefusals({ refusals }) {
