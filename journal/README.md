@@ -95,6 +95,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Who chooses the layers](selection-bottleneck.md)
 - [One round loop and one kernel for the studies](one-study.md)
 - [A thousand rounds at full size, and steps that did not help](full-size.md)
+- [What short runs had shown](short-runs.md)
 - [Whitening both sides of a matrix](better-step.md)
 - [Taking each mechanism out](ablations.md)
 - [Steering coverage with prices](price-controller.md)
