@@ -21,7 +21,7 @@ from layerfold.trust import seal
 from layerfold.trust.keys import load_key
 from tests.aggregator import twin
 from tests.aggregator.phones import Phones, Upload, until
-from tests.kit.stored_clusters import FIRST_SQLITE, FIXTURES, first_manifest, noted, opened, unpack
+from tests.kit.stored_clusters import ABOVE, FIRST_SQLITE, FIXTURES, first_manifest, noted, opened, unpack
 
 ARCHIVES = sorted(path for path in FIXTURES.glob("cluster-*.tar.xz") if "private" not in path.name)
 
@@ -43,6 +43,7 @@ async def check_the_past(phones, versions, updates):
         answer = (await phones.insist("GET", update.upload.path, update.upload.ticket)).json
         assert answer == {"signature": answer["signature"]} | update.receipt  # release 0.1.0 signed none
     status = await phones.cluster.status()
+    assert await phones.cluster.operator.model_names() == ["default"]
     assert (status.release.target.version, status.history[1].evaluation.overall.loss) == (1, 2.5)
 
 
@@ -180,7 +181,7 @@ async def test_a_stored_backup_is_restored(archive, start_cluster, tmp_path):
     cluster = await start_cluster(checkpoint=None)
     async with connect(cluster.storage_urls) as storage:
         ref = await restore(
-            storage.ledger, storage.blobs, Backup(tmp_path / "backup"), cluster.operator_key, above=0
+            storage.ledger, storage.blobs, Backup(tmp_path / "backup"), cluster.operator_key, above=ABOVE
         )
     cluster.maker_keys = {"maker-0": load_key(tmp_path / "cluster/keys/makers/maker-0.pem")}
     phones = phones_of(cluster, tmp_path)

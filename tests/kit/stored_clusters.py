@@ -1,5 +1,6 @@
 """Opens the clusters that earlier releases stored in `tests/fixtures/`."""
 
+import asyncio
 import base64
 import contextlib
 import fcntl
@@ -10,14 +11,19 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
+from layerfold.client import Client
 from layerfold.local import LocalCluster
-from layerfold.protocol import names
+from layerfold.protocol import names, tokens
+from layerfold.sim.phones.clients import masking
 from tests.aggregator.phones import Upload, until
 from tests.audit import formats
 from tests.fixtures.store_cluster import MAKERS
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 FIRST_SQLITE = FIXTURES / "cluster-0.1.0-sqlite.tar.xz"
+OF_SEVERAL_MODELS = sorted(path.name for path in FIXTURES.glob("models-*.tar.xz"))
+ABOVE = 100
+"""Every stored number. A restore needs one if this machine's date is before the backup's."""
 
 
 class Update(NamedTuple):
@@ -34,10 +40,14 @@ def first_manifest(folder):
     return next(folder.glob("cluster/storage-0/data/blobs/v0/v0-manifest.*")).read_bytes()
 
 
+def extract(archive, folder):
+    subprocess.run(["tar", "-xf", FIXTURES / archive, "-C", folder], check=True)
+    return noted(folder)
+
+
 def unpack(archive, folder):
     """Return the versions' references, and the updates."""
-    subprocess.run(["tar", "-xf", archive, "-C", folder], check=True)
-    stored, updates = noted(folder), []
+    stored, updates = extract(archive, folder), []
     layers = json.loads(first_manifest(folder))["layout"]["layers"]
     for update in stored["updates"]:
         body = base64.b64decode(update["body"])
@@ -52,8 +62,8 @@ def unpack(archive, folder):
 
 
 @contextlib.asynccontextmanager
-async def opened(folder, aggregators=1):
-    async def has_the_ports():
+async def opened(folder, aggregators=1, **options):
+    def has_the_ports():
         """Another test may have the same archive open, and a copy passes for the same cluster."""
         with contextlib.suppress(BlockingIOError):
             return fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
@@ -62,9 +72,32 @@ async def opened(folder, aggregators=1):
     settings = {"commit_interval_s": 0.05, "poll_s": 0.1, "bookkeepers": 1}
     lock = f"layerfold-stored-{os.getuid()}-{names.digest(first_manifest(folder))[:16]}"
     with Path(tempfile.gettempdir(), lock).open("w") as turn:
-        await until(has_the_ports)
+        while not has_the_ports():
+            await asyncio.sleep(0.1)
         async with LocalCluster(
-            folder / "cluster", 1, aggregators, MAKERS, plan["ledger"], settings
+            folder / "cluster", 1, aggregators, MAKERS, plan["ledger"], settings, **options
         ) as cluster:
             await cluster.ready()
             yield cluster
+
+
+def app_of(cluster, name, root_key, folder=None, maker="maker-0"):
+    """It takes any round. With a `folder` it has a bound on epsilon, and goes on from what is saved there."""
+    key, options = cluster.maker_keys[maker], {}
+    masks = masking(cluster.seats, key, maker, name)
+    masks.is_required = False
+    if folder:
+        masks.turns_file, options = folder / "turns", {"cache_dir": folder / "cache", "max_epsilon": 8}
+        if (saved := folder / "saved.json").exists():
+            options |= json.loads(saved.read_text())
+    token = tokens.sign(key, "phone", maker=maker, subject=name)
+    return Client(cluster.urls, token, root_key=root_key, masking=masks, **options)
+
+
+async def publish(operator, number):
+    async def is_published():
+        return (await operator.version()).version >= number
+
+    await operator.end_round(number)
+    await until(is_published)
+    return await operator.manifest(number)

@@ -1,0 +1,92 @@
+"""Every release opens the clusters of several models that earlier ones stored, and what their apps saved."""
+
+import json
+
+import pytest
+
+from layerfold.client import NotPrivate
+from layerfold.operator.backup import Backup
+from layerfold.operator.restore import restore
+from layerfold.protocol import names, sealed_files
+from layerfold.protocol.messages import Profile
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import connect
+from tests.aggregator.phones import Phones, until
+from tests.kit.stored_clusters import ABOVE, OF_SEVERAL_MODELS, app_of, extract, opened, publish
+
+
+@pytest.fixture(params=OF_SEVERAL_MODELS)
+def stored(request, tmp_path):
+    return extract(request.param, tmp_path)
+
+
+async def check_receipts(cluster, updates):
+    for update in updates:
+        path = f"/v1/updates/{update['receipt']['digest']}"
+        assert (await Phones(cluster, None).insist("GET", path, update["ticket"])).json == update["receipt"]
+
+
+async def check_the_kit(operator, model):
+    assert (await operator.status()).kit == model["kit"]
+    assert names.matches(model["kit"], await operator.file(model["kit"], model["latest"].get("model", "")))
+
+
+async def check_a_sealed_file(cluster, name, sealed):
+    """A CDN may still hold it."""
+
+    async def served():
+        answer = await Phones(cluster, None).ask("GET", f"/v1/sealed/{sealed_files.hidden(name)}")
+        return answer.status == 200 and answer.body
+
+    assert await until(served) == sealed and names.matches(name, sealed_files.cipher(name).update(sealed))
+
+
+def outcome(manifest):
+    """Holders draw their noise anew after a restart, so only then do the totals differ."""
+    is_exact = not (manifest.privacy and manifest.round.layers[0].opened)
+    return manifest.privacy and manifest.privacy.rounds, [
+        (layer.applied, layer.phones, layer.opened, layer.weight, is_exact and layer.total_hash)
+        for layer in manifest.round.layers
+    ]
+
+
+async def test_each_model_keeps_its_past_and_publishes_the_round_that_its_release_did(stored, tmp_path):
+    async with opened(tmp_path, sealed_files=True) as cluster:
+        first = stored["models"]["default"]["latest"]["manifest"]
+        await check_a_sealed_file(cluster, first, (tmp_path / "sealed").read_bytes())
+        for name, model in stored["models"].items():
+            await check_receipts(cluster, model["updates"])
+            await check_the_kit(operator := cluster.operator_of(name), model)
+            assert (await operator.version()).manifest == model["latest"]["manifest"]
+            manifest, due = await publish(operator, 2), decode_manifest(json.dumps(model["finished"]))
+            assert outcome(manifest) == outcome(due) and all(layer.applied for layer in due.round.layers)
+            assert not due.privacy or manifest.privacy.rho == pytest.approx(due.privacy.rho)
+
+        for maker, due in ("maker-0", (1, False)), ("maker-1", (0, True)):
+            async with app_of(cluster, "p", stored["root_key"], maker=maker) as app:
+                release = await app.release()
+            assert (release.target.version, bool(release.int8_signature)) == due
+
+        await cluster.operator_of("private").resume()
+        async with app_of(cluster, "p", stored["root_key"], tmp_path / "python") as app:
+            assert {"version": 1, "release": 1} in json.loads(app.seen_models)["marks"].values()
+            assert (await app.download((await app.release("noised")).target)).manifest.version == 1
+            with pytest.raises(NotPrivate, match="own count"):  # Its saved turn leaves too little.
+                await app.submit(await app.invitation(Profile(2), ["private"]), {}, 1)
+
+
+async def test_a_stored_backup_brings_back_every_model(stored, start_cluster, tmp_path):
+    cluster, backup = await start_cluster(checkpoint=None), Backup(tmp_path / "backup")
+    async with connect(cluster.storage_urls) as storage:
+        await restore(storage.ledger, storage.blobs, backup, cluster.operator_key, above=ABOVE)
+    await cluster.ready()
+    for name, model in stored["models"].items():
+        await check_the_kit(operator := cluster.operator_of(name), model)
+        assert (await operator.version(1)).manifest == model["latest"]["manifest"]
+        old, new, status = await operator.manifest(1), await operator.manifest(), await operator.status()
+        assert new.layers == old.layers and (not old.privacy or new.privacy.rho == old.privacy.rho)
+        assert bool(status.next_settings.masking) == (name in ("masked", "noised"))
+        assert bool(status.next_settings.budget) == (name in ("private", "noised"))
+        if not old.privacy:  # Those are found by the seal key, which this cluster does not share.
+            await check_receipts(cluster, [one for one in model["updates"] if one["receipt"]["round"] == 1])
+    assert list((await cluster.status()).held) == ["maker-1"]
