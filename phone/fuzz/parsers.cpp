@@ -28,10 +28,14 @@ const Model& model() {
     return opened;
 }
 
-void read_tensors(const std::string& bytes) {
-    auto file = std::make_shared<File>(memfd_create("input", 0), "input");
+std::shared_ptr<File> file_of(const std::string& bytes, int descriptor = memfd_create("input", 0)) {
+    auto file = std::make_shared<File>(descriptor, "input");
     file->write(bytes.data(), bytes.size(), 0);
-    for (const auto& [name, stored] : tensors_in(file)) {
+    return file;
+}
+
+void read_tensors(const std::string& bytes) {
+    for (const auto& [name, stored] : tensors_in(file_of(bytes))) {
         if (stored.type == Stored::Type::other) continue;
         std::vector<float> values(stored.type == Stored::Type::bytes ? stored.size_bytes / 52 * 64
                                                                      : count_of(stored.shape));
@@ -39,7 +43,20 @@ void read_tensors(const std::string& bytes) {
     }
 }
 
+void read_gains(const std::string& gains) {
+    const Tensor* tensor = model().layers()[0][0];
+    apply_gains(std::vector<float>(2 * tensor->size(), 1).data(), {tensor, tensor}, 1, gains);
+}
+
+void read_turns(const Invited& invited, const std::string& saved) {
+    int descriptor = memfd_create("turns", 0);
+    auto file = file_of(saved, descriptor);
+    Account account{"/proc/self/fd/" + std::to_string(descriptor), invited.budget};
+    account.require_a_turn(invited, std::nullopt, false);
+}
+
 void parse(char kind, const std::string& rest) {
+    std::string line = rest.substr(0, rest.find('\n')), after = rest.substr(rest.find('\n') + 1);
     if (kind == 'i') (void)Invitation(rest);
     if (kind == 'm') (void)Manifest(rest, "int6");
     if (kind == 'p') (void)Plan(rest, model());
@@ -53,6 +70,11 @@ void parse(char kind, const std::string& rest) {
     if (kind == 'M') (void)Terms(rest, "acme");
     if (kind == 'P') problem_in(rest);
     if (kind == 'T') seat_of(rest);
+    if (kind == 'g') read_gains(rest);
+    if (kind == 'n') Notes::decoded(blake3_hex(rest) + "\n" + rest).encoded();
+    if (kind == 's') read_turns(Invited(line), after);
+    if (kind == 'v')
+        Terms(line, "acme").require_own_voucher({{}, std::string(32, 'k'), after}, {7, "acme", "p", ""});
 }
 
 }  // namespace
@@ -64,8 +86,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
         if (size) layerfold::parse(data[0], {data + 1, size - 1});
     } catch (const layerfold::Setback&) {
     } catch (const layerfold::Failure& failure) {
-        if (failure.status != LF_UNUSABLE && failure.status != LF_BAD_ARGUMENT &&
-            failure.status != LF_NOT_MASKED)
+        lf_status own = data[0] == 'n' ? LF_DAMAGED : data[0] == 's' ? LF_NOT_PRIVATE : LF_NOT_MASKED;
+        if (failure.status != LF_UNUSABLE && failure.status != LF_BAD_ARGUMENT && failure.status != own)
             abort();
     }
     return 0;

@@ -102,27 +102,6 @@ int key_width(const Terms& terms) {
     return 60 / (60 / std::max(10, bits));
 }
 
-/// For each tensor, `gains` has its rows' and then its columns', as bfloat16. None means ones.
-void apply_gains(float* values, const std::vector<const Tensor*>& tensors, float shrink,
-                 const std::string& gains) {
-    size_t used_bytes = 0;
-    for (const Tensor* tensor : tensors) {
-        if (!tensor->size()) continue;
-        size_t rows = tensor->shape.size() > 1 ? tensor->shape[0] : 1, columns = tensor->size() / rows;
-        std::vector<float> lines(rows + columns, 1), row(columns);
-        for (size_t i = 0; !gains.empty() && i < lines.size(); i++, used_bytes += 2) {
-            lines[i] = used_bytes + 2 <= gains.size() ? read_bfloat16(in(gains) + used_bytes) : 0;
-            if (!(0x1p-12f <= lines[i] && lines[i] <= 0x1p12f))
-                throw Failure(LF_UNUSABLE, "a layer's scales are too few, or out of range");
-        }
-        for (size_t i = 0; i < rows; i++, values += columns) {
-            std::copy_n(values, columns, row.begin());
-            lf_scale(values, row.data(), shrink, &lines[i], 1, &lines[rows], columns);
-        }
-    }
-    require(used_bytes == gains.size(), LF_UNUSABLE, "a layer has too many scales");
-}
-
 class Masker {
   public:
     Masker(const Model& model, const Weights& weights, const Terms& terms, const Sender& sender,
@@ -283,6 +262,26 @@ std::string envelope_of(const std::string& start, const SlotRows& rows, const Te
 }
 
 }  // namespace
+
+void apply_gains(float* values, const std::vector<const Tensor*>& tensors, float shrink,
+                 const std::string& gains) {
+    size_t used_bytes = 0;
+    for (const Tensor* tensor : tensors) {
+        if (!tensor->size()) continue;
+        size_t rows = tensor->shape.size() > 1 ? tensor->shape[0] : 1, columns = tensor->size() / rows;
+        std::vector<float> lines(rows + columns, 1), row(columns);
+        for (size_t i = 0; !gains.empty() && i < lines.size(); i++, used_bytes += 2) {
+            lines[i] = used_bytes + 2 <= gains.size() ? read_bfloat16(in(gains) + used_bytes) : 0;
+            if (!(0x1p-12f <= lines[i] && lines[i] <= 0x1p12f))
+                throw Failure(LF_UNUSABLE, "a layer's scales are too few, or out of range");
+        }
+        for (size_t i = 0; i < rows; i++, values += columns) {
+            std::copy_n(values, columns, row.begin());
+            lf_scale(values, row.data(), shrink, &lines[i], 1, &lines[rows], columns);
+        }
+    }
+    require(used_bytes == gains.size(), LF_UNUSABLE, "a layer has too many scales");
+}
 
 void write_masked_body(File& file, const Model& model, const Weights& weights, const Scales& scales,
                        const Metadata& metadata, const Terms& terms, const Sender& sender) {

@@ -14,6 +14,9 @@ struct Sender {
     std::function<std::string(size_t layer)> scales_of;
 };
 
+/// For each tensor, `gains` has its rows' and then its columns', as bfloat16. None means ones.
+void apply_gains(float* values, const std::vector<const Tensor*>&, float shrink, const std::string& gains);
+
 void write_masked_body(File&, const Model&, const Weights&, const Scales&, const Metadata&, const Terms&,
                        const Sender&);
 

@@ -15,7 +15,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.holder import core, messages
 from layerfold.holder.link import Link
 from layerfold.holder.settings import HolderSettings
-from layerfold.masks import account, envelope, scales, vouchers
+from layerfold.masks import account, envelope, scales, vouchers, witnesses
 from layerfold.masks.terms import Round
 from layerfold.protocol import names, tickets, tokens
 from layerfold.protocol.messages import Profile
@@ -135,7 +135,7 @@ async def exchanges(holder, parties):
 
     async def ask(route, kind, round, **fields):
         request = kind(terms_digest=round.digest, terms=round.data, **fields)
-        found[route] = request, (answer := await getattr(holder, route)(request))
+        found[route] = request, (answer := await getattr(holder, route.split()[0])(request))
         return answer
 
     parts = [sent.upload.head.part(sent.upload.envelope, 0) for sent in operator.sent.values()]
@@ -149,8 +149,10 @@ async def exchanges(holder, parties):
             await ask("release", messages.Release, masked, digests=plan.digests, slot=0, wanted=[0], **fields)
         ).shares
     )
-    mark = envelope.Head(noised, await ask("noise", messages.Request, noised)).mark
-    assert await ask("codes", messages.AskCodes, noised, mark=mark, layer=0, piece=0)
+    head = envelope.Head(noised, noise := await ask("noise", messages.Request, noised))
+    witnessed = head.part(noise + witnesses.joined(noised, {}), 0)
+    assert not (await ask("hear noise", messages.Hear, noised, parts=[witnessed])).refused
+    assert await ask("codes", messages.AskCodes, noised, mark=head.mark, layer=0, piece=0)
     return found
 
 
@@ -172,7 +174,7 @@ def changed(message, rng):
     )
 
 
-@pytest.mark.parametrize("route", ["hear", "vote", "release", "noise", "codes"])
+@pytest.mark.parametrize("route", ["hear", "hear noise", "vote", "release", "noise", "codes"])
 async def test_a_holder_answers_or_refuses_a_changed_request(asked, route):
     (holder, found), rng, outcomes = asked, random.Random(0), set()
     sound, _ = found[route]
@@ -186,8 +188,10 @@ async def test_a_holder_answers_or_refuses_a_changed_request(asked, route):
         except ValueError:
             continue
         try:
-            await getattr(holder, route)(request)
+            await getattr(holder, route.split()[0])(request)
             outcomes.add("answered")
+            if isinstance(request, messages.Hear):  # It would not read the same envelope again.
+                await holder.finish(request)
         except Refusal:
             outcomes.add("refused")
     assert outcomes == {"answered", "refused"}

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import subprocess
+import tarfile
 
 import msgspec
 import numpy as np
@@ -12,14 +13,17 @@ import pytest
 
 from benchmarks.phone_task import BUILD, Task, run
 from layerfold.kit.graphs import OPERATORS
+from layerfold.masks import scales
 from layerfold.models import tensor_files
 from layerfold.protocol import tensors
+from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import Profile, SignedKit
 from layerfold.protocol.privacy import Bound
-from tests.kit.masked import Parties
+from tests.kit.masked import Parties, budget_of
 from tests.kit.mutations import mutated
 from tests.kit.native import needs_library
 from tests.kit.phones import LAYERS, text
+from tests.kit.stored_clusters import FIXTURES, OF_SEVERAL_MODELS
 from tests.transcripts.player import body_of
 from tests.transcripts.stage import Stage, refused
 
@@ -113,7 +117,12 @@ def answers():
         name: body_of(stage({"method": "GET", "url": f"http://a/v1/{route}"}))
         for name, route in routes.items()
     }
-    found["Masked terms"] = Parties(holders=2, makers=["acme"]).round().data
+    found["Masked terms"] = (parties := Parties(holders=2, makers=["acme"])).round().data
+    found["Masked terms with a budget"] = parties.round(budget=budget_of(["acme"])).data
+    found["voucher"] = found["Masked terms"] + b"\n" + parties.sender("acme", "p").voucher.encode()
+    with tarfile.open(FIXTURES / OF_SEVERAL_MODELS[-1]) as stored:
+        found["notes"] = stored.extractfile("./native/notes").read().partition(b"\n")[2]
+        found["saved turns"] = found["check-in"] + b"\n" + stored.extractfile("./native/turns").read()
     found |= {"receipt": body_of(stage.receipt("0")), "Problem": body_of(refused("overloaded"))}
     return found | {
         "keyring": msgspec.json.encode(stage.ring),
@@ -125,7 +134,7 @@ ANSWERS = answers()
 
 
 @pytest.mark.skipif(not (BUILD / "fuzz-parsers").exists(), reason="only the sanitized build has the fuzzer")
-@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors", *ANSWERS])
+@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors", "gains", *ANSWERS])
 def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
     kinds = {"F64": "f8", "F32": "f4", "F16": "f2", "U8": "u1", "I32": "i4"}
     first = {
@@ -138,6 +147,7 @@ def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
             )
         ),
         "plan": msgspec.json.encode(version.kit.plan),
+        "gains": b"\x80\x3f" * 2 * scales.line_count(Layer("first", version.layout.layers[0].tensors[:1])),
         "onnx": version.kit.graphs["backward/0"],
         "tensors": tensor_files.encode({name: np.ones((2, 26), kind) for name, kind in kinds.items()}),
     }
