@@ -397,7 +397,8 @@ async def two_ledgers_that_differ(case):
         async def is_doubted():
             with contextlib.suppress(Unavailable):
                 await LedgerClient(storage.peers, only=first.url, deadline_s=1).read("x")
-            return not await is_ready(first)
+            # An election makes it unready too, before anyone has read the record.
+            return not await is_ready(first) and "differs" in (await storage.peers.info(first.url)).detail
 
         await until(is_doubted)
     status = await case.status_says("no other node's can decide. Start storage-2.")
