@@ -14,14 +14,19 @@ from types import SimpleNamespace
 from urllib.parse import urlsplit
 
 import aiohttp
+import numpy as np
 import pytest
 import tomli_w
 from msgspec.structs import replace
 
+from layerfold.client import Client
 from layerfold.errors import Unavailable
 from layerfold.local.ports import Ports
 from layerfold.protocol import tokens
+from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.weights import decode_manifest
+from layerfold.sim.phones.clients import masking
 from layerfold.storage import connect, gateway
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Transaction
@@ -546,6 +551,27 @@ async def test_status_names_the_cause_and_its_remedy_loses_nothing(
         await case.fill_round()
     await case.status_says("0 of 4 counted", stalled=False, ready=True)
     assert await cli.json("end-round", first.round) == case.ends_with
+
+
+ROWS.add("Key holders are awaited")
+
+
+async def test_status_names_the_key_holders_that_are_awaited_and_their_return_loses_nothing(
+    cli, start_cluster, tiny_settings
+):
+    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=10, masks=MaskSettings()), holders=3))
+    case, key = Case(cli, cluster, start_cluster), cluster.maker_keys["maker-0"]
+    for name in "abcdefghij":
+        token = tokens.sign(key, "phone", maker="maker-0", subject=name)
+        async with Client(cluster.urls, token, masking=masking(cluster.seats, key, "maker-0", name)) as phone:
+            await phone.submit(await phone.invitation(Profile(2)), {0: np.full(72, 0.01, np.float32)}, 1)
+        if name == "a":
+            await case.kill(cluster.holders[1:])
+    status = await case.status_says("all key holders must vote", ready=True)
+    assert all(name in status["waiting_for"] for name in list(cluster.seats)[1:])
+    await case.start(cluster.holders[1:])
+    await case.status_says(": 0 of 10 counted", stalled=False, ready=True)
+    assert (await cluster.operator.manifest(1)).round.layers[0].opened == 10
 
 
 @pytest.mark.parametrize("heading", ["## A round that will not close", "## A node that is not ready"])
