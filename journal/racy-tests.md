@@ -41,3 +41,26 @@ The first guess, the third way, was the least likely.
 | `skipped_quorum` | No layer has between 1 and Q - 1 phones. | A manifest says that one had, and stepped. |
 | `version_going_back` | The older answer overlaps the newer one. | One began after the other ended. |
 | `second_plan` | The holders do not vote within 2 s. | They gave shares. |
+
+With live sums made late, the old plants failed 5 of 8 runs, with masks and without. The new ones failed none of 6.
+
+## Looking for the others
+
+Plain repeats are a poor search, since a suite takes over two hours of one core. Each way below makes one kind of race likelier.
+
+| Way | Tests run | What it found |
+|---|---|---|
+| Pause a random server of each test for 0.05 to 0.8 s, about once a second | 2,150 | Nothing. Five failures were the method's own: a process that is paused when its shell ends gets SIGHUP. |
+| Aggregators poll every 0.7 s, not 0.1, on crowded cores | 531 | `two_ledgers_that_differ`, below. |
+| Compare each simulation's virtual time between two runs | 741 | 17 did not repeat from their seed. |
+| Read for fixed waits and statistical limits | | Four property tests had Hypothesis's default deadline of 200 ms, and five drew new examples each run. One profile now ends both. |
+| Repeat the outside audit on crowded cores | 8 | Nothing. |
+
+**`two_ledgers_that_differ`** read a damaged record until its node was unready. If the node that it had just killed was the leader, the election made the other unready for
+0.6 s, and the reading stopped too soon. The case beside it had been mended for exactly that, and this one left. That is the zombie's lesson again: mend the kind.
+
+**Simulations** had four sources of chance that no seed reached: `secrets`, which holds its own reference to `os.urandom`; Ed25519 keys and HPKE's own keys, which OpenSSL draws;
+and the order of sets of strings. With the first two seeded and the last fixed, 11 tests still differed. HPKE was the last, so the tests have their own sender, and holders open its
+boxes with the real library. None of the 17 was seen to fail. Real servers still draw their own hash seeds, since they must agree whatever the order of their sets.
+
+**Left as it is.** `test_rescue.py` gives a surviving node fixed waits of 1 and 3 s to catch up. `piece_too_few` has no witness: it needs one listed blob over 100 bytes.
