@@ -33,8 +33,8 @@ def step(*arguments):
     return optimiser.step(*arguments[:-1], Rule(arguments[-1]))[:2]
 
 
-def first_move(name, layer, mean):
-    return step(LearningSettings(optimiser=name), layer, np.zeros_like(mean), mean, {}, 0, 1.0)[0]
+def first_move(name, layer, mean, steps=0):
+    return step(LearningSettings(optimiser=name), layer, np.zeros_like(mean), mean, {}, steps, 1.0)[0]
 
 
 def test_mean_adds_the_rate_times_the_mean_bit_for_bit():
@@ -126,32 +126,37 @@ def test_muon_leaves_the_head_to_adam():
     assert np.array_equal(first_move("muon", head, mean), first_move("adam", head, mean))
 
 
+@pytest.mark.parametrize("late", [0, 60])
 @pytest.mark.parametrize("name", OPTIMISERS)
-def test_every_tensor_moves_with_its_mean_whatever_its_rank(name):
+def test_every_tensor_moves_with_its_mean_whatever_its_rank(name, late):
     layer = layer_of((), (0, 4), (5,), (1, 1), (3, 1), (2, 3, 4), (4, 4))
     mean = normal(layer.size)
     mean[-16:] = 0
-    moved = first_move(name, layer, mean)
+    moved = first_move(name, layer, mean, late)
     for start, end in [(0, 1), (1, 6), (6, 7), (7, 10), (10, 34)]:
         assert moved[start:end] @ mean[start:end] > 0
     assert not moved[-16:].any()
 
 
+@pytest.mark.parametrize("late", [0, 60])
 @pytest.mark.parametrize("name", OPTIMISERS)
-def test_a_step_changes_none_of_its_arguments(name):
+def test_a_step_changes_none_of_its_arguments(name, late):
     weights, mean, momentum, variance = arrays = np.abs(normal((4, 60)))
     before = arrays.copy()
     state = {"momentum": momentum, "variance": variance}
-    moved, kept = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, state, 3, 0.1)
+    moved, kept = step(
+        LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, state, 3 + late, 0.1
+    )
     assert np.array_equal(arrays, before)
     assert {each.dtype for each in (moved, *kept.values())} == {np.dtype(np.float32)}
 
 
+@pytest.mark.parametrize("late", [0, 60])
 @pytest.mark.parametrize("name", OPTIMISERS)
 @pytest.mark.parametrize(("value", "rate"), [(np.nan, 1.0), (np.inf, 1.0), (1e30, 1e60)])
-def test_a_step_that_is_not_finite_keeps_the_weights(name, value, rate):
+def test_a_step_that_is_not_finite_keeps_the_weights(name, value, rate, late):
     weights, mean = normal(60), np.full(60, value, np.float32)
-    moved, state = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, {}, 0, rate)
+    moved, state = step(LearningSettings(optimiser=name), layer_of((6, 10)), weights, mean, {}, late, rate)
     assert np.array_equal(moved, weights)
     assert state == {}
 
