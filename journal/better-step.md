@@ -1,6 +1,6 @@
 # Whitening both sides of a matrix
 
-The default rule keeps 80% of FedAdam's gain at [full size](full-size.md). We wanted its loss in two thirds of the rounds, which is a lead of 0.086 at round 667.
+The default rule keeps 78% of FedAdam's gain at [full size](full-size.md). We wanted its loss in two thirds of the rounds, which is a lead of 0.086 at round 667.
 **We got 78% of the rounds on the stand-in, and a loss on pythia-70m. The aim is missed, and the default is unchanged.**
 Figures are held-out nats a token, of the averaged weights, one run each. Gaps under 0.005 are ties.
 [`learning_variants.py`](experiments/learning_variants.py) and [`step_lab.py`](experiments/step_lab.py) run them.

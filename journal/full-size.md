@@ -20,11 +20,16 @@ The rule is that of 0.4.0, with importance and both codes. The pre-trained model
 | Layerfold | 4.470 | 4.299 | 4.209 | 4.151 | 4.061 | 4.001 | 3.917 | 3.855 | 3.808 |
 | Its weights before averaging | 4.470 | 4.308 | 4.216 | 4.160 | 4.083 | 4.029 | 3.950 | 3.899 | 3.849 |
 | FedAdam, fading from 0.002 over 1,000 | 4.682 | 4.332 | 4.176 | 4.050 | 3.882 | 3.766 | 3.623 | 3.532 | 3.482 |
+| That from 0.004 | 4.677 | 4.274 | 4.116 | 3.988 | 3.830 | 3.721 | 3.584 | 3.494 | 3.436 |
 | That on 164 phones, from 0.001 | 4.897 | 4.547 | 4.425 | 4.354 | 4.243 | 4.159 | 4.033 | 3.947 | 3.902 |
 
 Every maker's loss fell at every scoring. After round 50 no layer had fewer than 29 phones.
-We lead until about round 125. By round 300 we have 86% of FedAdam's gain, before its fade has paid, and we need 710 rounds for its loss there. At round 1,000 we have 80%, and FedAdam passed our final loss before round 400. On equal uploads we end 0.09 ahead.
+Against the rate of 0.002, we lead until about round 125. By round 300 we have 86% of FedAdam's gain, before its fade has paid, and we need 710 rounds for its loss there. At round 1,000 we have 80%, and FedAdam passed our final loss before round 400. On equal uploads we end 0.09 ahead.
 Each doubling of the rounds gives us 0.15, where FedAdam got 0.29 from round 150 to 300. So the 92% that 300 rounds had shown on the first text was no guide to a longer run.
+
+That baseline was too slow, and flattered us. **Against 0.004 we have 78%**, lead only until about round 95, and FedAdam has our final loss at about round 320.
+The better rate is the higher of the two, so the best may be higher yet. At a quarter of the width, 0.003, 0.006 and 0.012 ended at 3.892, 3.810 and 3.778. If gains shrink like that here, another doubling costs us one more point.
+The run on 164 phones was never tuned, so we do not claim to beat FedAdam on equal uploads. On narrow models, where it was tuned, we have 98% of its gain.
 
 From round 150 most rates sit on or near their floors. The bottom 15 blocks have 51 phones each, rates near 0.001, and move a tenth as far as the busiest. In effect we train the top third.
 
@@ -84,7 +89,7 @@ Alone it leads by 0.01, which is 5% of the rounds, and needs no state. That is u
 
 ## What to try next, in order
 
-1. Finish FedAdam at 0.004, which reached 4.274 and 4.116 at rounds 100 and 150. So 80% probably flatters us. At a quarter of the width, 0.003, 0.006 and 0.012 ended at 3.892, 3.810 and 3.778.
+1. Fairer baselines: FedAdam at 0.008, and on 164 phones at 0.002 and 0.004.
 2. Whole runs with a slope of 2 or 0, with and without balancing. The coverage is the one lever whose lead grew.
 3. The norms' gains. In block 0 they moved under 0.05, against FedAdam's 0.8, since a vector's step is a quarter of a small rate.
 4. Weight decay on the top blocks, whose small matrices grow fifteen times, and a longer average.
