@@ -166,7 +166,7 @@ class Wire:
         exchange = self._begin("upload", server, upload.update.digest, offset)
         headers = {"Content-Length": str(len(upload.body) - offset)}
         headers |= {"Upload-Offset": str(offset)} if offset else {}
-        if patience_s := _PATIENCE_S[int(exchange.subject[-1], 16) % len(_PATIENCE_S)]:
+        if (patience_s := _PATIENCE_S[int(exchange.subject[-1], 16) % len(_PATIENCE_S)]) is not None:
             headers["Prefer"] = f"wait={patience_s}"
         body, path = (
             upload.body[offset:] if cut is None else part(),
