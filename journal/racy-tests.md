@@ -54,10 +54,15 @@ Plain repeats are a poor search, since a suite takes over two hours of one core.
 | Aggregators poll every 0.7 s, not 0.1, on crowded cores | 531 | `two_ledgers_that_differ`, below. |
 | Compare each simulation's virtual time between two runs | 741 | 17 did not repeat from their seed. |
 | Read for fixed waits and statistical limits | | Four property tests had Hypothesis's default deadline of 200 ms, and five drew new examples each run. One profile now ends both. |
+| `make test` on two cores, and so in four workers | 2,553 | The thousandth command, below. |
 | Repeat the outside audit on crowded cores | 8 | Nothing. |
 
 **`two_ledgers_that_differ`** read a damaged record until its node was unready. If the node that it had just killed was the leader, the election made the other unready for
 0.6 s, and the reading stopped too soon. The case beside it had been mended for exactly that, and this one left. That is the zombie's lesson again: mend the kind.
+
+**The thousandth command.** Tests run `layerfold` in their own process, and each run wrapped the `nodes` and `bench` commands in one more guard. Python unwraps at most 1,000 layers,
+so from then on every command failed. Tests poll `status`, so the count depends on timing and on which worker gets which tests: a faster machine gets there sooner. No repeat of one file
+could show it. The run lost its tracebacks, and the clue was five failures in a row in one worker. Lost temporary folders and a lack of ports were the wrong guesses.
 
 **Simulations** had four sources of chance that no seed reached: `secrets`, which holds its own reference to `os.urandom`; Ed25519 keys and HPKE's own keys, which OpenSSL draws;
 and the order of sets of strings. With the first two seeded and the last fixed, 11 tests still differed. HPKE was the last, so the tests have their own sender, and holders open its

@@ -21,6 +21,18 @@ def test_every_option_has_help_and_every_command_about_one_model_is_listed():
     assert named - {"init"} == set(advice.OF_ONE_MODEL)
 
 
+def test_gathering_the_commands_again_wraps_none_deeper():
+    """Tests run thousands in one process, and Python unwraps only a thousand layers."""
+
+    def depth(function):
+        return 1 + depth(function.__wrapped__) if hasattr(function, "__wrapped__") else 0
+
+    def depths(command):
+        return [depth(command.callback), *map(depths, getattr(command, "commands", {}).values())]
+
+    assert depths(typer.main.get_command(gathered())) == depths(typer.main.get_command(gathered()))
+
+
 def test_only_a_command_that_lacks_its_model_gets_it():
     kept = "`layerfold resume --all`, `layerfold pin 1 --name en`, `layerfold backup`, `layerfold pink`"
     said = advice.about("de", f"`layerfold revert 3`, {kept} or `layerfold end-round`.")

@@ -35,6 +35,9 @@ def _before_any_command(
 
 
 def _refusing_urls(command: Callable[..., Any]) -> Callable[..., Any]:
+    if hasattr(command, "refuses_urls"):  # A module's own group of commands outlasts a call of `run`.
+        return command
+
     @functools.wraps(command)
     def checked(**arguments: Any) -> Any:
         for name, value in arguments.items():
@@ -43,6 +46,7 @@ def _refusing_urls(command: Callable[..., Any]) -> Callable[..., Any]:
                     paths.refuse_url(one, f"the {name.replace('_', ' ')} argument")
         return command(**arguments)
 
+    vars(checked)["refuses_urls"] = True
     return checked
 
 
