@@ -202,3 +202,4 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Reading the scale-out against the promises](reading-the-scale-out.md)
 - [Reading the lean round for faults](reading-the-lean-round.md)
 - [Auditing coded storage, and drills](audit-drills.md)
+- [The last check of 0.5.0](final-check.md)
