@@ -128,7 +128,7 @@ def check_total(where, stated, parts, count, report):
         values, norm = formats.flat(arrays), formats.norm(arrays)
         typical = formats.typical(values) if entry["packed"] else 0.0
         factor, multiplier, shift = formats.scaling(
-            norm, count, entry["weight"], stated["clip"], typical, stated["grid_exponent"]
+            norm, count, entry["weight"], stated["clip"], typical, stated.get("grid_exponent")
         )
         mine = entry | {"norm": norm, "multiplier": multiplier, "shift": shift}
         report.require(

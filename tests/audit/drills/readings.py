@@ -50,14 +50,18 @@ def files_of(reading, data):
     return {name: data[got] for version in reading["versions"] for name, got in version["files"].items()}
 
 
-def check_sums(reading, history, data, report):
-    """Returns each step's version, layer, updates and mean, in order."""
+def check_sums(reading, history, data, report, before_the_grid=()):
+    """Returns each step's version, layer, updates and mean, in order.
+
+    `before_the_grid` has the digests that a release before 0.5.0 counted. It scaled packed ones like any.
+    """
     manifests, files = [version["manifest"] for version in reading["versions"]], files_of(reading, data)
     states, steps = defaultdict(dict), []
     for number, manifest in list(enumerate(manifests))[1:]:
         summary, parts = manifest["round"], defaultdict(list)
         for receipt in history.counted[number]:
             for index, entry, arrays in sent_layers(receipt, manifest, history, data, report):
+                entry["packed"] &= receipt["digest"] not in before_the_grid
                 parts[index].append(
                     (entry | {"of": len(receipt["layers"]), "maker": receipt["maker"]}, arrays)
                 )

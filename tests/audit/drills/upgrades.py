@@ -120,7 +120,9 @@ class Upgrade(Drill):
                     report.require(keeps(event["reply"], now), "whole", stage, event["reply"], "became", now)
         history.last = len(final["versions"]) - 1
         history.counted = counted_in(final, report)
-        check_sums(final, history, data, report)
+        stopped_at = history.ops["old_logs"][0]["end"]
+        by_the_old = {event["digest"] for event in history.answered("update") if event["end"] < stopped_at}
+        check_sums(final, history, data, report, by_the_old)
         events = history.ops["old_phone"]
         history.ops["old_phone"] = [event for event in events if event["end"] < final["end"]]
         check_old_phones(history, report)
