@@ -202,4 +202,6 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Reading the scale-out against the promises](reading-the-scale-out.md)
 - [Reading the lean round for faults](reading-the-lean-round.md)
 - [Auditing coded storage, and drills](audit-drills.md)
+- [The fault runs of release 0.3.0](fault-runs-of-0.3.0.md)
+- [The final fault runs of release 0.5.0](final-fault-runs.md)
 - [The last check of 0.5.0](final-check.md)
