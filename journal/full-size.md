@@ -87,6 +87,12 @@ So we divided each matrix's step by its momentum's norm over the block's geometr
 
 Alone it leads by 0.01, which is 5% of the rounds, and needs no state. That is under the bar, and may owe much to how the stand-in was grown from four blocks. With the flatter slope the lead is 0.015 and seemed to be growing, but it was 0.011 at round 350.
 
+## Is it no worse than 0.4.0?
+
+The private run gives the same losses from the same weights, and the narrow long run, pythia-70m and SmolLM2 [tie](../benchmarks/learning.md#through-a-cluster). GPT-2 ended 0.028 behind at version 30.
+It was 0.037 behind by version 10, where an earlier run of this release was 0.007 behind. So the gap opened while the rates were being found, and did not grow afterwards.
+The later run had six phones training at once and the earlier three, which changes who is counted. We suspect that, but have not shown it. We had thought that unpaired runs were good to 0.01, and should have used `--paired` for both releases.
+
 ## What to try next, in order
 
 1. Fairer baselines: FedAdam at 0.008, and on 164 phones at 0.002 and 0.004.
