@@ -31,7 +31,15 @@ The reports showed as few as three versions, so the first guess was that rounds 
 | One masked run with no node failing, seed 9103 | 16 in 35 s | 37 | |
 
 With no node failing, a masked round already takes 2.2 s of the 3.75 s allowed, and the run uses 2.2 of its three cores. The fault adds a restart or a pause every few seconds, while key holders fail too.
-So the likely cause is a lack of processor time, under a limit that was set for one model without masks. That is not proven: we did not run these faults on an idle machine. These runs never had their final reading, so they count as failed, and their receipts as unchecked.
+Three short masked runs then had only `minority_keeps_restarting`, the holders' faults and the model that comes and goes. They ran side by side, once each, and passed:
+
+| Cores | Seed | Seconds for 12 rounds |
+|---|---|---|
+| 3 | 9127 | 44 |
+| 6 | 9127 | 31, then 24 |
+| 6 | 9129 | 31, then 23 |
+
+So the likely cause is a lack of processor time, and a masked run should have six cores. Several models were not tried that way. The eight never had their final reading, so they count as failed, and their receipts as unchecked.
 
 Seed 9012 also listed 19 receipts as "not given in the end". They were of the model that comes and goes, and the stall had cancelled its final reading. The record has five look-ups for them in that reading, none with an answer, and no refusal.
 Their round was published with 76 phones, and 74 had been acknowledged. The kept folder has none of its receipts, so we could not compare those.
