@@ -3,7 +3,7 @@
 It plays one round without privacy and one with, each on a fresh cluster with TLS everywhere, and gives the
 worse of each figure. The leader freezes at a quarter of the phones, and another aggregator is killed at half.
 With all of them counted, every server is killed and started again. The goal is a little higher, so the round
-is still open then. `performance.md` says how this differs from a deployment.
+is still open then. `docs/performance.md` says how this differs from a deployment.
 """
 
 import argparse

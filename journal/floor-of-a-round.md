@@ -1,6 +1,6 @@
 # Why the lean round does not reach 0.55
 
-**Problem.** The ten-minute round should cost 0.55 of release 0.2.0's core-seconds, which is about 300 on Zen 3. It cost 0.78, and [0.83 in the last measurement](../benchmarks/performance.md#the-ten-minute-round), on a noisy host. We profiled it again, to find a part that was far above its floor.
+**Problem.** The ten-minute round should cost 0.55 of release 0.2.0's core-seconds, which is about 300 on Zen 3. It cost 0.78, and [0.83 in the last measurement](earlier-figures.md#the-ten-minute-round), on a noisy host. We profiled it again, to find a part that was far above its floor.
 
 ## Where it goes
 

@@ -53,4 +53,4 @@ reserved at three times its real size, and the commit under way counted against 
 made folds small. With both mended, 4% is sent again, which is the churn. The GIL is now the limit. Its profile is flat: checking a body is 24%, the check-in 9%, and no other part over 5%.
 More aggregators on the machine are the way up, until the machine is full.
 
-`benchmarks/performance.md` has every whole run, and [the targets](speed-targets.md) say which were missed.
+[The earlier figures](earlier-figures.md) have every whole run, and [the targets](speed-targets.md) say which were missed.

@@ -1,6 +1,6 @@
 # Targets for speed on one machine, with TLS
 
-The runs are in `benchmarks/performance.md`. They had processors without AVX-512, and the targets were estimated for ones with it.
+The runs are in [the earlier figures](earlier-figures.md). They had processors without AVX-512, and the targets were estimated for ones with it.
 That explains only part of the gap: with AVX-512, single paced rounds took 455 and 1,168 core-s.
 
 | Target | Measured | |

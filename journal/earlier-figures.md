@@ -1,6 +1,6 @@
-# Whole rounds: every run
+# The figures of releases 0.1.0 to 0.3.0
 
-[Performance](../docs/performance.md) has the summary. Every round here has TLS, and its totals were verified.
+[Those of 0.5.0](final-figures.md) replace these. Every round here has TLS, and its totals were verified.
 
 ## Releases 0.3.0 and 0.2.0, in turns
 
@@ -73,7 +73,7 @@ layerfold bench --lean --tls --json --phones 50000 --senders 1100 --processes 18
 | Largest process, GB | 2.0, **2.0**, 2.0 | 2.1, **2.1**, 2.2 | 2.1, **2.1**, 2.1 |
 | The vCPUs' wait for the host, s | 22, **2**, 1 | with the next column | **33**, 45, 4 |
 
-The target of 1,000 was missed, and [the journal](../journal/flat-out.md) says what is in the way. On four aggregators, the servers' cost is 0.81 of what it was. Their receipts are a little slower.
+The target of 1,000 was missed, and [the journal](flat-out.md) says what is in the way. On four aggregators, the servers' cost is 0.81 of what it was. Their receipts are a little slower.
 
 Another machine of the same kind ran float32 and Flower. Flower took 30 MB updates in each of 0.2.0's turns, and 4.2 MB in each of 0.3.0's.
 
@@ -220,7 +220,49 @@ The flood's phones have real tokens, and waste the invitations that they win.
 `layerfold bench --lean --model large --phones 400 --senders 16 --processes 6` took 87 s and 264 core-s, of which the blob servers had 117.
 The receipt p99 was 36 s, the close 26 s and the largest process 6.5 GB. That is one run, with five storage nodes on one disk.
 
-## 200,000 phones
+## Check-ins, in 0.3.0
 
-`python -m benchmarks.large_round --json` takes 22 minutes and at least eight cores. [The journal](../journal/large-round.md#figures) has its runs. Unlike a deployment it is on loopback, its model is a hundredth of Tallow's,
-and nothing is downloaded. It plays a cluster's first round, so no phone rests between private turns. Waits count up to the moment when everything is killed.
+One aggregator answered 5,000 check-ins a second on new TLS connections, beside 2,000 open uploads, and none waited 3 s. The median receipt went from 0.54 to 0.70 s.
+The check-ins of a fleet of 2 million that comes back when told cost 41 core-seconds a round, in one run. In a simulation, the signature checks of 0.4.0 made a check-in 1.4 to 1.8 times as dear.
+
+## The operator's commands
+
+The table is of release 0.1.0. `python benchmarks/operator_commands.py`, with three storage nodes on one 32-core AMD EPYC virtual machine and one disk.
+These are seconds of wall time from single runs, at a load average of 20 to 75 from other work. About 0.4 s of each is Python's imports.
+
+| Model | `init` | `status` | `export` | `backup` | `backup` again | `restore` |
+|---|---|---|---|---|---|---|
+| 1 MB | 0.6 | 0.4 | 0.6 | 0.7 | 0.6 | 0.7 |
+| 180 MB | 1.0 | 0.4 | 1.0 | 1.0 | 0.6 | 0.9 |
+| 1.8 GB | 3.8 | 0.5 | 3.1 | 4.7 | 1.1 | 3.9 |
+| 120 kB, after 1,000 versions | | 0.6 | 0.6 | 10.6 | 4.5 | 5.6 |
+
+At 1.8 GB, `export` peaks at 1.2 GB of memory, and `init` at 2.7 GB, of which 1.8 GB is the mapped checkpoint. In an
+outage `status` takes up to 8 s, because it waits for the silent servers.
+
+## Storage nodes
+
+`python -m benchmarks.storage tls logs idle`, with five nodes on loopback and mutual TLS. These are single runs, side by side with 0.2.0, on a 32-core AMD EPYC machine
+at a load average of about 40, which inflates them. [The journal](coded-storage.md) has what else was tried.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Core-s per GB of sums stored: sender, nodes | 2.30, 2.04 | 2.79, 2.99 |
+| Core-s per GB of sums read: reader, nodes | 1.87, 1.46 | 1.14, 0.96 |
+| Core-s for a lean round's 800 commits: sender, nodes | 46, 53 | 68, 95 |
+| One such commit, until synced | 71 ms | 88 ms |
+| Five idle nodes, core-s in ten minutes: nodes, etcd. The two were separate runs. | 4.0, 15 | 12.2, 23 |
+
+The sender now also [checks its parity](bugs/parity-was-never-checked.md), which on five nodes took the cutting of 30 MB from 6.8 to 14.5 core-ms.
+
+The rest are single runs of 0.1.0 on a busy machine, which inflates times and core-seconds.
+
+| What | Measured |
+|---|---|
+| From the etcd leader's death or pause to the next write | 1.2 to 1.8 s in 10 trials |
+| Restart of a node that holds 2.1 GB, until ready | 0.9 s |
+| Refill of those 2.1 GB | 3.9 s, 3.8 core-s, 219 MiB |
+| Restart, and refill, with 1,000 small versions in 19,000 files | 4.5 s, and 11 s |
+
+A node's memory was 62, 65 and 67 MB at 1,000, 2,000 and 3,000 versions of seven layers. With five or more nodes, one that restarts while
+another is cut off rejoins as an etcd learner, which takes about ten seconds longer.
