@@ -388,30 +388,71 @@ async def test_a_node_that_was_declared_lost_gives_up_its_ledger_when_it_returns
     assert (await cluster.operator.version()).version > 1
 
 
+def nodes_that_are(states):
+    """An `emptied` node has only what this rescue wrote. A `refilling` one had begun to copy before it."""
+
+    async def call(url, *_):
+        if (state := states[url[0]]) == "silent":
+            raise Unavailable("no answer")
+        held = {"empty": set(), "emptied": {"v9-manifest.0"}}.get(state, {"v0-manifest.0", "v0-published.0"})
+        return {name for name in held if ("published" in name) == (url[1:] == messages.PUBLISHED)}
+
+    async def survey(*_):
+        return {name: Mock(is_refilling=state == "refilling") for name, state in states.items()}
+
+    return Mock(
+        peers=Mock(nodes={name: name for name in states}, urls=list(states), call=call, survey=survey)
+    )
+
+
 @pytest.mark.parametrize(
     ("disks", "lost", "is_enough"),
     [
         ("silent empty empty", "bc", False),
         ("full empty silent", "b", False),
+        ("silent emptied emptied", "bc", False),
+        ("silent emptied emptied", "", False),
+        ("silent full emptied", "", False),
+        ("silent full refilling", "", False),
+        ("silent full full", "c", False),
         ("full empty silent", "bc", True),
         ("full full silent", "", True),
     ],
 )
 async def test_no_version_is_given_up_while_a_silent_node_may_hold_it(disks, lost, is_enough):
-    nodes = {name: f"http://{name}" for name in "abc"}
-    states = dict(zip(nodes.values(), disks.split(), strict=True))
-
-    async def answer(url, *_):
-        if (state := states[url.removesuffix(messages.MANIFESTS)]) == "silent":
-            raise Unavailable("no answer")
-        return {"v0-manifest.0"} if state == "full" else set()
-
-    asking = salvage.Witnesses.of(Mock(peers=Mock(nodes=nodes, urls=list(states), call=answer)), list(lost))
+    asking = salvage.Witnesses.of(nodes_that_are(dict(zip("abc", disks.split(), strict=True))), list(lost))
     if is_enough:
         assert await (await asking).manifests() == {"v0-manifest.0"}
     else:
         with pytest.raises(Unavailable, match="it may hold versions"):
             await asking
+
+
+async def test_a_witness_that_falls_silent_takes_no_marker_with_it():
+    states = {"a": "full", "b": "empty", "c": "empty"}
+    witnesses = await salvage.Witnesses.of(nodes_that_are(states), ["b", "c"])
+    states["a"] = "silent"
+    assert await witnesses.markers() == {"v0-published.0"}
+    with pytest.raises(Unavailable):
+        await witnesses.whole(["v0-manifest.0"])
+
+
+async def test_an_emptied_node_says_that_it_has_not_refilled_until_the_rescue_ends(cli, start_cluster):
+    cli.use(cluster := await start_cluster(storage_nodes=3, ledger="etcd"))
+    survivor, *lost = cluster.storage
+    await asyncio.gather(*(node.ready() for node in cluster.storage))
+    await asyncio.gather(survivor.kill(), cluster.aggregators[0].kill())
+    await lose(cluster, lost)
+    await survivor.start()
+
+    async def says(*expected):
+        async with connect(cluster.storage_urls) as storage:
+            infos = await storage.peers.ask([node.url for node in cluster.storage])
+        return tuple(info and info.is_refilling for info in infos) == expected
+
+    await until(lambda: says(False, True, True))
+    await cli.text("nodes", "declare-lost", *(node.name for node in lost))
+    await until(lambda: says(False, False, False))
 
 
 async def test_a_second_rescue_from_an_older_ledger_keeps_the_first_ones_list(

@@ -142,6 +142,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     reshaped: int = 0
     synced_epoch: int
     """It does its part, by the rule, for every blob that the ledger named when this epoch began."""
+    is_refilling: bool = False
+    """It began with an empty disk, and has not caught up since. So what it lacks proves nothing."""
     stranded_blobs: int = 0
     """Those that no listed node can give, and that the silent node which left the list last may have."""
     life: str

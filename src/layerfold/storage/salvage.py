@@ -44,6 +44,10 @@ async def _listings(peers: Peers, path: str) -> dict[str, set[str] | Unavailable
     return dict(zip(peers.urls, await asyncio.gather(*map(ask, peers.urls)), strict=True))
 
 
+async def _answered(peers: Peers, path: str) -> dict[str, set[str]]:
+    return {url: answer for url, answer in (await _listings(peers, path)).items() if isinstance(answer, set)}
+
+
 class Servers:
     def __init__(self, cluster: Cluster, scope: str = names.FIRST_SCOPE) -> None:
         self._peers, self._scope = cluster.peers, scope
@@ -62,19 +66,32 @@ class Servers:
 class Witnesses(Servers):
     """Enough storage nodes that what none of them has is gone. Each must answer every question."""
 
-    def __init__(self, cluster: Cluster, manifests: dict[str, set[str]], scope: str) -> None:
+    def __init__(
+        self, cluster: Cluster, manifests: dict[str, set[str]], markers: set[str], scope: str
+    ) -> None:
         super().__init__(cluster, scope)
-        self._manifests = manifests
+        self._manifests, self._markers = manifests, markers
 
     @classmethod
     async def of(cls, cluster: Cluster, lost: Collection[str], scope: str = names.FIRST_SCOPE) -> "Witnesses":
-        """All nodes but the `lost`, or else a majority that is not empty."""
-        nodes, answers = cluster.peers.nodes, await _listings(cluster.peers, messages.MANIFESTS)
-        listed = {url: answer for url, answer in answers.items() if isinstance(answer, set)}
-        silent = [name for name, url in nodes.items() if url not in listed and name not in lost]
-        if silent and sum(map(bool, listed.values())) < messages.majority(len(nodes)):
+        """All nodes but the `lost`, or else a majority that have kept their disks.
+
+        An emptied node has the manifests that this rescue wrote, but it gets no marker until the end.
+        """
+        peers, nodes = cluster.peers, cluster.peers.nodes
+        infos, manifests, markers = await asyncio.gather(
+            peers.survey(nodes, LIST_TIMEOUT_S),
+            _answered(peers, messages.MANIFESTS),
+            _answered(peers, messages.PUBLISHED),
+        )
+        heard = {name for name, url in nodes.items() if name in infos and url in manifests and url in markers}
+        kept = [name for name in heard - set(lost) if markers[nodes[name]] and not infos[name].is_refilling]
+        if (silent := sorted(nodes.keys() - heard - set(lost))) and len(kept) < messages.majority(len(nodes)):
             raise Unavailable(f"start {', '.join(silent)}, empty if the disk is gone: it may hold versions")
-        return cls(cluster, listed, scope)
+        return cls(cluster, manifests, set[str]().union(*markers.values()), scope)
+
+    async def every_marker(self) -> set[str]:
+        return self._markers
 
     async def manifests(self) -> set[str]:
         return names.within(self._scope, map(pieces.blob_of, set().union(*self._manifests.values())))

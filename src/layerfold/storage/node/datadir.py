@@ -41,6 +41,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """All that its ledger has listed, and those in its settings when it first read that."""
     heard: Listing | None = None
     """Lists that outgrow those above, until it has read them in its own ledger."""
+    is_refilling: bool = False
+    """It began with an empty disk, and has not caught up since."""
     learner: bool = False
     """Its etcd member may have no vote."""
     in_rescue: bool = False
@@ -88,7 +90,7 @@ class DataDir:
         self.etcd = self.path / "etcd"
         self.etcd_set_aside = self.path / "etcd.old"
         self.sqlite = self.path / "ledger.sqlite"
-        self.memory = Memory(name=settings.name, ledger=settings.ledger)
+        self.memory = Memory(name=settings.name, ledger=settings.ledger, is_refilling=True)
 
     async def __aenter__(self) -> "DataDir":
         try:

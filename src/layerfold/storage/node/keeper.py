@@ -186,6 +186,7 @@ class Keeper:
         state.mending_blobs = sum(shelf.mending for shelf in shelves)
         if synced_epoch := min(listed_at_epoch, *(shelf.synced_epoch for shelf in shelves)):
             state.synced_epoch = synced_epoch
+            state.data.remember(is_refilling=False)
         owed = sum(shelf.owed for shelf in shelves)
         state.say("blobs", "" if state.synced_epoch else f"refilling: {owed} blobs to copy")
 

@@ -355,6 +355,7 @@ class NodeState:
             rescued=newness.rescued,
             reshaped=newness.reshaped,
             synced_epoch=self.synced_epoch,
+            is_refilling=memory.is_refilling,
             stranded_blobs=self.stranded_blobs,
             life=self.life,
             launched_in=self.launched_in,
