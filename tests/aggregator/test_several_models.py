@@ -17,7 +17,7 @@ from layerfold.aggregator.rhythm import Rhythm
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.operator import models
 from layerfold.operator.initialise import first_config, initialise
-from layerfold.protocol import model_ids, receipts, records, tickets, tokens
+from layerfold.protocol import model_ids, receipts, tickets, tokens
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim import shapes
@@ -102,18 +102,13 @@ async def test_one_check_in_leads_to_a_model_that_wants_the_phone_and_that_its_t
     await de.insist("GET", "/v1/info?model=idle")
     bilingual = de.token("p", models=["de", "fr", "idle"])
 
-    async def most_allowed():
-        return scopes.models(await fleet.storage.ledger.read(records.MODELS)).most_allowed
-
     assert await fleet.invited_to(bilingual, "idle", "unknown", "default", "de") == "de"
-    assert await most_allowed() == 3
     await de.deliver(de.trained((await de.invitation(bilingual))["ticket"], (0, 1)))
     assert await fleet.invited_to(bilingual, "de", "fr") == "fr"
     for offered, reason in (("default", "forbidden"), ("unknown", "not_found")):
         asked = {"profile": {"budget": 4}, "models": [{"model": offered}]}
         assert (await de.insist("POST", "/v1/check-in", bilingual, json=asked)).reason == reason
     assert await fleet.invited_to(de.token("any"), "idle", "default") == "default"
-    assert await most_allowed() == records.MOST_MODELS
 
 
 async def test_a_model_that_is_too_large_or_has_lost_its_files_holds_up_no_other(fleet):

@@ -104,17 +104,14 @@ async def test_shared_rounds_count_once_and_no_budget_comes_back(
             await play(cluster, name, allowed=[name])
         return (await cluster.operator_of(name).manifest()).privacy.rho
 
-    async def has_spent(worst, in_all):
-        found = (await overview(cli))["privacy"]
-        return [found["epsilon"], found["epsilon_in_all"]] == pytest.approx(
-            [epsilon_of(one, 1e-7) for one in (worst, in_all)]
-        )
+    async def has_spent(in_all):
+        return (await overview(cli))["privacy"]["epsilon"] == pytest.approx(epsilon_of(in_all, 1e-7))
 
     shared = await rho("default")
     assert "no fresh budget" in await cli.text("init", "--from=default:1", "--name=trial")
     assert await rho("trial", plays=False) == shared
     own, theirs = await rho("default"), await rho("trial") - shared
-    assert await has_spent(max(own, theirs), own + theirs)
+    assert await has_spent(own + theirs)
 
     await cli.text(
         "settings", "--name=default", f"--set=privacy.epsilon={epsilon_of(own + theirs / 2, 1e-7)}"
@@ -128,9 +125,9 @@ async def test_shared_rounds_count_once_and_no_budget_comes_back(
     await play(cluster, "default", allowed=["default", "trial"])
     assert (whole := await rho("default", plays=False)) > adopted * 1.01
     await cli.text("models", "delete", "trial", "--yes")
-    assert await has_spent(whole, whole) and not (await cli.json("status"))["unprotected"]
+    assert await has_spent(whole) and not (await cli.json("status"))["unprotected"]
     await cluster.add_model("trial", tiny_checkpoint, private(tiny_settings))
-    assert await rho("trial", plays=False) == pytest.approx(theirs) and await has_spent(whole, whole)
+    assert await rho("trial", plays=False) == pytest.approx(theirs) and await has_spent(whole)
 
     await cluster.add_model("bare", tiny_checkpoint, tiny_settings)
     await play(cluster, "bare")

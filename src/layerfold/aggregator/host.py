@@ -6,8 +6,6 @@ import logging
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
-from msgspec.structs import replace
-
 from layerfold.aggregator import polling
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.peers.exchange import Transport
@@ -17,13 +15,12 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.names import FIRST_SCOPE, Bytes
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.protocol.tokens import Caller
 from layerfold.storage import scopes, transactions
 from layerfold.storage.client.joint_calls import JointCalls
 from layerfold.storage.client.joint_puts import JointPuts
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.support import logs
-from layerfold.support.sharing import Memo, SharedRead, wait_for_event
+from layerfold.support.sharing import SharedRead, wait_for_event
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -50,7 +47,6 @@ class Host:
         self._running: dict[str, asyncio.Task[None]] = {}
         self._ending = set[asyncio.Task[None]]()
         self._news, self._read = asyncio.Event(), SharedRead(self._follow_list, settings.poll_s)
-        self._allow = Memo(self._raise_most_allowed, model_ids.MOST_OFFERED)
 
     def known(self, name_or_id: str) -> str | None:
         """The scope of that model, if it is served."""
@@ -97,7 +93,6 @@ class Host:
             self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside
         )
         aggregator.tracker.on_read = partial(self._notice, scope)
-        aggregator.desk.before_inviting = self._note_allowed
         return aggregator
 
     def _notice(self, scope: str, live: Snapshot) -> None:
@@ -161,17 +156,3 @@ class Host:
             self.served[scope].supervisor.note("counting", error)
         finally:
             await aggregator.tracker.holders.close()
-
-    async def _note_allowed(self, phone: Caller) -> None:
-        """Before its invitation, so that the account across models is never behind a phone."""
-        allowed, listed = len(set(phone.models)) or records.MOST_MODELS, self.listed
-        if allowed > listed.most_allowed and (listed.scopes or listed.deleted or listed.lost):
-            await self._allow(allowed)
-
-    async def _raise_most_allowed(self, allowed: int) -> None:
-        ledger = self.first.tracker.ledger
-        listed = scopes.models(seen := await ledger.read(records.MODELS, records.RESCUE))
-        raised = transactions.models(seen, replace(listed, most_allowed=allowed))
-        is_raised = allowed <= listed.most_allowed or await ledger.write(raised)
-        if not is_raised and (await self.fresh()).most_allowed < allowed:
-            raise Unavailable("the list of models is changing")

@@ -58,6 +58,7 @@ def export(
     from layerfold.operator.catalogue import find_version, shipping
     from layerfold.operator.export import Exported, Fetch
     from layerfold.operator.export import export as write
+    from layerfold.privacy.across_models import standing
     from layerfold.protocol import records
     from layerfold.protocol.messages import VersionRef
     from layerfold.protocol.weights import decode_manifest
@@ -68,8 +69,9 @@ def export(
 
     may_ask = version is None and not as_json and sys.stdin.isatty() and sys.stdout.isatty()
 
-    async def save(ref: VersionRef, fetch: Fetch) -> Exported:
-        return await write(decode_manifest(await fetch(ref.manifest)), fetch, directory, precision)
+    async def save(ref: VersionRef, fetch: Fetch, own: records.Config | None = None) -> Exported:
+        manifest = decode_manifest(await fetch(ref.manifest))
+        return await write(standing(manifest, None, own) if own else manifest, fetch, directory, precision)
 
     async def save_from(source: salvage.Source) -> Exported:
         if ref := await salvage.published(source, version):
@@ -88,13 +90,14 @@ def export(
                     cluster.ledger, cluster.blobs, await models.find(cluster.ledger, name)
                 )
                 ref = await find_version(ledger, version, release)
-                shipped = (now := shipping(await ledger.read(records.RELEASE))).target
+                seen = await ledger.read(records.RELEASE, records.CONFIG)
+                shipped = (now := shipping(seen)).target
             except Unavailable as error:
                 raise Unavailable(f"{error}. --without-ledger or --disk reads what survives") from None
             if shipped and shipped.version != ref.version and may_ask:
                 both = f"The release is version {shipped.version}, and the latest is {ref.version}."
                 ref = shipped if typer.confirm(f"{both} Write the release?", default=True) else ref
-            exported = await save(ref, blobs.get)
+            exported = await save(ref, blobs.get, seen.decoded(records.CONFIG, records.Config))
             if not shipped:
                 return exported
             return replace(

@@ -117,7 +117,9 @@ def adopt(
 
     async def work(cluster: "Cluster", client: "OperatorClient") -> "Manifest":
         source, status = await copies.find(cluster, version), await client.status(history=0)
-        require_alike(base := await client.manifest(), source.manifest)
+        require_alike(
+            base := (await copies.find(cluster, f"{status.model}:latest")).manifest, source.manifest
+        )
         budgets = status.round.settings.budget, status.next_settings.budget
         across_models.require_affordable(base, source.manifest, budgets, without_privacy)
         words = [

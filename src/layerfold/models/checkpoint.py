@@ -57,6 +57,8 @@ class Checkpoint:
     """A cluster exported it, and may have trained it without privacy."""
     unused: frozenset[str] = frozenset()
     """Tensors that are frozen because a loss on text never reaches them."""
+    spent_parts: Mapping[str, float] = field(default_factory=dict)
+    """Which models spent `spent_rho`, by their ids."""
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""

@@ -2,10 +2,11 @@
 
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import ml_dtypes
 import numpy as np
+from msgspec import Meta, json
 from numpy.typing import NDArray
 
 from layerfold.errors import LayerfoldError
@@ -46,7 +47,7 @@ FLOATS = (*TRAINABLE, "F64")
 _LIMITS = Limits(DTYPES, header_bytes=100_000_000, tensors=1_000_000)
 
 
-RHO_NOTE = "layerfold_privacy_rho"
+RHO_NOTE, PARTS_NOTE = "layerfold_privacy_rho", "layerfold_privacy_parts"
 VERSION_NOTE, UNPROTECTED_NOTE = "layerfold_version", "layerfold_unprotected"
 
 
@@ -58,6 +59,8 @@ class Stored(NamedTuple):
     """The privacy that an exported model had spent."""
     is_unprotected: bool = False
     """It was exported after rounds that had no budget, or by a release that did not say."""
+    spent_parts: Mapping[str, float] = {}
+    """Which models spent that, by their ids."""
 
 
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
@@ -90,6 +93,7 @@ def open_file(path: Path) -> Stored:
         notes, views = view(np.memmap(path, mode="r").data, _LIMITS)
         if not 0 <= (spent_rho := float(notes.get(RHO_NOTE, 0))) < np.inf:
             raise ValueError(f"its {RHO_NOTE} is {spent_rho}")
+        parts = json.decode(notes.get(PARTS_NOTE, "{}"), type=dict[str, Annotated[float, Meta(ge=0)]])
     except (OSError, ValueError, LayerfoldError) as error:
         raise LayerfoldError(f"cannot read {path} as a safetensors file: {error}") from None
     tensors = {name: tensor.array(DTYPES) for name, tensor in views.items()}
@@ -98,6 +102,7 @@ def open_file(path: Path) -> Stored:
         {key: name for key, name in notes.items() if name in tensors and key not in tensors},
         spent_rho,
         notes.get(UNPROTECTED_NOTE, notes.get(VERSION_NOTE, "0")) != "0",
+        parts,
     )
 
 

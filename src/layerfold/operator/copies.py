@@ -116,7 +116,8 @@ async def find(cluster: Cluster, text: str) -> Source:
     else:
         raise LayerfoldError(f"the disks show no such version of the lost model {name}")
     manifest = decode_manifest(await blobs.get(ref.manifest))
-    return Source(manifest, seen.decoded(records.CONFIG, records.Config) or _config_shown_by(manifest))
+    config = seen.decoded(records.CONFIG, records.Config) or _config_shown_by(manifest)
+    return Source(across_models.standing(manifest, None, config), config)
 
 
 def _config_shown_by(manifest: Manifest) -> records.Config:

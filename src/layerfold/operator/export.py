@@ -19,6 +19,7 @@ from layerfold.models import assets, tensor_files
 from layerfold.models.checkpoint import all_specs
 from layerfold.models.sources import ADAPTER, INDEX, WEIGHTS, config_of
 from layerfold.models.tensor_files import Tensor
+from layerfold.privacy.across_models import parts_of
 from layerfold.privacy.record import unprotected
 from layerfold.protocol import names
 from layerfold.protocol.layout import Layer, Layout
@@ -161,6 +162,7 @@ async def _write_weights(
     metadata[tensor_files.UNPROTECTED_NOTE] = str(int(bool(unprotected(manifest))))
     if manifest.privacy:
         metadata[tensor_files.RHO_NOTE] = repr(manifest.privacy.rho)
+        metadata[tensor_files.PARTS_NOTE] = json.dumps(parts_of(manifest))
     copies = {alias: name for alias, name in layout.tied.items() if alias not in layout.unwritten}
     weight_map: dict[str, str] = {}
 

@@ -152,7 +152,7 @@ async def remember(ledger: Ledger, *known: records.Models) -> None:
     """Take in what a ledger that has gone back may have forgotten of privacy."""
     for _ in range(ATTEMPTS):
         seen, listed = await read(ledger)
-        if (after := across_models.after_a_loss(across_models.merged(listed, *known))) == listed:
+        if (after := across_models.merged(listed, *known)) == listed:
             return
         await ledger.write(transactions.models(seen, after))
     raise Unavailable(CHANGING)

@@ -193,7 +193,8 @@ class _Adding:
             if isinstance(source, Source):
                 written = await source.as_version_0(self._blobs, blobs, storage)
             else:
-                written = await write_version_0(blobs, storage, source)
+                shared = across_models.known_here(scopes.models(seen), source.spent_parts)
+                written = replace(await write_version_0(blobs, storage, source), inherited=shared)
             manifest = across_models.carrying(
                 replace(written, salt=self._salt, model=model_ids.of(self._name, scope)),
                 across_models.of_namesakes(scopes.models(seen), self._name),

@@ -22,7 +22,6 @@ from layerfold.protocol.operator import (
     VersionSummary,
 )
 from layerfold.protocol.privacy import shown
-from layerfold.protocol.records import MOST_MODELS
 
 _BAR_CELLS = 30
 _FAILURES_SHOWN = 12
@@ -72,12 +71,9 @@ def _epsilon(model: ModelRow) -> str:
 def overall_lines(spent: OverallPrivacy) -> list[str]:
     if not spent.epsilon_in_all:
         return []
-    allowed = "every model" if spent.most_allowed >= MOST_MODELS else f"{spent.most_allowed} of them"
     return [
         f"Across models, deleted ones included, a phone has spent at most epsilon {shown(spent.epsilon)} at "
-        f"delta {spent.delta:g}, since tokens have allowed {allowed}.",
-        *[f"One that took part in all has spent {shown(spent.epsilon_in_all)}."]
-        * (spent.epsilon_in_all > spent.epsilon),
+        f"delta {spent.delta:g}.",
         *[f"That leaves out the rounds without privacy of: {', '.join(spent.unprotected)}."]
         * bool(spent.unprotected),
     ]

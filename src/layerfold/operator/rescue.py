@@ -100,7 +100,7 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
         return True
     if rescue.is_finished:
         return False
-    after, known = across_models.after_a_loss(listed), {*listed.every_scope, *listed.deleted, *listed.lost}
+    after, known = listed, {*listed.every_scope, *listed.deleted, *listed.lost}
     for scope in (
         await salvage.Witnesses.of(cluster, lost)
     ).scopes() - known:  # added after this ledger's time

@@ -4,19 +4,18 @@ A version's account has a part for each model whose rounds went into it. Those r
 first so many, so of two versions' parts for one model the larger covers both. Parts of different models add.
 """
 
-from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.privacy import accounting, choice, record
+from layerfold.privacy import accounting, choice, lost_rounds, record
 from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import OverallPrivacy
 from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, Settlement, shown
-from layerfold.protocol.records import MOST_MODELS, Config, Models, Round
+from layerfold.protocol.records import Config, Models, Round
 
 Parts = dict[str, float]
 """A model's id -> the rho of its own rounds."""
@@ -48,10 +47,18 @@ def all_of(*budgets: Budget | None) -> float:
     return max((accounting.rho_of(one.epsilon, one.delta) for one in budgets if one), default=0.0)
 
 
-def declared(opened: Round, config: Config) -> float:
-    """What an operator has said was spent, which no manifest states before the next round."""
-    budgets = filter(None, (opened.settings.budget, config.settings.budget))
-    return max((accounting.rho_before(one, None) for one in budgets), default=0.0)
+def declared(opened: Round | None, config: Config) -> float:
+    """The most that an operator has ever said was spent. The next version states it."""
+    budgets = filter(None, (opened.settings.budget if opened else None, config.settings.budget))
+    return max([config.declared_rho, *(accounting.rho_before(one, None) for one in budgets)])
+
+
+def standing(manifest: Manifest, opened: Round | None, config: Config) -> Manifest:
+    """A version of that model, with its account as it now stands: whatever reads or carries it uses this."""
+    if (rho := declared(opened, config)) <= _rho(manifest):
+        return manifest
+    budget = config.settings.budget
+    return carrying(manifest, parts_of(manifest, rho), budget.delta if budget else DEFAULT_DELTA)
 
 
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
@@ -71,7 +78,6 @@ def merged(listed: Models, *others: Models) -> Models:
         unprotected=tuple(sorted({name for one in every for name in one.unprotected})),
         holds={name: makers for one in every for name, makers in one.holds.items()},
         signers=dict(signers),  # For each scope, those that reach furthest.
-        most_allowed=max(one.most_allowed for one in every),
     )
 
 
@@ -85,9 +91,10 @@ def unknown(model: str, at_most: float) -> Models:
     return Models(spent={model: at_most}, unprotected=(model_ids.name_of(model),))
 
 
-def after_a_loss(listed: Models) -> Models:
-    """A ledger that has gone back may have forgotten a wider token."""
-    return replace(listed, most_allowed=MOST_MODELS) if listed != Models() else listed
+def known_here(listed: Models, parts: Mapping[str, float]) -> Parts:
+    """Those of an export's parts that this cluster's models spent. A first model's id is not unique."""
+    scopes = {*listed.scopes.values(), *listed.deleted, *listed.lost}
+    return {model: rho for model, rho in parts.items() if model_ids.scope_of(model) in scopes}
 
 
 def of_namesakes(listed: Models, name: str) -> Parts:
@@ -133,13 +140,17 @@ def require_affordable(
     budgets: Iterable[Budget | None],
     without_privacy: bool,
     unspared: Budget | None = None,
+    declared_rho: float = 0.0,
 ) -> None:
     """Invitations have promised phones that the model never spends more than its budget.
 
     `unspared` is the open round's, if that is paid for although it is not applied.
     """
-    rise = _rho(carrying(base, parts_of(source))) - _rho(base)
-    rho = _after_a_round(base, unspared) + rise
+    before = parts_of(base, declared_rho)
+    rise = sum(
+        max(0.0, rho * (1 - _ROUNDING) - before.get(model, 0.0)) for model, rho in parts_of(source).items()
+    )
+    rho = max(_after_a_round(base, unspared), declared_rho) + rise
     for budget in filter(None, budgets):
         if record.unprotected(source) and not without_privacy:
             raise LayerfoldError(
@@ -153,16 +164,14 @@ def require_affordable(
             )
 
 
+def require_paid(config: Config, number: int) -> None:
+    """Before round `number` takes in another model's cost, which the price of lost rounds would leave out."""
+    loss = config.loss
+    if loss and not (choice.is_about_choice(loss) or (loss.settlement and loss.settlement.round < number)):
+        raise LayerfoldError(f"not adopted. {lost_rounds.advice(loss, config.settings.budget)}")
+
+
 def overall(known: Models, delta: float) -> OverallPrivacy:
-    """A token allows a name, and so every model that ever had it."""
-    by_name = defaultdict[str, float](float)
-    for model, rho in known.spent.items():
-        by_name[model_ids.name_of(model)] += rho
-    dearest = sorted(by_name.values(), reverse=True)
-    return OverallPrivacy(
-        epsilon=accounting.epsilon_of(sum(dearest[: known.most_allowed]), delta),
-        epsilon_in_all=accounting.epsilon_of(sum(dearest), delta),
-        delta=delta,
-        most_allowed=known.most_allowed,
-        unprotected=known.unprotected,
-    )
+    """No cluster knows which tokens a phone has had, so it may have taken part in every model."""
+    epsilon = accounting.epsilon_of(sum(known.spent.values()), delta)
+    return OverallPrivacy(epsilon=epsilon, epsilon_in_all=epsilon, delta=delta, unprotected=known.unprotected)

@@ -167,11 +167,10 @@ class OverallPrivacy(Struct, frozen=True, kw_only=True):
     """What the private rounds of all models, deleted ones included, can tell of one phone."""
 
     epsilon: float
-    """If it took part in the `most_allowed` dearest."""
+    """If it took part in all of them."""
     epsilon_in_all: float
+    """The same."""
     delta: float
-    most_allowed: int
-    """The most names that any invited phone's token has allowed."""
     unprotected: tuple[str, ...]
     """The models that had, or may have had, rounds without privacy. No figure covers those rounds."""
 

@@ -175,8 +175,6 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """Nodes sweep all of these scopes. One that is merely unknown may be newer than a rescued ledger."""
     lost: dict[str, str] = {}
     """Scope -> name, of those of which a rescue found no whole version. What is left of them stays."""
-    most_allowed: int = 1
-    """The most models that any invited phone's token has allowed. `MOST_MODELS` if one named none."""
     spent: dict[str, float] = {}
     """A model's id -> the rho of its own rounds, so that the account outlasts the model."""
     unprotected: tuple[str, ...] = ()
@@ -267,6 +265,8 @@ class Config(Struct, frozen=True, kw_only=True):
     is_public: bool = False
     """Phones on other machines can reach it, or once could."""
     kit: Kit | None = None
+    declared_rho: float = 0.0
+    """The most that earlier settings have said was spent. It only ever rises."""
 
 
 class RetiredKeys(Struct, frozen=True):

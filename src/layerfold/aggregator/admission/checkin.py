@@ -98,7 +98,6 @@ class Desk:
         self.turns = TurnCounts(tracker.ledger, settings.poll_s)
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
-        self.before_inviting: Callable[[tokens.Caller], Awaitable[None]] | None = None
         self._round, self._proven = 0, set[int]()
         """Hashes of the tokens found genuine in this round. Only its phone has such a token."""
 
@@ -213,8 +212,6 @@ class Desk:
         if reason:
             admission.withdraw(applicant)
             return _come_back(reason, wait_s + self._rest_s(resting_rounds, request))
-        if self.before_inviting:
-            await self.before_inviting(caller)
         invitation = await self._invitation(state, caller, request, wait_s)
         await self._announce(book.number)
         _answers("invited").inc()

@@ -123,6 +123,7 @@ def version_files(
     )
     if (paid := lost_rounds.paid_with(loss, book.base)) and paid.carried:
         manifest = across_models.carrying(manifest, paid.carried)
+    manifest = across_models.standing(manifest, view.round, view.config)
     ref, data = sign_manifest(revert.reverted(manifest, older) if older else manifest, view.secrets)
     return ref, blobs | {ref.manifest: data}
 

@@ -17,7 +17,7 @@ from layerfold.aggregator.state.tracker import Bare, State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits
-from layerfold.privacy import choice, lost_rounds, worth
+from layerfold.privacy import across_models, choice, lost_rounds, worth
 from layerfold.protocol import model_ids, records, tokens
 from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
 from layerfold.protocol.masking import MOST_HOLDERS, Seat
@@ -153,7 +153,8 @@ class OperatorRoutes:
             is_public = config.is_public or self._aggregator.settings.is_public
             if is_new and is_public and (why := worth.refusal(settings, base.privacy, base.layout)):
                 raise LayerfoldError(f"not changed. {why}")
-            config = replace(config, settings=settings)
+            declared_rho = across_models.declared(state.view.round, config)
+            config = replace(config, settings=settings, declared_rho=declared_rho)
             return choice.after_change(config, state.view.round, base, "privacy" in changes)
 
         return await self._configure(request, change, lambda config: config.settings, *changes)

@@ -217,8 +217,10 @@ class VersionRoutes:
         if copy.model == GUEST or copy.version != asked.version:
             raise LayerfoldError(f"that is not a copy of another model's version {asked.version}")
         budgets = book.settings.budget, view.config.settings.budget
-        unspared = book.settings.budget if view.round.phase == "sealed" or not book.least_phones else None
-        across_models.require_affordable(book.base, copy, budgets, asked.without_privacy, unspared)
+        is_spared = view.round.phase != "sealed" and book.least_phones and not book.scheme.is_out_of_turns
+        owed = None if is_spared else book.settings.budget, across_models.declared(view.round, view.config)
+        across_models.require_paid(view.config, book.number)
+        across_models.require_affordable(book.base, copy, budgets, asked.without_privacy, *owed)
         return VersionRef(copy.version, asked.copy, "", copy.model or "")
 
     async def _with_guest(

@@ -12,7 +12,7 @@ from layerfold.aggregator.state.scheme import Guest, Scheme, Sealed, TotalT
 from layerfold.aggregator.state.view import View
 from layerfold.learning.optimiser import Step
 from layerfold.learning.state import LearningState
-from layerfold.privacy import accounting, worth
+from layerfold.privacy import accounting, across_models, worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.privacy import Bound, Spending
@@ -24,6 +24,7 @@ from layerfold.protocol.weights import Floats
 class BudgetedScheme(Scheme[TotalT]):
     hides_lengths = needs_proofs = True
     keeps_average = False
+    _declared_rho = 0.0
 
     def _spend(self, round: PrivateRound, files: TurnFiles) -> None:
         """The end of `__init__`."""
@@ -38,6 +39,7 @@ class BudgetedScheme(Scheme[TotalT]):
     def follow(self, view: View) -> None:
         """A trial may waste its budget, until real phones can reach it."""
         super().follow(view)
+        self._declared_rho = across_models.declared(view.round, view.config)
         if self.round.period and view.config.is_public and not self.settings.simulated_phones:
             self.least_phones = worth.least_phones(self.round.period, bool(self.settings.masking))
 
@@ -74,7 +76,7 @@ class BudgetedScheme(Scheme[TotalT]):
     def spent(self) -> Spending | None:
         """In the terms of this round's budget: at its delta, and with the rounds of its period."""
         spent, budget = self.base.privacy, self.round.budget
-        if rho := accounting.rho_before(budget, spent):
+        if rho := max(accounting.rho_before(budget, spent), self._declared_rho):
             now = accounting.spending(rho, budget.delta, spent.private_since if spent else None)
             spent = replace(spent, epsilon=now.epsilon, delta=now.delta, rho=rho) if spent else now
         return replace(spent, rounds=self.round.place) if spent and self.round.period else spent

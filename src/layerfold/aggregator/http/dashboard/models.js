@@ -22,7 +22,7 @@ function modelRow({ name, state, version, released, published_at, has_masks, bud
   return row(html("b", {}, name), pill(COLOURS[state] ?? "warn", state), `${version ?? ""}`, `${released ?? ""}`, published_at ? date(published_at) : "", privacy.join(", "));
 }
 
-function overall({ epsilon: worst, epsilon_in_all, delta, unprotected }) {
+function overall({ epsilon: worst, delta, unprotected }) {
   const bare = unprotected.length ? ` That leaves out the rounds without privacy of ${unprotected.join(", ")}.` : "";
-  return `Across the models that its token allows, a phone has spent at most ε = ${epsilon(worst)}, and across all ${epsilon(epsilon_in_all)}, at δ = ${delta}.${bare}`;
+  return `Across models, a phone has spent at most ε = ${epsilon(worst)} at δ = ${delta}.${bare}`;
 }

@@ -1,0 +1,26 @@
+# Declared spending was only a setting
+
+**Found by.** A model testing shipping and several models, and one following the manual as a newcomer.
+
+**How it showed.** In six ways, each with `privacy.spent_at_least`.
+
+| Commands | Result |
+|---|---|
+| A model with a budget of 12 and 8 declared adopts a version of 10 | `adopt` said 10.00, and the new version had 13.56. |
+| 8 is declared, and 10 adopted in the same round | The account across models fell from 13.56 to 10.00. |
+| A model with a budget of 4 adopts version 0 of one with 10 declared | It stated 0.80. |
+| 8 is declared, and privacy goes off and on in one round | The account fell to 2.77. |
+| `init --from` version 0 of a model with 8 declared | The copy counted it again, for 12.21 in place of 8.32. |
+| Such a version is exported and loaded | Nothing was spent. |
+
+**Cause.** The figure reached a manifest only when a round that had *opened* with it was published. Until then `models list` read it from the settings, and every other command read the manifest alone.
+
+**Fix.** A change of settings first moves the old figure into `Config.declared_rho`, which only rises. `across_models.standing` gives a version's account with that in it.
+Every close states it, with or without a budget, and before an adopted part is added. `adopt`, `init --from` and `export` read their version through it.
+`adopt` also judges by the round's cost when the fleet is out of turns, since such a round is paid for though it releases nothing. That case was found by reading, and has no test.
+
+I weighed keeping it in the list of models, which already outlasts a restore. But each change of a model's settings would then write a key of the whole cluster, and an empty list is how a cluster knows that it has only ever had one model.
+
+**Test.** `tests/operator/test_one_account.py`, the first four.
+
+**Cost.** One optional field in the ledger. A mistyped `spent_at_least` can no longer be taken back within its round.

@@ -1,0 +1,113 @@
+"""What a model has spent is one fact for every command, from the moment that it is declared."""
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.privacy.accounting import epsilon_of, rho_of
+from layerfold.protocol import records
+from layerfold.protocol.privacy import Loss
+from layerfold.storage import connect, transactions
+from tests.kit.several import overview, play, private
+
+
+def having_spent(epsilon, settings):
+    return replace(settings, privacy=replace(settings.privacy, spent_at_least=epsilon))
+
+
+def together(*epsilons):
+    return epsilon_of(sum(rho_of(each, 1e-7) for each in epsilons), 1e-7)
+
+
+async def in_all(cli):
+    return (await overview(cli))["privacy"]["epsilon"]
+
+
+async def stated(cluster, name):
+    spent = (await cluster.operator_of(name).manifest()).privacy
+    return spent.epsilon if spent else 0
+
+
+@pytest.fixture
+async def public(cli, start_cluster, tiny_checkpoint, tiny_settings):
+    """The first model has a budget of 12, and pays nothing for an empty round. The other has spent 10."""
+    real = replace(private(tiny_settings, 12), goal=5000, fleet=2_000_000)
+    cli.use(cluster := await start_cluster(real, aggregator_settings={"proxy_ends_tls": True}))
+    trial = replace(private(tiny_settings, 10), simulated_phones=True)
+    await cluster.add_model(
+        "other", tiny_checkpoint, replace(trial, privacy=replace(trial.privacy, rounds=1))
+    )
+    await play(cluster, "other")
+    return cluster
+
+
+async def test_adopt_counts_what_was_declared_against_the_budget(cli, public):
+    await cli.text("settings", "--name=default", "--set=privacy.spent_at_least=8")
+    assert "over its budget" in await cli.error("adopt", "other:1", "--name=default", "--yes")
+
+
+async def test_adopt_adds_to_what_was_declared_and_says_so(cli, public):
+    await cli.text("settings", "--name=default", "--set=privacy.spent_at_least=4")
+    assert f"epsilon {together(4, 10):.1f}" in await cli.error("adopt", "other:1", "--name=default")
+    await cli.text("adopt", "other:1", "--name=default", "--yes")
+    assert [await stated(public, "default"), await in_all(cli)] == pytest.approx([together(4, 10)] * 2, 1e-4)
+
+
+async def test_privacy_off_and_on_forgets_no_declaration(cli, start_cluster, tiny_settings):
+    cli.use(cluster := await start_cluster(private(tiny_settings, 10)))
+    for change in "privacy.spent_at_least=8", "privacy=off", "privacy.epsilon=10":
+        await cli.text("settings", f"--set={change}")
+        assert [await in_all(cli), (await cluster.status()).privacy.epsilon] == pytest.approx([8, 8])
+    await play(cluster, "default")
+    assert await stated(cluster, "default") == pytest.approx(8)
+
+
+async def test_a_declaration_goes_with_the_weights_and_counts_once(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings, 4)))
+    await cluster.add_model("old", tiny_checkpoint, having_spent(10, private(tiny_settings, 12)))
+    assert "over its budget" in await cli.error("adopt", "old:0", "--name=default", "--yes")
+    await cli.text("init", "--from=old:0", "--name=copy")
+    assert await in_all(cli) == pytest.approx(10)
+    await cli.text("export", "out", "--name=old")
+    cli.use(other := await start_cluster(checkpoint=None))
+    await cli.text("init", "out")
+    await other.ready()
+    assert await stated(other, "default") == pytest.approx(10)
+
+
+async def test_an_export_that_comes_back_counts_once(cli, start_cluster, tiny_checkpoint, tiny_settings):
+    cli.use(cluster := await start_cluster())
+    await cluster.add_model("de", tiny_checkpoint, private(tiny_settings))
+    await play(cluster, "de")
+    before = await in_all(cli)
+    await cli.text("export", "out", "--name=de")
+    await cli.text("models", "delete", "de", "--yes")
+    await cli.text("init", "out", "--name=de")
+    assert [await stated(cluster, "de"), await in_all(cli)] == pytest.approx([before] * 2)
+
+
+async def test_a_phone_may_have_had_tokens_for_every_model(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    await play(cluster, "default")
+    await cluster.add_model("de", tiny_checkpoint, private(tiny_settings))
+    await play(cluster, "de", allowed=["de"])
+    assert await in_all(cli) == pytest.approx(together(*[await stated(cluster, "de")] * 2))
+
+
+async def test_adopt_waits_until_lost_rounds_are_paid_for(cli, start_cluster, tiny_checkpoint, tiny_settings):
+    cli.use(cluster := await start_cluster(settings := private(tiny_settings, 12)))
+    await cluster.add_model("other", tiny_checkpoint, settings)
+    await play(cluster, "other")
+    base, budget = (await cluster.operator.version()).manifest, settings.privacy
+    loss = Loss(version=0, manifest=base, open_budget=budget, next_budget=budget)
+    async with connect(cluster.storage_urls) as storage:
+        seen = await storage.ledger.read(records.CONFIG)
+        restored = replace(seen.required(records.CONFIG, records.Config), loss=loss, paused=True)
+        assert await storage.ledger.write(transactions.configure(seen, restored))
+    assert "layerfold resume" in await cli.error("adopt", "other:1", "--name=default", "--yes")
+    await cli.text("resume", "--name=default", "--spent=5", "--yes")
+    await cli.text("adopt", "other:1", "--name=default", "--yes")
+    assert await stated(cluster, "default") >= together(5, await stated(cluster, "other"))
