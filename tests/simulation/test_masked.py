@@ -10,35 +10,14 @@ from msgspec.structs import replace
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.protocol import names, records
 from layerfold.protocol.learning_settings import LearningSettings
-from layerfold.protocol.messages import CheckIn, ComeBack, Compare
+from layerfold.protocol.messages import ComeBack, Compare
 from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
 from layerfold.protocol.weights import decode_layer
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
+from tests.kit.masked_scenes import check_in, fates, fill, stop
 from tests.kit.masked_world import MASKS, MaskedStorm, masked_rounds, simulated
-from tests.simulation.world import PROFILE, Update, World, counted, simulate, token, why_late
-
-
-async def fill(world, phones=4, name="p", layers=(0, 1), **how):
-    await world.terms()
-    updates = [world.update(f"{name}{at}", layers, **how) for at in range(phones)]
-    return [await counted(world.servers[at % len(world.servers)], one) for at, one in enumerate(updates)]
-
-
-async def check_in(server, phone, maker="acme", masks=True):
-    await server.process.start(server.core.tracker.fresh())
-    asked = server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=masks))
-    return await server.process.start(asked)
-
-
-def stop(world, *holders):
-    for name in holders:
-        world.holders[name].is_up = False
-
-
-def fates(manifest, layer=0):
-    outcome = manifest.round.layers[layer]
-    return outcome.applied, outcome.opened, [(one.maker, one.why, one.phones) for one in outcome.dropped]
+from tests.simulation.world import Update, World, counted, simulate, why_late
 
 
 def altered(world, update, body):

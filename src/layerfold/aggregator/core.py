@@ -21,6 +21,7 @@ from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.fitness import Ailment, Fitness
+from layerfold.aggregator.masking.relief import relieve_a_cut_off_leader
 from layerfold.aggregator.patience import Patience
 from layerfold.aggregator.peers.exchange import Exchange, Transport
 from layerfold.aggregator.presence import Presence
@@ -217,6 +218,12 @@ class Aggregator:
                             self.tracker, me, self.settings.poll_s, self.fitness
                         ),
                     ),
+                    keep(
+                        "watching the key holders",
+                        lambda: relieve_a_cut_off_leader(
+                            self.tracker, me, self.settings.poll_s, self.fitness
+                        ),
+                    ),
                     keep("retention", lambda: self._prune(me)),
                 )
                 loops = list(map(group.create_task, work))
@@ -354,6 +361,7 @@ class Aggregator:
         beat = records.Beat(process=self.admission.process)
         with self.supervisor.containing("admission"):
             beat = self.admission.beat(*state, now_s())
+        awaits = self._impasses.of(state.book.number, Awaiting)
         return replace(
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
@@ -361,7 +369,10 @@ class Aggregator:
             misses_storage=bool(self.fitness.of(Ailment.SLOW_STORAGE)),
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),
-            awaits=self._impasses.of(state.book.number, Awaiting),
+            awaits=awaits,
+            silent_holders=tuple(
+                name for name in self.tracker.holders.silent if awaits or state.book.scheme.awaits(name)
+            ),
             failing=tuple(self.supervisor.failing),
             open_uploads=self.entrance.open,
             refusals=self.refusals,

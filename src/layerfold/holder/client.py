@@ -19,6 +19,7 @@ from layerfold.protocol.masking import Seat
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import tls
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
 
 T = TypeVar("T")
@@ -98,6 +99,13 @@ class Holders:
     def troubles(self) -> dict[str, str]:
         """For `status`: what went wrong in the last call to each holder."""
         return {name: link.trouble for name, link in self._links.items() if link.trouble}
+
+    @property
+    def silent(self) -> list[str]:
+        """Those that were called a while ago, and have not been heard since."""
+        return sorted(
+            name for name, link in self._links.items() if link.unanswered_since_s <= now_s() - _GREETING_S
+        )
 
     def _seated(self, round: Round) -> dict[str, Link]:
         return {name: link for name, link in self._links.items() if name in round.positions}
@@ -243,8 +251,11 @@ class Holders:
         """
         rolls, needed, links = plan.rolls(slot), round.thresholds, self._seated(round)
         wanted = [at for at, roll in enumerate(rolls) if not shut or roll.marks[:MARK_BYTES] in shut.marks]
+        earlier = (
+            shut.shares if shut else Shares({}, frozenset(one.mark for one in plan.buckets[slot] if one.flaw))
+        )
         if not wanted:
-            return shut.shares if shut else Shares({}, frozenset())
+            return earlier
         request = messages.Release(
             terms_digest=round.digest,
             digests=plan.digests,
@@ -281,7 +292,6 @@ class Holders:
             missing = self._waiting_for(round.positions.keys() - answers)
             raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
         rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
-        earlier = shut.shares if shut else Shares({}, frozenset())
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
         return Shares(earlier.rows | rows, earlier.settled.union(rows if is_final else ()))
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import logging
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, NamedTuple, TypeVar
@@ -19,6 +20,7 @@ from layerfold.masks.terms import Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Problem, Reason, Refusal
 from layerfold.support import logs, tls
+from layerfold.support.clock import now_s
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -82,6 +84,7 @@ class Link:
     def __init__(self, name: str, url: str, transport: Transport) -> None:
         self.name, self.url, self._transport = name, url, transport
         self.trouble: str | None = None
+        self.unanswered_since_s = math.inf
         self._waiting: deque[tuple[Round, bytes]] = deque()
         self._waiting_bytes = 0
         self.is_due, self._has_parts = asyncio.Event(), asyncio.Event()
@@ -97,13 +100,16 @@ class Link:
 
     async def call(self, path: str, request: messages.Request | None, kind: type[T]) -> T:
         body = msgspec.msgpack.encode(request) if request else None
+        self.unanswered_since_s = min(self.unanswered_since_s, now_s())
         try:
             status, answer = await self._transport.send(f"{self.url.rstrip('/')}/v1/{path}", body)
             if status == 200:
                 found = msgspec.msgpack.decode(answer, type=kind)
                 self.note(None)
+                self.unanswered_since_s = math.inf
                 return found
             problem = msgspec.json.decode(answer, type=Problem)
+            self.unanswered_since_s = math.inf
         except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
             problem = Problem("unavailable", describe(error) or type(error).__name__, False, None)
         refusal = Refusal(_REASONS.get(problem.reason, Reason.UNAVAILABLE), problem.message[:300])

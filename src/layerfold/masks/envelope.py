@@ -181,8 +181,9 @@ class Head:
     def require_from(
         self, maker: str, phone: str, envelope: Bytes, makers: vouchers.MakerKeys, holders: committee.Pins
     ) -> None:
-        if self.sender(makers, holders)[:2] != (maker, phone):
+        if (found := self.sender(makers, holders))[:2] != (maker, phone):
             raise Refusal(Reason.FORBIDDEN, "the envelope is another phone's")
+        self.key_id = found.key_id
         for position in range(self._round.thresholds.holders):
             self.require_own(self.box(envelope, position), position)
 

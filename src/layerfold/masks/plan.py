@@ -19,7 +19,9 @@ from layerfold.masks.terms import Round, Terms
 
 EVEN_PHONES = 3
 """A bucket must weigh so many times its heaviest phone."""
-Flaw = Literal["too_small", "too_large", "lopsided", "no_noise"]
+Flaw = Literal["too_small", "too_large", "lopsided", "no_noise", "no_key"]
+SET_ASIDE = -1
+"""The side of the cells whose key the holders have dropped."""
 
 
 class Member(NamedTuple):
@@ -38,6 +40,8 @@ class Cell(NamedTuple):
     maker: str
     name: str
     members: Sequence[Member]
+    side: int = 0
+    """Cells of two sides never share a bucket. A maker's noise is on side 0."""
 
 
 class Roll(Struct, frozen=True, array_like=True):
@@ -113,13 +117,14 @@ class Plan:
 
     def __init__(self, round: Round, cells: Iterable[Cell], noises: Mapping[str, bytes] = {}) -> None:
         """`noises` has the mark of each maker's, under a budget."""
-        groups: dict[tuple[int, str], list[Cell]] = defaultdict(list)
-        groups.update({key: [] for key in itertools.product(round.noised_slots, noises)})
+        groups: dict[tuple[int, str, int], list[Cell]] = defaultdict(list)
+        groups.update({key: [] for key in itertools.product(round.noised_slots, noises, [0])})
         for cell in cells:
-            groups[cell.slot, cell.maker].append(cell)
+            groups[cell.slot, cell.maker, cell.side].append(cell)
         self.buckets: dict[int, list[Bucket]] = {}
-        for (slot, maker), own in sorted(groups.items()):
-            made = _buckets(round.terms, slot, maker, own, noises.get(maker))
+        for (slot, maker, side), own in sorted(groups.items()):
+            made = _buckets(round.terms, slot, maker, own, None if side else noises.get(maker))
+            made = [one._replace(flaw="no_key") for one in made] if side == SET_ASIDE else made
             self.buckets.setdefault(slot, []).extend(made)
         self.digests = {slot: digest_of_rolls(slot, self.rolls(slot)) for slot in self.buckets}
         self.digest = digest_of_slots(self.digests)

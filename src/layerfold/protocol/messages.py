@@ -178,6 +178,8 @@ class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
     """How far it points along the layer's earlier steps, from -10,000 to 10,000. 0 in a private round."""
     cell: int = 0
     """In a masked round: which of its maker's sums of that layer it went into."""
+    check: bytes = b""
+    """Of a masked layer's codes. No answer has it."""
 
 
 class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):

@@ -42,6 +42,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     scores: bytes = b""
     sums: bytes = b""
     marks: bytes = b""
+    checks: bytes = b""
 
 
 @dataclass(frozen=True, eq=False)
@@ -64,6 +65,8 @@ class Table:
     """Only of a masked round: `CountedLayer.cell`, beside each of `cells`."""
     marks: bytes = b""
     """Only in a masked commit: each phone's `Receipt.mark`."""
+    checks: bytes = b""
+    """Only in a masked commit, and not in one of release 0.5.0: `CountedLayer.check`, like `sums`."""
 
     @classmethod
     def of(cls, receipts: Sequence[Receipt], scores: bytes = b"") -> "Table":
@@ -71,7 +74,7 @@ class Table:
             _ROW.pack(one.examples, *astuple(one.profile), bool(one.blinded), len(one.layers))
             for one in receipts
         )
-        cells = (_CELL.pack(*astuple(layer)[:-1]) for one in receipts for layer in one.layers)
+        cells = (_CELL.pack(*astuple(layer)[: len(_OF_A_LAYER)]) for one in receipts for layer in one.layers)
         return cls(
             receipts[0].round if receipts else 0,
             [phone_key(one.maker, one.phone) for one in receipts],
@@ -81,6 +84,7 @@ class Table:
             scores,
             sums=np.array([each.cell for one in receipts for each in one.layers if each.cell], "<u4"),
             marks=b"".join(one.mark for one in receipts),
+            checks=b"".join(each.check for one in receipts if one.mark for each in one.layers),
         )
 
     @classmethod
@@ -164,6 +168,7 @@ class Table:
                 self.scores,
                 self.sums.tobytes(),
                 self.marks,
+                self.checks,
             )
         )
 
@@ -171,7 +176,7 @@ class Table:
 def most_bytes(receipt: Receipt) -> int:
     """What it adds to a commit."""
     texts = 2 * len(receipt.maker) + len(receipt.phone) + len(receipt.digest) // 2 + len(receipt.scores)
-    masked = len(receipt.mark) + 4 * len(receipt.layers) if receipt.mark else 0
+    masked = len(receipt.mark) + sum(4 + len(one.check) for one in receipt.layers) if receipt.mark else 0
     return 16 + texts + masked + _ROW.size + _CELL.size * len(receipt.layers)
 
 
@@ -181,7 +186,8 @@ def decode(data: Bytes) -> Table:
     stored = formats.decode(data, _Stored, FORMAT, "a list of receipts", msgspec.msgpack.decode)
     rows, cells = np.frombuffer(stored.rows, _ROWS), np.frombuffer(stored.cells, _CELLS)
     digests, sums = [one.hex() for one in stored.digests], np.frombuffer(stored.sums, "<u4")
-    return Table(stored.round, stored.phones, digests, rows, cells, stored.scores, (), sums, stored.marks)
+    masked = sums, stored.marks, stored.checks
+    return Table(stored.round, stored.phones, digests, rows, cells, stored.scores, (), *masked)
 
 
 def _from_format_1(receipts: list[Receipt]) -> Table:

@@ -55,6 +55,7 @@ LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format
 NOISE = "work/noise/"  # + maker: what its holder gave, in a masked round under a budget
 OF_HOLDER = "noise/"  # + maker: stands for a commit under ENVELOPES, and lists the blobs of that noise
 ENVELOPES = "work/envelopes/"  # + incarnation/sequence: the name of a masked commit's envelopes, in a list
+DROPPED_KEYS = "work/dropped-keys"  # list[vouching.Signer], whose cells a masked round's plan sets aside
 VOTES = "work/votes"  # list[committee.Vote], which let a masked round's plan be opened
 LOST = "work/lost/"  # only in format 2. + incarnation: the layers that its replayed sums lack updates of
 SEATED = "work/seated"  # digest.Seated
@@ -399,6 +400,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """What this round's close needs and cannot compute."""
     awaits: str = ""
     """Whose word this round's close needs and has not had."""
+    silent_holders: tuple[str, ...] = ()
+    """The key holders that it waits for and does not hear."""
     failing: tuple[str, ...] = ()
     """The jobs of its own that have lately failed, and were started again."""
     process: str = ""

@@ -16,6 +16,7 @@
 | replay | me; round; storage; the owner's last log | the owner's shares; deletes its logs |
 | plan | me | the reducers that the leader means to name |
 | terms | round; the name of the last terms | a masked round's terms, and their name |
+| dropped | round; that record | the makers' keys that holders had dropped when a masked round was sealed |
 | votes | round; the votes | the holders' votes for a masked round's plan |
 | close, reopen, seal | round; config; for a masked seal, roster and sequences | the round's phase |
 | final | round | the sealed round's exact counts and rules |
@@ -265,6 +266,11 @@ def noise(
     key, listed = records.NOISE + maker, records.ENVELOPES + records.OF_HOLDER + maker
     guards = unchanged(seen, records.ROUND, records.STORAGE, records.MEMBER + leader) | {key: 0}
     return Transaction("noise", guards, {key: record, listed: encode(blobs), records.DRAWN: encode(terms)})
+
+
+def dropped_keys(seen: Seen, signers: Sequence[tuple[str, int]]) -> Transaction:
+    guards = unchanged(seen, records.ROUND, records.DROPPED_KEYS)
+    return Transaction("dropped", guards, {records.DROPPED_KEYS: encode(signers)})
 
 
 def votes(seen: Seen, record: bytes) -> Transaction:

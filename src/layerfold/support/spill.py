@@ -1,12 +1,15 @@
 """Room for ciphertext that grows with a round's phones: spare memory while it lasts, and then files."""
 
+import contextlib
 import logging
 import mmap
 import os
 import tempfile
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+
+import numpy as np
 
 from layerfold.support import logs, pages
 
@@ -24,6 +27,8 @@ class _Room:
     def __init__(self) -> None:
         self.spare_bytes, self.folder = float("inf"), ""
         self.lock = threading.Lock()
+        self.doubts = 0
+        """While there are any, no file is used."""
         self.lent: dict[int, int] = {}
         """The size of each buffer in memory. One may go at any moment, also while the lock is held."""
 
@@ -35,10 +40,37 @@ def after(spare_bytes: float, folder: str | None) -> None:
     _room.spare_bytes, _room.folder = spare_bytes, folder or ""
 
 
+def distrust(why: str) -> None:
+    """Until the process ends. A bad disk costs memory, as a full one does."""
+    logs.event(logger, "spill_failed", logging.WARNING, why=why)
+    with _room.lock:
+        _room.doubts += 1
+
+
+@contextlib.contextmanager
+def avoided() -> Iterator[None]:
+    with _room.lock:
+        _room.doubts += 1
+    try:
+        yield
+    finally:
+        with _room.lock:
+            _room.doubts -= 1
+
+
+def steady(view: memoryview) -> memoryview:
+    """A file may give other bytes at each read. So what is checked, and then used, must be a copy."""
+    if not isinstance(view.obj, _File):
+        return view
+    np.copyto(np.asarray(copy := pages.recycled_buffer(len(view))), np.asarray(view))  # It frees the GIL.
+    return copy
+
+
 def buffer(size_bytes: int) -> memoryview:
     """A full disk costs memory, and no update."""
     with _room.lock:
-        if size_bytes < _LEAST_BYTES or sum(_room.lent.copy().values()) + size_bytes <= _room.spare_bytes:
+        fits = sum(_room.lent.copy().values()) + size_bytes <= _room.spare_bytes
+        if fits or size_bytes < _LEAST_BYTES or _room.doubts:
             return _in_memory(size_bytes)
     try:
         with tempfile.TemporaryFile(dir=_room.folder or None) as file:

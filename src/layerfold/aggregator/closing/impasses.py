@@ -1,6 +1,6 @@
-"""No other aggregator would do better with a lost blob, a step that cannot be computed, or a silent party.
+"""A lost blob, a step that cannot be computed, or a silent party is no reason for an aggregator to leave.
 
-So this one stays, and tells the operator.
+It stays, and tells the operator. Another that does hear that party takes the lead: `masking/relief.py`.
 """
 
 import asyncio

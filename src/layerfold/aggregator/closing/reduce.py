@@ -5,6 +5,7 @@ The first result to be recorded stands.
 """
 
 import asyncio
+import logging
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from functools import partial
 
@@ -26,8 +27,11 @@ from layerfold.protocol.messages import FileRef, LayerFiles
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
+from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
+
+logger = logging.getLogger(__name__)
 
 
 class Reducer:
@@ -156,18 +160,23 @@ class Reducer:
         self,
         index: int,
         owners: list[str],
-        salvaged: Iterable[Tagged],
+        salvaged: list[Tagged],
         counted: records.Count,
         blank: records.Reduced,
     ) -> Released:
-        found, total = await self._shares.total(index, owners)
-        for left in salvaged:
-            found += left.count
-            for part in left.parts:
-                await self._compute(total.add, part)
-        if found != counted:
-            why = miscount(f"the total of layer {index}", found, counted)
-            raise LostShare(str(why), set(self._shares.owners(index)))
+        """A sum that a server has spoiled is made again from storage. The scheme judges what still is."""
+        for source in self._shares.total, self._shares.rebuilt:
+            found, total = await source(index, owners)
+            for left in salvaged:
+                found += left.count
+                for part in left.parts:
+                    await self._compute(total.add, part)
+            if found != counted:
+                why = miscount(f"the total of layer {index}", found, counted)
+                raise LostShare(str(why), set(self._shares.owners(index)))
+            if await self._scheme.sift(index, total, self._compute):
+                break
+            logs.event(logger, "sum_differs", logging.WARNING, round=self.book.number, layer=index)
         return await self._scheme.release(self._final, index, total, counted, blank, self._compute)
 
     async def _step(

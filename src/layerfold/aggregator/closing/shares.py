@@ -29,7 +29,7 @@ from layerfold.errors import Lost, Unavailable
 from layerfold.learning.sums import SumPart
 from layerfold.protocol import records
 from layerfold.protocol.records import Count
-from layerfold.support import logs
+from layerfold.support import logs, spill
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo, spawn
 from layerfold.support.tasks import each
@@ -187,6 +187,37 @@ class Shares:
         await each(groups, add_group, len(groups))
         return sum(counts, Count()), total
 
+    async def rebuilt(self, layer: int, owners: Sequence[str]) -> tuple[Count, LayerTotal]:
+        """As `total`, but from nothing that an aggregator has kept, unless storage lacks it."""
+        count, total = Count(), self.book.scheme.new_total(layer)
+        self._fetched.clear()
+        self.has_replayed.set()
+        with spill.avoided():
+            for owner in owners:
+                holding = await holdings.read(self._tracker.ledger, self.book, owner)
+                share = holding.share(layer)
+                try:
+                    parts = await each(share.parts, self._open)
+                    sums, lost = await self._replayer.fold(self.book, holding, holding.logs, [layer])
+                    if share.count + sums.counts[layer] != holding.counted[layer]:
+                        raise lost[min(lost)] if lost else Lost(f"the share of {owner} lacks updates")
+                    parts += sums.freeze(layer).parts
+                except Lost as error:
+                    await self._require_unreplayed(holding)
+                    if not (
+                        (live := await self._live(owner, layer)) and live.count == holding.counted[layer]
+                    ):
+                        raise LostShare(str(error), {owner}, may_be_partial=True) from None
+                    parts = list(live.parts)
+                count += holding.counted[layer]
+                for part in parts:
+                    await self.compute(total.add, part)
+        return count, total
+
+    async def _require_unreplayed(self, holding: Holding) -> None:
+        if await holdings.read(self._tracker.ledger, self.book, holding.owner) != holding:
+            raise Unavailable("a replay replaced a share while it was being read")
+
     async def read_share(self, owner: str, layer: int, take: Callable[[Tagged], Awaitable[None]]) -> None:
         """Hand over one incarnation's share of a layer, in one piece or in several."""
         counted = self.counted[owner][layer]
@@ -200,8 +231,7 @@ class Shares:
         try:
             await self._from_storage(holding, layer, take)
         except Lost as error:
-            if await holdings.read(self._tracker.ledger, self.book, owner) != holding:
-                raise Unavailable("a replay replaced a share while it was being read") from None
+            await self._require_unreplayed(holding)
             raise LostShare(str(error), {owner}, may_be_partial=True) from None
 
     async def salvage(self, owner: str, layer: int) -> Salvaged | None:
@@ -223,8 +253,7 @@ class Shares:
         else:  # Logs that the lost sum had replaced may have been kept for other layers.
             owed = holding.logs.keys() - kept
             sums, lost = await self._replayer.fold(self.book, holding._replace(shares={}), owed, [layer])
-        if await holdings.read(self._tracker.ledger, self.book, owner) != holding:
-            raise Unavailable("a replay replaced a share while it was being read")
+        await self._require_unreplayed(holding)
         replayed, folded = sums.freeze(layer), owed - lost.keys()
         if not (is_exact(share.count, count(stored)) and is_exact(replayed.count, count(folded))):
             return None

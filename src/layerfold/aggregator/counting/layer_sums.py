@@ -131,7 +131,7 @@ class Sums:
         plain = {(layer, n): part for layer in layers for n, part in self.layers[layer].parts().items()}
 
         def seal(key: PartKey) -> SealedPart:
-            data, dtype, shift = plain[key]
+            data, dtype, shift = self._scheme.to_store(self.layers[key[0]], key[1], plain[key])
             is_squeezed = dtype == "<i4" and not self._scheme.hides_lengths
             data = squeezed(data) if is_squeezed else data
             self._seal.close(data, target := self._seal.room(recycled_buffer(sealed_bytes(len(data)))))

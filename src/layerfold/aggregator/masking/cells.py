@@ -1,18 +1,23 @@
 """Masked sums. A *cell* adds up some of one maker's phones on one layer, and a plan opens whole cells.
 
 A part is a run of records, each a cell's number and its count of phones, and then its codes. So storage,
-replays and peers need not know of cells.
+replays and peers need not know of cells. Records may lie in scratch files, so none is stored or opened
+without a look at its check.
 """
 
 import os
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from layerfold.aggregator.masking import checks
+from layerfold.aggregator.masking.checks import Held
+from layerfold.aggregator.masking.vouching import MOST_KEYS
+from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import SumPart
 from layerfold.masks import arithmetic, plan
@@ -30,22 +35,28 @@ class Dealer:
 
     def __init__(self, terms: Terms) -> None:
         self._terms, self._lock = terms, threading.Lock()
-        self._open: dict[tuple[str, int], tuple[int, int]] = {}
-        """By maker and layer: the cell, and its room."""
+        self._open: dict[tuple[str, int, int], tuple[int, int]] = {}
+        """By maker, layer and the place of the key that vouched: the cell, and its room."""
 
-    def cell(self, maker: str, layer: int) -> int:
+    def cell(self, maker: str, layer: int, key: int) -> int:
         with self._lock:
-            cell, room = self._open.get((maker, layer), (0, 0))
+            cell, room = self._open.get((maker, layer, key), (0, 0))
             if not room:  # Two that drew one number would be opened as one cell.
                 cell, room = int.from_bytes(os.urandom(4)), plan.cell_phones(self._terms, maker, layer)
                 makers = list(self._terms.makers)
-                cell = cell // 2 // len(makers) * len(makers) + makers.index(maker) + 1  # no other maker's
-            self._open[maker, layer] = cell, room - 1
+                stride = len(makers) * MOST_KEYS  # so that it is no other maker's, and no other key's
+                cell = cell // 2 // stride * stride + key * len(makers) + makers.index(maker) + 1
+            self._open[maker, layer, key] = cell, room - 1
         return cell
 
 
 def _label(record: memoryview) -> NDArray[np.uint64]:
     return np.frombuffer(record, "<u8", 2)
+
+
+def _spoiled() -> Unavailable:
+    spill.distrust(why := "a masked sum changed in this server's `scratch_dir` or memory")
+    return Unavailable(why)
 
 
 def merged(updates: Sequence[Scaled], bits: int) -> list[Scaled]:
@@ -55,7 +66,8 @@ def merged(updates: Sequence[Scaled], bits: int) -> list[Scaled]:
         cells[one.counted.cell].append(one)
     for own in cells.values():
         codes = _sum([one.values[0][0] for one in own], bits)
-        counted = replace(own[0].counted, weight=sum(one.counted.weight for one in own))
+        check = checks.added((one.counted.check for one in own), bits)
+        counted = replace(own[0].counted, weight=sum(one.counted.weight for one in own), check=check)
         found.append(Scaled(counted, [(codes, len(codes), 1.0)], sum(one.peak for one in own)))
     return found
 
@@ -63,7 +75,7 @@ def merged(updates: Sequence[Scaled], bits: int) -> list[Scaled]:
 def _sum(codes: Sequence[memoryview], bits: int, total: memoryview | None = None) -> memoryview:
     if total is None:
         if len(codes) == 1:
-            return codes[0]
+            return spill.steady(codes[0])
         total = pages.recycled_buffer(len(codes[0]))
     np.copyto(np.asarray(total), np.asarray(codes[0]))  # It frees the GIL.
     for other in codes[1:]:
@@ -108,15 +120,18 @@ class CellSums:
 
     def __init__(self, values: int, bits: int, makers: int) -> None:
         self._bits, self._makers = bits, makers
-        record_bytes = _LABEL_BYTES + arithmetic.code_bytes(values, bits)
+        self._record_bytes = record_bytes = _LABEL_BYTES + arithmetic.code_bytes(values, bits)
         self._newest = _Records(record_bytes, pages.recycled_buffer)
         self._older = _Records(record_bytes, spill.buffer)
         self._newest_cells: dict[int, int] = {}
+        self._held = defaultdict[int, Held](Held)
 
     def add(self, *updates: Scaled) -> None:
         for counted, values, phones in updates:
             record = self._record(counted.cell)
-            _label(record)[:] = counted.cell, _label(record).item(1) + phones
+            added = Held(phones, counted.check or checks.of(values[0][0], self._bits))
+            self._held[counted.cell] = held = checks.together([self._held[counted.cell], added], self._bits)
+            _label(record)[:] = counted.cell, held.phones
             arithmetic.fold(record[_LABEL_BYTES:], values[0][0], self._bits)
 
     def _record(self, cell: int) -> memoryview:
@@ -142,6 +157,17 @@ class CellSums:
         both = enumerate((self._newest, self._older))
         return {2 * number + odd: part for odd, own in both for number, part in own.changed().items()}
 
+    def checked(self, number: int, part: SumPart) -> SumPart:
+        """One of `parts`, as it may be stored."""
+        records, data = self._older if number % 2 else self._newest, spill.steady(part.data)
+        due = {cell: self._held[cell] for cell, (its, _) in records.by_cell.items() if its == number // 2}
+        for at in range(0, len(data), self._record_bytes):
+            cell, phones = _label(record := data[at : at + self._record_bytes]).tolist()
+            held = due.pop(cell, None)
+            if not (held and held.phones == phones and held.is_met_by([record[_LABEL_BYTES:]], self._bits)):
+                raise _spoiled()
+        return part._replace(data=data)
+
 
 class CellTotals:
     """It keeps the parts that it is given. Few cells come twice, so there is seldom anything to add."""
@@ -149,12 +175,23 @@ class CellTotals:
     def __init__(self, values: int, bits: int) -> None:
         self._bits, self._record_bytes = bits, _LABEL_BYTES + arithmetic.code_bytes(values, bits)
         self._codes, self._phones = defaultdict[int, list[memoryview]](list), Counter[int]()
+        self._due: Mapping[int, Held] = {}
 
     def add(self, part: SumPart) -> None:
         for at in range(0, len(part.data), self._record_bytes):
             cell, phones = _label(record := part.data[at : at + self._record_bytes]).tolist()
             self._codes[cell].append(record[_LABEL_BYTES:])
             self._phones[cell] += phones
+
+    def sift(self, due: Mapping[int, Held]) -> bool:
+        """Keeps only the cells that hold what their receipts say. Returns whether all do."""
+        self._due = {
+            cell: held
+            for cell, held in due.items()
+            if held.phones == self._phones[cell] and held.is_met_by(self._codes[cell], self._bits)
+        }
+        self._phones = Counter({cell: held.phones for cell, held in self._due.items()})
+        return len(self._due) == len(due)
 
     def phones(self, cells: Iterable[int]) -> int:
         return sum(self._phones[cell] for cell in cells)
@@ -165,9 +202,14 @@ class CellTotals:
         for cell, codes in self._codes.items():
             record, rest = rest[: self._record_bytes], rest[self._record_bytes :]
             record[:_LABEL_BYTES] = bytes(_LABEL_BYTES)
-            _label(record)[:] = cell, self._phones[cell]
+            _label(record)[:] = cell, self._phones[cell] % 2**64  # A spoiled label may say anything.
             _sum(codes, self._bits, record[_LABEL_BYTES:])
         return [SumPart(joined, "cells", 0)] if joined else []
 
     def codes(self, cells: Iterable[int]) -> Bytes:
-        return _sum([codes for cell in cells for codes in self._codes[cell]], self._bits)
+        cells = list(cells)
+        total = _sum([codes for cell in cells for codes in self._codes[cell]], self._bits)
+        held = checks.together((self._due.get(cell, Held(0, b"")) for cell in cells), self._bits)
+        if not held.is_met_by([total], self._bits):  # since it was sifted
+            raise _spoiled()
+        return total

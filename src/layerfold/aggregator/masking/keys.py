@@ -12,17 +12,20 @@ import msgspec
 
 from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.counting import envelopes
+from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.roster import Roster
+from layerfold.aggregator.masking.vouching import Signer, Signers
+from layerfold.aggregator.state.scheme import Compute
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
-from layerfold.holder.client import Holders, SecondPlan, Unseated
+from layerfold.holder.client import Holders, SecondPlan, Unseated, listed
 from layerfold.masks.committee import Vote
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.terms import Round
 from layerfold.protocol import records
 from layerfold.protocol.names import Bytes
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
 
@@ -47,13 +50,39 @@ class Keys:
 
         self._envelopes = Memo(read, 1 + _KEPT_ENVELOPES * len(roster.commits) // max(1, len(roster.places)))
 
-    async def certify(self, view: View) -> None:
-        """The votes are stored, since with them any majority of the holders can finish the round."""
-        if not any(map(self.plan.rolls, self.plan.buckets)):
-            return
-        seen = await self._ledger.read(records.ROUND, records.VOTES)
+    async def sift(self, layer: int, total: CellTotals, compute: Compute) -> bool:
+        return await compute(lambda: total.sift(self._roster.held.get(layer, {})))
+
+    async def _read(self, view: View, key: str) -> Snapshot:
+        seen = await self._ledger.read(records.ROUND, key)
         if seen.revision_of(records.ROUND) != view.revision_of(records.ROUND):
             raise Unavailable(f"round {view.round.number} is published")
+        return seen
+
+    async def _dropped(self, view: View, signers: Signers) -> list[Signer]:
+        """The first aggregator's finding is stored, since there may be only one plan."""
+        seen, round = await self._read(view, records.DROPPED_KEYS), self._round
+        if records.DROPPED_KEYS not in seen.entries:
+            greetings = await self._holders.greetings(round.terms.cluster)
+            greetings = {name: one for name, one in greetings.items() if name in round.positions}
+            dropped, is_in_doubt = signers.judge(self._roster.mixed, greetings, round.thresholds)
+            silent = round.positions.keys() - greetings.keys()
+            if is_in_doubt and not (view.is_ended and silent.isdisjoint(view.config.holders)):
+                awaited = listed(silent, self._holders.troubles)
+                raise Awaiting(f"too few key holders have said that they list the makers' keys. {awaited}")
+            await self._ledger.write(transactions.dropped_keys(seen, dropped))
+            seen = await self._read(view, records.DROPPED_KEYS)
+        if (stored := seen.decoded(records.DROPPED_KEYS, list[Signer])) is None:
+            raise Unavailable("the ledger did not take the list of dropped keys")
+        return stored
+
+    async def certify(self, view: View, signers: Signers, compute: Compute) -> None:
+        """The votes are stored, since with them any majority of the holders can finish the round."""
+        if not any(map(self._roster.plan.rolls, self.plan.buckets)):
+            return
+        if self._roster.mixed and (dropped := await self._dropped(view, signers)):
+            self.plan = await compute(lambda: self._roster.without(dropped))
+        seen = await self._read(view, records.VOTES)
         if not (votes := seen.decoded(records.VOTES, list[Vote])):
             try:
                 votes = await self._holders.certify(self._round, self.plan.digest, _TRY_S)

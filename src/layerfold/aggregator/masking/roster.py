@@ -1,19 +1,21 @@
-"""A sealed round's plan, and where its envelopes lie. Both follow from its commits alone."""
+"""A sealed round's plan, what each cell must hold, and where its envelopes lie, from its commits alone."""
 
 import itertools
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from layerfold.aggregator.masking import checks
+from layerfold.aggregator.masking.vouching import MOST_KEYS, Signer
 from layerfold.aggregator.state.commits import Commit
 from layerfold.masks.envelope import MARK_BYTES, Head
-from layerfold.masks.plan import Cell, Member, Plan
+from layerfold.masks.plan import SET_ASIDE, Cell, Member, Plan
 from layerfold.masks.terms import COMPARED_WORDS, Round
 from layerfold.protocol import records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.receipt_table import Table
 
-_STRIDE = MARK_BYTES + 1
+_STRIDE, _SLOT_BITS = MARK_BYTES + 1, 4
 
 
 class Roster(NamedTuple):
@@ -22,11 +24,17 @@ class Roster(NamedTuple):
     """Each one's owner and number, as they end the key of its envelopes."""
     places: dict[bytes, tuple[int, int]]
     """By mark: the commit's place in that list, and the row."""
+    held: dict[int, dict[int, checks.Held]]
+    """By layer and cell."""
+    mixed: set[Signer]
+    """The keys that vouched, of each maker that had several."""
+    without: Callable[[Collection[Signer]], Plan]
+    """The plan if holders have dropped some of those."""
 
 
-def mark_of(head: Head) -> bytes:
-    """For a receipt: the envelope's mark, and a bit for each slot of scores that it has."""
-    return head.mark + bytes([sum(1 << ~slot for slot in head.slots if slot < 0)])
+def mark_of(head: Head, key: int) -> bytes:
+    """For a receipt: the envelope's mark, a bit for each slot of scores that it has, and its key's place."""
+    return head.mark + bytes([sum(1 << ~slot for slot in head.slots if slot < 0) | key << _SLOT_BITS])
 
 
 def members(table: Table) -> Iterator[tuple[tuple[int, str, int], Member]]:
@@ -49,17 +57,55 @@ def _mark(table: Table, row: int) -> bytes:
 
 
 def has_scores(receipt: Receipt) -> bool:
-    return bool(receipt.mark[MARK_BYTES])
+    return bool(receipt.mark[MARK_BYTES] % (1 << _SLOT_BITS))
+
+
+def _held(commits: Sequence[Commit], bits: int) -> dict[int, dict[int, checks.Held]]:
+    found, held = defaultdict[tuple[int, int], list[bytes]](list), dict[int, dict[int, checks.Held]]()
+    for table in (commit.table for commit in commits):
+        for at, key in enumerate(zip(table.cells["layer"].tolist(), table.sums.tolist(), strict=True)):
+            found[key].append(table.checks[at * checks.BYTES : (at + 1) * checks.BYTES])
+    for (layer, cell), own in found.items():
+        held.setdefault(layer, {})[cell] = checks.Held(len(own), checks.added(own, bits))
+    return held
+
+
+def _sided(round: Round, cells: Sequence[Cell], dropped: Collection[Signer]) -> Iterator[Cell]:
+    """Each comes with its key's place for a side. Keys stay apart where that leaves none too few phones."""
+    phones = defaultdict[tuple[int, str], Counter[int]](Counter)
+    for cell in cells:
+        if (cell.maker, cell.side) not in dropped:
+            phones[cell.slot, cell.maker][cell.side] += len(cell.members)
+    for cell in cells:
+        has_one_bucket = cell.slot < 0 or round.terms.budget
+        if (cell.maker, cell.side) in dropped:
+            yield cell._replace(side=SET_ASIDE)
+        elif has_one_bucket or min(phones[cell.slot, cell.maker].values()) < round.terms.least_phones:
+            yield cell._replace(side=0)
+        else:
+            yield cell
 
 
 def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}) -> Roster:
     """`noises` has the mark of each maker's, under a budget."""
-    cells, places = defaultdict[tuple[int, str, int], list[Member]](list), dict[bytes, tuple[int, int]]()
-    for place, commit in enumerate(commits):
-        places |= {_mark(commit.table, row): (place, row) for row in range(len(commit.table))}
-        for key, member in members(commit.table):
-            cells[key].append(member)
+    cells = defaultdict[tuple[tuple[int, str, int], int], list[Member]](list)
+    places = dict[bytes, tuple[int, int]]()
+    for place, (_, _, table) in enumerate(commits):
+        places |= {_mark(table, row): (place, row) for row in range(len(table))}
+        flags = table.marks[MARK_BYTES::_STRIDE]
+        for cell, member in members(table):
+            cells[cell, (flags[places[member.mark][1]] >> _SLOT_BITS) % MOST_KEYS].append(member)
     places |= {mark: (place, 0) for place, mark in enumerate(noises.values(), len(commits))}
-    listed = (Cell(slot, maker, str(cell), own) for (slot, maker, cell), own in cells.items())
+    listed = [
+        Cell(slot, maker, str(cell or key), own, key) for ((slot, maker, cell), key), own in cells.items()
+    ]
+
+    def without(dropped: Collection[Signer]) -> Plan:
+        return Plan(round, _sided(round, listed, dropped), noises)
+
+    signers = {(cell.maker, cell.side) for cell in listed}
+    counts = Counter(maker for maker, _ in signers)
+    mixed = {signer for signer in signers if counts[signer[0]] > 1}
     keys = [f"{commit.owner}/{commit.sequence}" for commit in commits]
-    return Roster(Plan(round, listed, noises), keys + [records.OF_HOLDER + maker for maker in noises], places)
+    keys += [records.OF_HOLDER + maker for maker in noises]
+    return Roster(without(()), keys, places, _held(commits, round.terms.bits), mixed, without)

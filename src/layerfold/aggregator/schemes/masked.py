@@ -9,13 +9,14 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
 from layerfold.aggregator.closing.failures import unless_passed
-from layerfold.aggregator.masking import cells, drawing, lessons, roster, unmasking
+from layerfold.aggregator.masking import cells, checks, drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.quorum import Quorums
+from layerfold.aggregator.masking.vouching import Signers
 from layerfold.aggregator.state.commits import Commit
 from layerfold.aggregator.state.digest import Final
-from layerfold.aggregator.state.scheme import Compute, Guest, Released, Scheme, Sealed, Start
+from layerfold.aggregator.state.scheme import Compute, Guest, LayerSum, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
 from layerfold.holder.client import Holders
@@ -24,6 +25,7 @@ from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
+from layerfold.learning.sums import SumPart
 from layerfold.masks import arithmetic, body, opening, scales, terms
 from layerfold.masks.committee import Offer
 from layerfold.masks.figures import Scores
@@ -39,6 +41,7 @@ from layerfold.protocol.tokens import Caller
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.support.clock import now_s
 from layerfold.support.tasks import each
 
 
@@ -48,7 +51,7 @@ class _Terms:
     def __init__(self, drawn: drawing.Drawn) -> None:
         self.round, self.maker_keys = terms.Round(drawn.terms), drawn.maker_keys
         self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
-        self.dealer = Dealer(self.round.terms)
+        self.dealer, self.signers = Dealer(self.round.terms), Signers(drawn.maker_keys)
 
 
 class Services(NamedTuple):
@@ -120,6 +123,8 @@ class MaskedScheme(Scheme[CellTotals]):
             self._services.holders.flush()
         self._view = view
         self._services.holders.seat(view.config.holders)
+        if self._drawn:
+            self._drawn.signers.follow(view.config.makers, now_s())
         if (drawn := self._drawn) and self._judged != (now := (drawn, view.revision_of(records.CONFIG))):
             self._judged, offers = now, drawn.round.terms.holders
             self.is_outdated = drawing.is_outdated(offers, drawn.maker_keys, view.config)
@@ -154,13 +159,16 @@ class MaskedScheme(Scheme[CellTotals]):
         weights = {
             layer: drawn.round.weight(maker, layer, head.device_class, head.examples) for layer in codes
         }
+        key, bits = drawn.signers.place(maker, head.key_id), drawn.round.terms.bits
         counted = tuple(
-            CountedLayer(layer, 0.0, weight, 0.0, 0, cell=drawn.dealer.cell(maker, layer))
-            for layer, weight in weights.items()
+            CountedLayer(
+                at, 0.0, weight, 0.0, 0, 0, drawn.dealer.cell(maker, at, key), checks.of(codes[at], bits)
+            )
+            for at, weight in weights.items()
         )
         receipt = Receipt(self.number, maker, ticket.phone, digest, head.examples, profile, counted)
         layers = [Scaled(one, [(codes[one.layer], len(codes[one.layer]), 1.0)], 1) for one in counted]
-        return replace(receipt, envelope=bytes(envelope), mark=roster.mark_of(head)), layers
+        return replace(receipt, envelope=bytes(envelope), mark=roster.mark_of(head, key)), layers
 
     def new_sum(self, layer: int) -> CellSums:
         makers = len(self._terms.round.terms.makers)
@@ -177,6 +185,13 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def new_total(self, layer: int) -> CellTotals:
         return CellTotals(self.base.layout.layers[layer].size, self._masks.bits)
+
+    def to_store(self, running: LayerSum, number: int, part: SumPart) -> SumPart:
+        assert isinstance(running, CellSums)
+        return running.checked(number, part)
+
+    async def sift(self, layer: int, total: CellTotals, compute: Compute) -> bool:
+        return not (keys := self._keys_to_open()) or await keys.sift(layer, total, compute)
 
     def sum_bytes(self, layer: int) -> int:
         return self._makers * arithmetic.code_bytes(self.base.layout.layers[layer].size, self._masks.bits)
@@ -200,7 +215,7 @@ class MaskedScheme(Scheme[CellTotals]):
             listed = await compute(lambda: self._roster(sealed.receipts.commits))
             self._keys = Keys(round, listed, *self._services)
         if keys := self._keys_to_open():
-            await keys.certify(sealed.view)
+            await keys.certify(sealed.view, self._terms.signers, compute)
         return Final(self.number, sealed.counts, [], "")
 
     def _roster(self, commits: Sequence[Commit]) -> roster.Roster:

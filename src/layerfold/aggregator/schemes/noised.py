@@ -99,6 +99,9 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         if self._drawn and view.has_terms and not view.is_ended:
             self._noises.gather(view, self._drawn.round)
 
+    def awaits(self, holder: str) -> bool:
+        return bool(self._drawn and holder in self._drawn.maker_keys and holder not in self._noises.stored)
+
     def end(self, leads: bool) -> None:
         self._noises.end()
         super().end(leads)

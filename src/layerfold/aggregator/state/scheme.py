@@ -159,6 +159,10 @@ class Scheme(ABC, Generic[TotalT]):
     def lead(self, view: View) -> None:
         """The leader's work while the round is open, at each of its steps. It must not wait."""
 
+    def awaits(self, holder: str) -> bool:
+        """Whether `lead` still needs that key holder's answer."""
+        return False
+
     def warnings(self) -> list[str]:
         """For `status`."""
         return []
@@ -214,6 +218,14 @@ class Scheme(ABC, Generic[TotalT]):
 
     @abstractmethod
     def new_total(self, layer: int) -> TotalT: ...
+
+    def to_store(self, running: LayerSum, number: int, part: SumPart) -> SumPart:
+        """On a thread. It raises `Unavailable` rather than let a spoiled part take the place of logs."""
+        return part
+
+    async def sift(self, layer: int, total: TotalT, compute: Compute) -> bool:
+        """Takes out whatever is not what the receipts say, and returns whether all was."""
+        return True
 
     def can_merge(self, updates: Sequence[Scaled]) -> bool:
         """Whether some of one layer's updates add up to one that is no larger, and so make a shorter log."""
