@@ -143,3 +143,45 @@ async def test_the_cdn_passes_only_files_and_outlives_the_aggregators(cluster, t
                     path.unlink()
         status, whole = await get(path := f"/v1/files/{invitation.base.manifest}.float32")
         assert status == 200 and await get(path, Range="bytes=5-") == (206, whole[5:])
+
+
+async def test_every_phone_is_answered_while_an_aggregator_is_frozen(cluster, tmp_path):
+    async with balancing(cluster, tmp_path) as (port, ca):
+        cluster.aggregators[1].pause()
+
+        async def is_answered(name):
+            """Within the least time that a phone waits."""
+            headers, trust = {"Authorization": f"Bearer {name}"}, ssl.create_default_context(cafile=ca)
+            with contextlib.suppress(TimeoutError, aiohttp.ClientConnectorError):
+                async with (
+                    asyncio.timeout(4),
+                    aiohttp.ClientSession(headers=headers) as session,
+                    session.get(f"https://127.0.0.1:{port}/healthz", ssl=trust) as answer,
+                ):
+                    return answer.status == 200
+
+        left = set(range(16))
+        for _ in range(12):  # They end before nginx's default patience would.
+            answers = await asyncio.gather(*map(is_answered, left))
+            left = {name for name, answer in zip(left, answers, strict=True) if not answer}
+        cluster.aggregators[1].resume()
+        assert not left
+
+
+async def test_refusals_do_not_make_the_cdn_set_the_aggregators_aside(cluster, tmp_path):
+    settings = CDN.read_text().replace("/var/cache/layerfold", "cache")
+    async with (
+        balancing(cluster, tmp_path, settings=settings) as (port, ca),
+        aiohttp.ClientSession() as session,
+    ):
+        await asyncio.gather(*(node.kill() for node in cluster.storage))
+        url, statuses = f"https://127.0.0.1:{port}/v1/files/v0-weights.{'0' * 64}", []
+
+        async def has_heard_three_refusals():
+            with contextlib.suppress(aiohttp.ClientConnectorError):
+                async with session.get(url, ssl=ssl.create_default_context(cafile=ca)) as answer:
+                    statuses.append(answer.status)
+            return statuses.count(503) == 3
+
+        await until(has_heard_three_refusals)
+        assert 502 not in statuses
