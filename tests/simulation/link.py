@@ -174,7 +174,7 @@ class Link:
 
         return await self._call("held", listed, short, writes=False)
 
-    async def get(self, name):
+    async def get(self, name, may_not_exist=False):
         data = await self._call("get", name, lambda: self._storage.find(name), writes=False)
         if data is None:
             raise (Lost if all(node.up for node in self._storage.nodes) else Missing)(

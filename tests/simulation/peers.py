@@ -27,7 +27,7 @@ class PeerLink(Link):
                 self.receivers[trap] = other
         return await self._call(label, asks, effect, writes=False)
 
-    async def get(self, name):
+    async def get(self, name, may_not_exist=False):
         self.logs_read += [name] * name.startswith("log-")
         return await super().get(name)
 

@@ -1,5 +1,6 @@
 """Which files an aggregator sends when its memory for them is short."""
 
+import asyncio
 import gc
 import weakref
 
@@ -7,6 +8,7 @@ import pytest
 
 from layerfold.aggregator import memory
 from layerfold.aggregator.http import file_cache
+from layerfold.errors import Missing
 from layerfold.protocol import records
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.shipping import EVERYONE, Shipping
@@ -80,5 +82,28 @@ def test_the_rounds_own_files_are_sent_while_a_release_holds_all_the_room():
         assert await cache.get(latest) and await cache.get(f"{latest}.int6")
         del downloading
         assert await cache.get(files[4].name)
+
+    simulate(main)
+
+
+def test_slow_searches_for_missing_files_delay_no_current_file_and_leave_no_queue(monkeypatch):
+    async def main(world):
+        cache, files = await six_versions(world)
+        missing, link = [f"v0-weights.{number:064x}" for number in range(2000)], world.servers[0].link
+
+        async def get(name, usual=link.get, **options):
+            if name not in missing:
+                return await usual(name, **options)
+            await asyncio.sleep(15)
+            raise Missing(name)
+
+        monkeypatch.setattr(link, "get", get)
+        asking = asyncio.gather(*map(cache.get, missing), return_exceptions=True)
+        await asyncio.sleep(0.5)
+        async with asyncio.timeout(1):
+            for name in files[1].name, f"{world.history.refs[5].manifest}.int6":
+                assert await cache.get(name)
+        async with asyncio.timeout(16):
+            assert {error.reason.value for error in await asking} == {"not_found", "overloaded"}
 
     simulate(main)

@@ -105,6 +105,16 @@ async def test_blobs_outlive_a_minority_and_never_come_back_wrong(tmp_path, monk
         assert not isinstance(doubt.value, Missing)
 
 
+async def test_a_name_that_may_not_exist_waits_for_no_frozen_node(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        await rig.blobs.put(blobs := sums(10, 2 * disk.CHUNK_BYTES), await rig.storage())
+        rig.nodes[0].signal(signal.SIGSTOP)
+        assert {name: await rig.blobs.get(name, may_not_exist=True) for name in blobs} == blobs
+        with pytest.raises(Missing) as missing:
+            await rig.blobs.get(a_sum(b"never stored"), may_not_exist=True)
+        assert rig.nodes[0].url + ":" not in str(missing.value)  # It names every node that it saw time out.
+
+
 async def test_with_mutual_tls_every_port_wants_a_certificate(tmp_path):
     identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
     async with Rig(tmp_path, 3, identity) as rig:

@@ -102,8 +102,11 @@ class Blobs(Protocol):
     async def short_of_copies(self, names: Collection[str], storage: StorageMap, /) -> list[str]:
         """Those that are not durable now. A node counts only what it wrote or checked since it started."""
 
-    async def get(self, name: str) -> Bytes:
-        """Return the bytes, checked against the name, from whichever nodes have them. May raise `Missing`."""
+    async def get(self, name: str, *, may_not_exist: bool = False) -> Bytes:
+        """Return the bytes, checked against the name, from whichever nodes have them. May raise `Missing`.
+
+        For a name that `may_not_exist`, no late node is awaited once a majority surely has nothing of it.
+        """
 
     async def delete(self, names: Collection[str], /) -> None:
         """Delete from the nodes that answer. Never fails: the others sweep for themselves."""

@@ -97,8 +97,8 @@ class ScopedBlobs:
         short = await self._blobs.short_of_copies(self._stored(own), storage)
         return sorted(names.within(self._scope, short))
 
-    async def get(self, name: str) -> names.Bytes:
-        return await self._blobs.get(names.scoped(name, self._scope))
+    async def get(self, name: str, *, may_not_exist: bool = False) -> names.Bytes:
+        return await self._blobs.get(names.scoped(name, self._scope), may_not_exist=may_not_exist)
 
     async def delete(self, own: Collection[str]) -> None:
         await self._blobs.delete(self._stored(own))

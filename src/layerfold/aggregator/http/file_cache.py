@@ -1,10 +1,11 @@
 """Keeps in memory the version files that phones are asking for."""
 
 import asyncio
+import contextlib
 import math
 import weakref
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import AsyncIterator, Container
 from typing import NamedTuple
 
 from layerfold.aggregator import memory
@@ -19,7 +20,8 @@ from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
 
 _FETCHES_AT_ONCE = 4
-_MAX_FETCHING = 1024
+_MOST_WAITING, _LONGEST_WAIT_S = 256, 2.0
+"""For a turn, of files that no current version has. Anyone can make up such names."""
 _MOST_OLDER = 64
 """Files, however small. Every fetch looks through those that are kept."""
 KEPT_S = 120.0
@@ -76,8 +78,8 @@ class FileCache:
         self._alive = weakref.WeakValueDictionary[str, File]()
         self._recent: OrderedDict[str, tuple[list[File], float]] = OrderedDict()
         self._gather, self._fetch = Memo(self._gather_once, 0), Memo(self._fetch_once, 0)
-        self._turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
-        self._fetching = 0
+        self._current_turns, self._other_turns = (asyncio.Semaphore(_FETCHES_AT_ONCE) for _ in range(2))
+        self._others_waiting = 0
         self._listed: dict[str, dict[str, int]] = {}
         """A bundled manifest -> its files. It is read only once a file of another version is wanted."""
         self._coming: dict[str, list[str]] = {}
@@ -153,12 +155,35 @@ class FileCache:
                     files = {}
                 self._listed[name] = files
 
-    async def _gather_once(self, name: str) -> list[File]:
-        if self._fetching >= _MAX_FETCHING:
-            raise Refusal(Reason.OVERLOADED, "too many files are being fetched")
-        self._fetching, has_model = self._fetching + 1, self._tracker.state is not None
+    @contextlib.asynccontextmanager
+    async def _turn(self, name: str) -> AsyncIterator[None]:
+        """The current versions' files never wait behind others."""
+        bundle = names.parse_bundle(name)
+        if "-manifest." not in name and name not in self._current():
+            await self._list_the_bundled()
+        if bundle or name in self._current():
+            await (turns := self._current_turns).acquire()
+        else:
+            await self._wait_briefly(turns := self._other_turns)
         try:
-            async with self._turns:
+            yield
+        finally:
+            turns.release()
+
+    async def _wait_briefly(self, turns: asyncio.Semaphore) -> None:
+        self._others_waiting += 1
+        try:
+            async with asyncio.timeout(_LONGEST_WAIT_S if self._others_waiting <= _MOST_WAITING else 0):
+                await turns.acquire()
+        except TimeoutError:
+            raise Refusal(Reason.OVERLOADED, "too many files are being fetched") from None
+        finally:
+            self._others_waiting -= 1
+
+    async def _gather_once(self, name: str) -> list[File]:
+        has_model = self._tracker.state is not None
+        try:
+            async with self._turn(name):
                 parts = [name]
                 if bundle := names.parse_bundle(name):
                     manifest = decode_manifest((await self._fetch(bundle.manifest)).data)
@@ -175,7 +200,6 @@ class FileCache:
                 ) from None
             raise not_found() from None
         finally:
-            self._fetching -= 1
             self._coming.pop(name, None)
         self._keep(name, files)  # for those who were told to ask again meanwhile
         return files
@@ -205,4 +229,4 @@ class FileCache:
     async def _read(self, name: str) -> names.Bytes:
         if "-terms." in name:
             return (await self._tracker.fresh_soon()).book.scheme.public_file(name)
-        return await self._tracker.blobs.get(name)
+        return await self._tracker.blobs.get(name, may_not_exist=not self._is_current(name, self._current()))

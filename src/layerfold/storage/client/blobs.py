@@ -70,7 +70,12 @@ class BlobClient:
         return census
 
     async def get(
-        self, name: str, likely_at: str | None = None, retired: Collection[str] = ()
+        self,
+        name: str,
+        likely_at: str | None = None,
+        retired: Collection[str] = (),
+        *,
+        may_not_exist: bool = False,
     ) -> names.Bytes:
         """`likely_at` is the URL of a node that may well have it whole. The `retired` are asked too."""
         if names.parse_stored(name) is None:
@@ -80,7 +85,9 @@ class BlobClient:
         sources, are_all = list(map(self._peers.at, self._peers.urls)), bool(self._peers.nodes)
         also = list(map(self._peers.at, retired))
         gather = Gather(name, sources, are_all, lambda peer: self._tell(peer, messages.CHECK, [name]), also)
-        return await gather.run(next((peer for peer in sources if peer.url == likely_at), None))
+        return await gather.run(
+            next((peer for peer in sources if peer.url == likely_at), None), may_not_exist
+        )
 
     async def get_small(self, wanted: list[str]) -> dict[str, bytes]:
         """Those of the small ones that one node has. A request for each would cost more than its bytes."""

@@ -52,12 +52,12 @@ class Gather:
         """Enough pieces came, and did not give the blob. Another cut of it, or a whole copy, still may."""
         self._news = asyncio.Event()
 
-    async def run(self, first: Peer | None = None) -> names.Bytes:
+    async def run(self, first: Peer | None = None, may_not_exist: bool = False) -> names.Bytes:
         try:
             if first and not first.avoided:
                 self._untried.remove(first)
                 self._read(first, may_be_whole=True)
-            while self._ask():
+            while self._ask() and not (may_not_exist and self._is_unheard_of()):
                 await wait_for_event(self._news, LOOK_EVERY_S)
                 self._news.clear()
                 done = [task for task in self._reads if task.done()]
@@ -134,5 +134,15 @@ class Gather:
         """By the rule, any majority of nodes that have caught up can give a blob that was ever durable."""
         if self._are_all and self._answered.issuperset(self._sources):
             return Stranded if self._retired - self._answered else Lost
-        is_sure = len(self._sure - self._retired) >= messages.majority(len(self._sources))
-        return Missing if is_sure else Unavailable
+        return Missing if self._is_majority_sure() else Unavailable
+
+    def _is_majority_sure(self) -> bool:
+        return len(self._sure - self._retired) >= messages.majority(len(self._sources))
+
+    def _is_unheard_of(self) -> bool:
+        """By every node but those that are late, which could at most turn `Missing` into `Lost`."""
+        is_awaited = any(
+            read.listed or not (read.transfer.late or read.transfer.peer.avoided)
+            for read in self._reads.values()
+        )
+        return self._are_all and self._is_majority_sure() and not (is_awaited or self._found or self._untried)
