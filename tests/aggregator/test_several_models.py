@@ -249,3 +249,14 @@ async def test_a_token_for_a_model_that_the_server_has_yet_to_hear_of_is_not_for
         )
         answers = await asyncio.gather(*(fleet.first.check_in(token, at, models=offered) for at in (0, 1)))
         assert not any(answer.json.get("final") for answer in answers)
+
+
+async def test_a_model_whose_turn_came_to_nothing_lets_the_phone_go_to_another(fleet):
+    failing = await fleet.add("failing", settings=replace(fleet.settings, phone_s=0))
+    await failing.invitation(token := failing.token("p"))
+
+    async def is_let_go():
+        return await fleet.invited_to(token, "failing", "default") == "default"
+
+    await until(is_let_go)
+    assert await fleet.invited_to(token, "failing") == "failing"

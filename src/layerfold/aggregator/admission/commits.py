@@ -26,6 +26,8 @@ _OF_INTERVAL = 0.6
 _BURST_S, _LEAST_PER_S = 0.5, 0.1
 _LINE_S = 10.0
 """For so long after a refusal, phones are taken to be waiting outside."""
+_DOUBLING_S, _MOST_DOUBLINGS = 4.0, 16
+"""A ration that has brought no commit for `_LINE_S` doubles this often. Only a commit corrects it."""
 
 
 class Commits:
@@ -36,6 +38,7 @@ class Commits:
         self.others_s = math.inf
         """What the other servers' commits take."""
         self._credit, self._credited_s, self._kept_out_s = 0.0, 0.0, -math.inf
+        self._line_began_s = -math.inf
 
     @property
     def usual_s(self) -> float:
@@ -77,8 +80,13 @@ class Commits:
         began_s = last.ended_s + max(0.0, self._interval_s - last.seconds)
         return max(min(self._longest_wait_s(now_s), now_s - began_s), last.seconds * (last.ended_s > since_s))
 
-    def admits(self, seniority: float, now_s: float) -> bool:
-        """A phone may run ahead of the rate by `seniority` bursts, so the first in line gets in first."""
+    def admits(self, seniority: float, now_s: float, has_paid: bool = False) -> bool:
+        """A phone may run ahead of the rate by `seniority` bursts, so the first in line gets in first.
+
+        It adds to one commit however often it begins. So one that `has_paid` takes no more of the ration.
+        """
+        if now_s >= self._kept_out_s + _LINE_S:
+            self._line_began_s = now_s
         last_s, fixed_s, promising = self.speed.last.seconds, self.speed.fixed_s, self.promising
         aim_s = self._unless_others_are_quick(fixed_s + max(_RATION_S, fixed_s / 2))
         aim_s = max(aim_s, _OF_INTERVAL * self._interval_s)
@@ -88,11 +96,17 @@ class Commits:
         # A line must not come in all at once, even when its cause has gone.
         is_rationed = is_slow or (last_s and now_s < self._kept_out_s + _LINE_S)
         if has_stalled or (
-            is_rationed and not self._takes_credit(self._per_s(aim_s, now_s), seniority, now_s)
+            is_rationed
+            and not has_paid
+            and not self._takes_credit(self._per_s(aim_s, now_s) * self._doubt(now_s), seniority, now_s)
         ):
             self._kept_out_s = now_s
             return False
         return True
+
+    def _doubt(self, now_s: float) -> float:
+        idle_s = 0.0 if self.waiting else now_s - max(self.speed.last.ended_s, self._line_began_s)
+        return float(2 ** min(_MOST_DOUBLINGS, max(0.0, idle_s - _LINE_S) / _DOUBLING_S))
 
     def _per_s(self, aim_s: float, now_s: float) -> float:
         if self.promising:

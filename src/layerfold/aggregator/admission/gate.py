@@ -65,8 +65,9 @@ class Need(NamedTuple):
     """How much a model needs one phone. Of the models that it offers, the one with the greatest answers."""
 
     has_place: bool = False
-    has_invited: bool = False
-    """Already, so that asking again leads to the same model."""
+    claim: int = 0
+    """1 for `phone_s` after it has invited the phone, so that asking again leads to the same model. Then -1:
+    that turn came to nothing, and a model whose turns all fail must not collect the fleet."""
     is_willing: bool = False
     """To say when it should come back."""
     chance: float = 0.0
@@ -141,10 +142,12 @@ class Admission:
 
     def need(self, view: View, book: Book, applicant: Applicant, now_s: float) -> Need:
         reason, recall = self.refusal(view, book, applicant, now_s), self._returns.recall
-        assert self._round
+        claim = 0
+        if not reason and (invited_s := self.invited_s(applicant.phone)) is not None:
+            claim = 1 if book.elapsed_s(now_s) < invited_s + max(book.settings.phone_s, _OFFER_S) else -1
         return Need(
             has_place=not reason,
-            has_invited=not reason and applicant.phone in self._round.invited,
+            claim=claim,
             is_willing=reason != "paused" and not self._returns.is_barred(applicant, now_s),
             chance=0.0 if reason else self._draw.chance,
             soonness=-recall.longer_s.get(applicant.maker, recall.usual_s),
@@ -261,7 +264,7 @@ class Admission:
             places, self._left_by_maker = max(self._places, _LEAST_UNPLANNED), {}
             with self._supervisor.containing("admission"):
                 places = self._places = self._plan_places(view, self._round, others, seconds, now_s)
-            self._draw.next_window(places)
+            self._draw.next_window(places, is_scouting=self._limit == "downloads")
         return self._round
 
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:

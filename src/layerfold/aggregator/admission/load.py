@@ -24,6 +24,8 @@ _RESENDS_SENIORITY, _RESENDS_BYTES = 4.0, 1.5
 _RETRY_S = 2.5
 """A download that was kept out is told to come back after 2 s."""
 _LINE = 64
+_SCOUTS_PER_S = 0.1
+"""Phones that are invited even while downloads queue. Only a quick one can show that the link has room."""
 
 
 class Upload:
@@ -100,23 +102,30 @@ class Load:
         if self._kept_out_by == "commits" and self.commits.have_room_to_grow:
             self._pace.lift()
         per_s = self._pace.per_s(seconds)
-        if self.downloads.holds(1, self) or now_s < self._download_kept_out_s + _RETRY_S:
-            return "downloads", 0.0
+        is_shut = self.downloads.callers.of_most_phones(lambda caller: self.downloads.holds(1, self, caller))
+        if is_shut or now_s < self._download_kept_out_s + _RETRY_S:
+            return "downloads", min(per_s, _SCOUTS_PER_S)
         return self._kept_out_by, per_s
 
-    def has_room_for_download(self, now_s: float, threads_are_behind: bool = False) -> bool:
+    def has_room_for_download(
+        self, now_s: float, threads_are_behind: bool = False, caller: str | None = None
+    ) -> bool:
         is_behind = threads_are_behind and not self.downloads.is_hardly_used_by(self)
-        if is_full := is_behind or self.downloads.holds(1, self):
+        is_full = is_behind or self.downloads.holds(1, self, caller)
+        if is_full and not (caller and self.downloads.callers.is_hog(caller)):
             self._download_kept_out_s = now_s
         return not is_full
 
-    def has_room_for_upload(self, invited_s: float, was_begun: bool, now_s: float) -> bool:
+    def has_room_for_upload(
+        self, invited_s: float, was_begun: bool, now_s: float, has_paid: bool = False
+    ) -> bool:
         """A phone that was cut off goes in first, and the others by the time of their invitations."""
         if not self._is_paced:
             return True
+        seniority = _RESENDS_SENIORITY if was_begun else self._seniority(invited_s)
         if self.uploads.holds(_RESENDS_BYTES if was_begun else 1, self):
             self.keep_out("uploads")
-        elif not self.commits.admits(_RESENDS_SENIORITY if was_begun else self._seniority(invited_s), now_s):
+        elif not self.commits.admits(seniority, now_s, has_paid):
             self.keep_out("commits")
         else:
             return True

@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator.admission.checkin import Candidate, Desk
+from layerfold.errors import Unavailable
 from layerfold.protocol.messages import CheckIn, ComeBack, Invitation
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.tokens import Caller
@@ -63,7 +64,7 @@ async def _first_invitation(got: ComeBack | Later, rest: list[Offered], token: s
     """Only the ledger may show that the phone is counted already, or is resting between private turns."""
     try:
         said = got if isinstance(got, ComeBack) else await got()
-    except Refusal:
+    except (Refusal, Unavailable):
         if not rest:
             raise
     else:

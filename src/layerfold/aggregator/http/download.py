@@ -6,6 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator import metrics
+from layerfold.aggregator.admission import callers
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import WithHeaders, as_refusal
@@ -56,6 +57,10 @@ def _headers_of(name: str) -> dict[str, str]:
     }
 
 
+def caller_of(connection: Connection | None, headers: Mapping[bytes, bytes]) -> str:
+    return callers.named(connection.peer_address if connection else "", headers.get(b"x-forwarded-for", b""))
+
+
 class Found(NamedTuple):
     """The answer to a request for a file."""
 
@@ -69,6 +74,8 @@ class Found(NamedTuple):
     """The cache counts them for as long as they are referred to."""
     load: Load | None = None
     """Its model's."""
+    asked: Mapping[bytes, bytes] = {}
+    """The request's headers."""
 
     @property
     def is_small(self) -> bool:
@@ -108,7 +115,9 @@ class Downloads:
         if names.parse_bundle(name) and 0 < self._part_bytes < sum(len(file.data) for file in files):
             raise not_found()  # The CDN would not cache it. Phones of any release then ask for each layer.
         found = _answer(name, [file.data for file in files], asked)
-        return found._replace(may_stay=partial(self._files.may_stay, whole), files=files, load=self._load)
+        return found._replace(
+            may_stay=partial(self._files.may_stay, whole), files=files, load=self._load, asked=asked
+        )
 
     async def find_sealed(self, hidden: str, asked: Mapping[bytes, bytes]) -> Found:
         if not self._sealed:
@@ -123,17 +132,21 @@ class Downloads:
             ) from None
         found = _answer(hidden, parts, asked)
         metrics.sealed_bytes.inc(found.size_bytes)
-        return found._replace(may_stay=partial(self._sealed.may_stay, whole), load=self._load)
+        return found._replace(may_stay=partial(self._sealed.may_stay, whole), load=self._load, asked=asked)
 
     async def send(self, file: Found, connection: Connection) -> None:
         """For one that is not small, after `require_room` and the answer's head."""
         grace_ends_s, load = now_s() + self._door.idle_s, file.load or self._load
-        with load.downloads.carrying(file.size_bytes, load) as transfer:
+        with load.downloads.carrying(file.size_bytes, load, caller_of(connection, file.asked)) as transfer:
             await connection.send(file.parts, lambda: now_s() < grace_ends_s or file.may_stay())
             transfer.has_finished = not connection.is_closing()
 
-    def require_room(self, file: Found) -> None:
-        if not (file.load or self._load).has_room_for_download(now_s(), self._door.download_share() >= 1):
+    def require_room(self, file: Found, connection: Connection | None) -> None:
+        if not (caller := caller_of(connection, file.asked)):
+            raise Refusal(Reason.SHORT_BODY, "the connection has ended")
+        if not (file.load or self._load).has_room_for_download(
+            now_s(), self._door.download_share() >= 1, caller
+        ):
             raise Refusal(Reason.OVERLOADED, "this server is finishing the downloads that it has begun", 2)
 
     def forget_the_unasked(self) -> None:

@@ -48,7 +48,7 @@ async def answer(phones: Switchboard, request: web.Request) -> web.StreamRespons
 async def _send(downloads: Downloads, file: Found, request: web.Request) -> web.StreamResponse:
     if file.is_small:
         return web.Response(body=b"".join(file.parts), status=file.status, headers=file.headers)
-    downloads.require_room(file)
+    downloads.require_room(file, connection_of(request))
     response = web.StreamResponse(status=file.status, headers=file.headers)
     response.content_length = file.size_bytes
     if request.method == "GET" and (connection := connection_of(request)):

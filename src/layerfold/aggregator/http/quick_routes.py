@@ -140,7 +140,7 @@ class QuickRoutes:
             head = plain.head(found.status, lines, found.size_bytes, keeps_alive)
             if found.is_small:
                 return connection.answer(b"".join([head, *found.parts]), keeps_alive)
-            self._phones.first.downloads.require_room(found)
+            self._phones.first.downloads.require_room(found, connection)
         except Exception as error:
             return self._refuse(connection, error, keeps_alive, refusals)
         connection.say(head)

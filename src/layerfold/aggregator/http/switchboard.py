@@ -7,14 +7,15 @@ from collections import Counter
 from functools import partial
 from typing import NamedTuple
 
-from layerfold.aggregator.admission import offers
+from layerfold.aggregator.admission import lots, offers
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import decoded
+from layerfold.aggregator.http.download import caller_of
 from layerfold.aggregator.http.file_cache import not_found
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.protocol import model_ids, tickets
-from layerfold.protocol.messages import CheckIn, ComeBack
+from layerfold.protocol.messages import CheckIn, ComeBack, Invitation
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import Connection
@@ -80,7 +81,12 @@ class Switchboard:
                 return None
             case "POST", "", "v1", "check-in":
                 """For a phone's token: takes a `CheckIn`, and gives an `Invitation` or a `ComeBack`."""
-                return self._check_in(token, decoded(call.body, CheckIn), has_read)
+                routed = self._check_in(token, decoded(call.body, CheckIn), has_read)
+                if isinstance(routed.got, ComeBack):
+                    return routed
+                return Routed(
+                    partial(self._noting_its_address, routed.got, call, connection), routed.refusals
+                )
             case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
                 """For a ticket: takes an update, or with `PATCH` the rest of one, and gives its `Receipt`."""
                 work = (its := self._of_ticket(token)).upload(call, digest, connection)
@@ -111,6 +117,13 @@ class Switchboard:
             case _:
                 return None
         return Routed(work, its.refusals)
+
+    async def _noting_its_address(self, check_in: Work, call: Call, connection: Connection | None) -> object:
+        if isinstance(answer := await check_in(), Invitation):
+            self._host.first.load.downloads.expect(
+                lots.claimed(call.token), caller_of(connection, call.headers)
+            )
+        return answer
 
     def _scope(self, name_or_id: str) -> str:
         if (scope := self._host.known(name_or_id)) is None:

@@ -5,7 +5,6 @@ request ends the upload that it left behind, which can then be resumed.
 """
 
 import asyncio
-from collections import Counter
 from collections.abc import Callable
 
 from layerfold.aggregator import metrics
@@ -16,13 +15,12 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Key
+from layerfold.aggregator.uploads.tries import Tries
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
 from layerfold.support.fair_room import FairRoom
 from layerfold.support.sharing import wait_for_event
 
-_RATE_WINDOW_S = 10.0
-_BODIES_A_WINDOW = 10
 _SILENCE_S = 1.0
 """An upload that is still moving is left alone, or two attempts could end each other for ever."""
 
@@ -47,7 +45,7 @@ class Entrance:
         self.threads_are_behind: Callable[[], bool] = bool
         self._open: dict[Attempt, Upload] = {}
         self._arriving: dict[Key, Attempt] = {}
-        self._window_ends_s, self._bodies_by_phone = 0.0, Counter[Key]()
+        self._tries = Tries()
         self.received = 0
         """Those of the open ones whose body has been in hand."""
 
@@ -69,34 +67,39 @@ class Entrance:
             raise _still_arriving()
 
     def let_in(self, attempt: Attempt) -> None:
-        load, at_s = self._load, now_s()
+        """What concerns only this phone is checked first, so that its refusals cost the others nothing."""
+        key, at_s = attempt.key, now_s()
         self._fitness.require_none(Ailment.CANNOT_STORE)
-        if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, attempt.offset is not None, at_s):
-            raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
         self._fitness.require_none(Ailment.DRAINING)
+        self._tries.require_one_more(key, at_s)
+        if attempt.sender.was_cut:
+            raise Refusal(Reason.SHORT_BODY, "the connection has ended")
+        if attempt.sender.connection and key in self._arriving:
+            raise _still_arriving()
+        try:
+            self._require_room(attempt, at_s)
+        except Refusal:
+            self._tries.note_kept_out(key, at_s)
+            raise
+        self._tries.note_let_in(key)
+        if attempt.sender.connection:
+            self._arriving[key] = attempt
+        self._open[attempt] = self._load.let_upload_in(attempt.total_bytes - attempt.offset_bytes)
+        self.room.take(1)
+        attempt.move(Stage.ARRIVING, at_s)
+
+    def _require_room(self, attempt: Attempt, at_s: float) -> None:
+        """The last check takes from the ration."""
+        load, was_begun = self._load, attempt.offset is not None
         if not self.room.has(1):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
         if self.threads_are_behind() and not load.uploads.is_hardly_used_by(load):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
-        self._count_against_its_phone(attempt.key, at_s)
-        if attempt.sender.was_cut:
-            raise Refusal(Reason.SHORT_BODY, "the connection has ended")
-        if attempt.sender.connection and self._arriving.setdefault(attempt.key, attempt) is not attempt:
-            raise _still_arriving()
-        self._open[attempt] = load.let_upload_in(attempt.total_bytes - attempt.offset_bytes)
-        self.room.take(1)
-        attempt.move(Stage.ARRIVING, at_s)
-
-    def _count_against_its_phone(self, key: Key, at_s: float) -> None:
-        if at_s >= self._window_ends_s:
-            self._window_ends_s = at_s + _RATE_WINDOW_S
-            self._bodies_by_phone.clear()
-        self._bodies_by_phone[key] += 1
-        if self._bodies_by_phone[key] > _BODIES_A_WINDOW:
-            message = f"a phone may start {_BODIES_A_WINDOW} uploads in {_RATE_WINDOW_S:.0f} s"
-            raise Refusal(Reason.RATE_LIMITED, message, self._window_ends_s - at_s)
+        has_paid = self._tries.was_let_in(attempt.key)
+        if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, has_paid):
+            raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
 
     def note_in_hand(self, attempt: Attempt) -> None:
         self.end_arrival(attempt)
@@ -118,4 +121,5 @@ class Entrance:
             self.room.take(-1)
             upload.end()
             if is_counted:
+                self._tries.note_counted(attempt.key)
                 self._admission.counted(ticket.round, ticket.invited_s, now_s())

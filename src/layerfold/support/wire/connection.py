@@ -76,7 +76,16 @@ class Connection(asyncio.Transport):
     @functools.cached_property
     def _socket(self) -> socket.socket:
         """It owns the descriptor, once it is made. Most connections are given back before they need it."""
-        return socket.socket(socket.AF_INET, socket.SOCK_STREAM, 0, self._link.fd)
+        # The family only sets the room for an address, and this one has room for either kind.
+        return socket.socket(socket.AF_INET6, socket.SOCK_STREAM, 0, self._link.fd)
+
+    @property
+    def peer_address(self) -> str:
+        """Empty once the peer has gone."""
+        try:
+            return "" if self._is_closing else self._socket.getpeername()[0]
+        except OSError:
+            return ""
 
     @property
     def has_ended(self) -> bool:
