@@ -25,7 +25,15 @@ from layerfold.aggregator.http import app, switchboard
 from layerfold.aggregator.reports import cluster_metrics
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.cli import _app
-from layerfold.client import comparing, threads, training, training_budget, training_loss, training_round
+from layerfold.client import (
+    comparing,
+    threads,
+    training,
+    training_budget,
+    training_loss,
+    training_round,
+    used_text,
+)
 from layerfold.client.training_text import Text, text_files
 from layerfold.holder import metrics as holder_metrics
 from layerfold.holder.settings import HolderSettings
@@ -64,7 +72,7 @@ INTERFACE: dict[Any, str] = {
     **dict.fromkeys([client.NotPrivate, client.NotMasked, training_round.train_and_submit], ""),
     training.Trainer: "load follow choose_and_train train",
     Text: "batches held_out",
-    **dict.fromkeys([text_files, training_loss.next_token_loss, threads.in_thread], ""),
+    **dict.fromkeys([text_files, used_text.unused, training_loss.next_token_loss, threads.in_thread], ""),
     **dict.fromkeys([training_budget.measure, training_budget.Device, training_budget.Plan], ""),
     training_budget.Costs: "plan plan_for",
 }

@@ -1,6 +1,7 @@
 """Fixtures for every test: a tiny model, and real clusters that hold it."""
 
 import itertools
+import uuid
 from contextlib import AsyncExitStack
 
 import hypothesis
@@ -19,6 +20,12 @@ hypothesis.settings.register_profile(
     "steady", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )
 hypothesis.settings.load_profile("steady")
+
+
+@pytest.fixture(autouse=True)
+def own_state_home(tmp_path_factory, monkeypatch):
+    """Where a phone keeps its notes by default. It is made only if one does."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp() / f"state-{uuid.uuid4().hex}"))
 
 
 @pytest.fixture

@@ -121,8 +121,9 @@ lf_status lf_train(lf_trainer* trainer, const lf_task* task) {
         require(task->folder && task->kit && task->invitation && task->body_path, LF_BAD_ARGUMENT,
                 "a field of the task is NULL");
         Folder folder(task->folder, trainer->cancellation);
-        train(*task, Invitation(task->invitation), folder, trainer->runtime, trainer->cancellation);
-        return trainer->message = "", LF_OK;
+        std::string hidden =
+            train(*task, Invitation(task->invitation), folder, trainer->runtime, trainer->cancellation);
+        return trainer->message = hidden.c_str(), LF_OK;
     } catch (const std::exception& cause) {
         return trainer->message = words_of(cause), status_of(cause);
     }
@@ -211,6 +212,7 @@ const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task
             throw;
         }
         phone->result.receipt = phone->receipt.c_str(), tell();
+        phone->result.message = phone->message = visit.hidden_failure().c_str();
     };
     return phone ? phone->visit(token, check, work) : &NO_PHONE;
 }

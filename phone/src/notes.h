@@ -12,6 +12,8 @@ struct ModelNotes {
     Update update;
     /// Its last turn failed, so the other models go first.
     bool gives_way = false;
+    /// How often this private turn has begun to read text, and was not cancelled.
+    int broken_readings = 0;
     Names training_files, coming_release_files, release_files, earlier_release_files;
 };
 
@@ -21,9 +23,9 @@ struct Notes {
     std::string stage, app;  ///< Of a running turn, so a later call that finds a stage knows of a kill.
     std::map<std::string, ModelNotes> models;  ///< By the name that the app gave, which may be none.
 
-    std::string encoded() const;
+    void save(const std::string& path) const;
     /// Throws LF_DAMAGED.
-    static Notes decoded(const std::string& text);
+    static Notes read(const std::string& path);
 };
 
 }  // namespace layerfold

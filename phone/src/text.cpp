@@ -57,6 +57,7 @@ class Text::Sample {
     void add(const lf_text& text, size_t index) {
         open_.tokens.push_back(text.tokens[index]);
         open_.word_lengths.push_back(text.word_lengths ? text.word_lengths[index] : 0);
+        open_.places.push_back({&text, index});
         if (open_.tokens.size() < std::max(window_, start_.tokens.size() + 1)) return;
         end_run();
         if (start_.tokens.empty()) add(text, index);  // The next run predicts what follows it.
@@ -79,9 +80,12 @@ class Text::Sample {
     std::mt19937 random_{std::random_device()()};
 };
 
-Text::Text(const lf_task& task, size_t window, size_t steps, const Cancellation& cancellation)
-    : batches_(task.batches, task.batches + std::min(task.batch_count, steps)),
-      held_out_(task.held_out, task.held_out + task.held_out_count) {
+Text::Text(const lf_task& task, size_t window, size_t steps, UsedText& used,
+           const Cancellation& cancellation) {
+    for (size_t i = 0; i < task.batch_count && batches_.size() < steps; i++)
+        if (used.takes(task.batches[i])) batches_.push_back(task.batches[i]);
+    for (size_t i = 0; i < task.held_out_count; i++)
+        if (used.takes(task.held_out[i])) held_out_.push_back(task.held_out[i]);
     if (!task.text_count) return;
     require(!task.batch_count && !task.held_out_count, LF_BAD_ARGUMENT,
             "a task has texts or batches, and not both");
@@ -97,20 +101,22 @@ Text::Text(const lf_task& task, size_t window, size_t steps, const Cancellation&
     }
     Sample training(task.vocabulary, window, steps), scoring(task.vocabulary, window, steps);
     for (size_t n = 0; n < task.text_count; n++) {
+        std::vector<bool> is_used = used.of(task.texts[n]);
         for (size_t i = 0; i < marks[n].size(); i++) {
             bool is_held = marks[n][i] && trained > 1;  // Or nothing would be left to train on.
-            (is_held ? scoring : training).add(task.texts[n], i);
-            if (!is_held) scoring.end_run();
+            if (!is_used[i]) (is_held ? scoring : training).add(task.texts[n], i);
+            if (!is_held || is_used[i]) scoring.end_run();
         }
     }
-    batches_ = taken(training, false), held_out_ = taken(scoring, has_words);
+    batches_ = taken(training, false, used), held_out_ = taken(scoring, has_words, used);
 }
 
-std::vector<lf_batch> Text::taken(Sample& sample, bool has_words) {
+std::vector<lf_batch> Text::taken(Sample& sample, bool has_words, UsedText& used) {
     sample.end_run();
     std::vector<lf_batch> batches;
     for (Run& each : sample.runs) {
         const Run& run = runs_.emplace_back(std::move(each));
+        used.note(run.places);
         batches.push_back(
             {run.tokens.data(), 1, run.tokens.size(), has_words ? run.word_lengths.data() : nullptr});
     }

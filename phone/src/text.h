@@ -3,14 +3,16 @@
 #include <list>
 #include <vector>
 
-#include "failure.h"
+#include "used_text.h"
 
 namespace layerfold {
 
 class Text {
   public:
-    /// Takes the task's own batches if it has no texts. A run has at most `window` tokens.
-    Text(const lf_task&, size_t window, size_t steps, const Cancellation&);
+    Text() = default;
+    /// Takes the task's own batches if it has no texts. A run has at most `window` tokens. It leaves out what
+    /// has been used, and notes what it takes.
+    Text(const lf_task&, size_t window, size_t steps, UsedText&, const Cancellation&);
 
     const std::vector<lf_batch>& batches() const { return batches_; }
     const std::vector<lf_batch>& held_out() const { return held_out_; }
@@ -19,9 +21,10 @@ class Text {
     struct Run {
         std::vector<int32_t> tokens;
         std::vector<uint8_t> word_lengths;
+        std::vector<UsedText::Place> places{};
     };
     class Sample;
-    std::vector<lf_batch> taken(Sample&, bool has_words);
+    std::vector<lf_batch> taken(Sample&, bool has_words, UsedText&);
 
     std::list<Run> runs_;
     std::vector<lf_batch> batches_, held_out_;

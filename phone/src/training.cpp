@@ -28,48 +28,88 @@ std::vector<bool> marked(const std::vector<size_t>& layers, size_t count) {
     return marks;
 }
 
+void fill(Metadata& metadata, const Metadata& found) {
+    for (const auto& [key, value] : found) metadata[key] = value;
+}
+
 class Training {
   public:
     Training(const lf_task& task, const Invitation& invitation, Folder& folder, const OrtApiBase* runtime,
              const Cancellation& cancellation)
         : task_(task),
           folder_(folder),
+          cancellation_(cancellation),
           invitation_(invitation),
           count_(invitation_.is_private() ? invitation_.private_layers.size()
                                           : std::min<size_t>(task.budget, invitation_.max_layers)),
           kit_(tensors_in(folder.verified(task.kit))),
           model_(folder, Manifest(folder.text_of(invitation_.manifest), invitation_.precision), kit_),
           plan_(plan_in(kit_), model_),
-          text_(task, std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
-                std::min(invitation_.steps, MOST_STEPS), cancellation),
-          steps_(text_.batches().size()),
           runtime_(runtime),
           graphs_(runtime_, kit_, plan_, cancellation),
           weights_(model_, delta_memory_bytes(), task.body_path, cancellation),
           passes_(plan_, graphs_, weights_) {
         require(invitation_.prices.size() == layer_count(), LF_BAD_ARGUMENT,
                 "the invitation does not have a price for each layer");
-        for (const lf_batch& batch : text_.batches()) (void)Batch(batch, plan_);  // Before any work.
     }
 
-    void run(const TrainingHooks& hooks) {
-        Metadata metadata = score(passes_).metadata("");
+    std::string run(TrainingHooks& hooks) {
+        Scales scales = private_scales();
+        if (hooks.before_reading) hooks.before_reading();
+        Metadata metadata = blank_scores();
+        if (!unseen([&] { read(hooks.used); })) text_ = {}, steps_ = 0;
+        unseen([&] { fill(metadata, score(passes_).metadata("")); });
         metadata["examples"] = std::to_string(invitation_.is_private() ? 1 : steps_);
-        if (invitation_.is_private())
-            for (const VersionRef& ref : invitation_.compared)
-                metadata.merge(Tally({}, 1).metadata("." + std::to_string(ref.version)));
-        Scales scales = invitation_.is_private() ? train_privately() : choose_and_train();
+        if (!invitation_.is_private())
+            scales = choose_and_train();
+        else if (!unseen([&] { descend(0, invitation_.private_layers); }))
+            forget_deltas();
         if (hooks.compare && !invitation_.compared.empty())
             hooks.compare([&](const Manifest& other, const Cancellation& in_time) {
-                for (auto& [key, value] : score_of(other, in_time)) metadata[key] = value;
+                unseen([&] { fill(metadata, score_of(other, in_time)); });
             });
-        File::replace(task_.body_path, [&](File& file) {
-            if (hooks.write) return hooks.write(file, model_, weights_, scales, metadata);
-            write_body(file, model_, weights_, scales, invitation_.wire, metadata);
-        });
+        auto write = [&] {
+            File::replace(task_.body_path, [&](File& file) {
+                if (hooks.write) return hooks.write(file, model_, weights_, scales, metadata);
+                write_body(file, model_, weights_, scales, invitation_.wire, metadata);
+            });
+        };
+        hooks.used.save();
+        if (!unseen(write)) forget_deltas(), write();
+        return hidden_;
     }
 
   private:
+    /// Whether `work` succeeded. A kit or a model can make any failure depend on the text, so in a private
+    /// round the turn goes on.
+    bool unseen(const std::function<void()>& work) {
+        try {
+            return work(), true;
+        } catch (const std::exception& cause) {
+            if (!invitation_.is_private() || status_of(cause) == LF_CANCELLED) throw;
+            if (hidden_.empty()) hidden_ = words_of(cause);
+            return false;
+        }
+    }
+
+    void read(UsedText& used) {
+        text_ = Text(task_, std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
+                     std::min(invitation_.steps, MOST_STEPS), used, cancellation_);
+        steps_ = text_.batches().size();
+        if (used.was_lost()) used.save();
+        require(!used.was_lost(), LF_NO_TEXT,
+                "the marks of used text were damaged, so all text so far counts as used");
+        for (const lf_batch& batch : text_.batches()) (void)Batch(batch, plan_);  // Before any work.
+    }
+
+    Metadata blank_scores() const {
+        Metadata metadata = Tally({}, 1).metadata("");
+        if (invitation_.is_private())
+            for (const VersionRef& ref : invitation_.compared)
+                metadata.merge(Tally({}, 1).metadata("." + std::to_string(ref.version)));
+        return metadata;
+    }
+
     size_t layer_count() const { return model_.layers().size(); }
 
     /// Deltas come first, since they would otherwise wear the disk.
@@ -108,8 +148,8 @@ class Training {
         return tally;
     }
 
-    /// No text, or text that makes the loss diverge, gives zeros. Staying away would tell of it.
-    Scales train_privately() {
+    /// None unless the round is private.
+    Scales private_scales() const {
         Scales scales;
         for (size_t layer : invitation_.private_layers) scales[layer] = 1;
         for (const Tensor* each : plan_.constants)
@@ -117,17 +157,15 @@ class Training {
                     each->name +
                         " is not a weight, and a private round would add noise to it: give it to --freeze at "
                         "`init`");
-        try {
-            descend(0, invitation_.private_layers);
-        } catch (const Failure& failure) {
-            if (failure.status != LF_DIVERGED) throw;
-            for (size_t layer : invitation_.private_layers) weights_.reset(layer);
-        }
         return scales;
     }
 
+    void forget_deltas() {
+        for (size_t layer : invitation_.private_layers) weights_.reset(layer);
+    }
+
     Scales choose_and_train() {
-        require(steps_ > 0, LF_NO_TEXT, "there is too little text to train on");
+        require(steps_ > 0, LF_NO_TEXT, "there is too little text to train on, or too little that is new");
         require(task_.budget > 0 && task_.reach < layer_count(), LF_BAD_ARGUMENT,
                 "the budget must be 1 or more, and the reach below " + std::to_string(layer_count()));
         std::vector<Choice::Candidate> drawn = draw();
@@ -195,17 +233,19 @@ class Training {
 
     const lf_task& task_;
     Folder& folder_;
+    const Cancellation& cancellation_;
     Invitation invitation_;
     size_t count_;
     std::map<std::string, Stored> kit_;
     Model model_;
     Plan plan_;
     Text text_;
-    size_t steps_;
+    size_t steps_ = 0;
     Runtime runtime_;
     Graphs graphs_;
     Weights weights_;
     Passes passes_;
+    std::string hidden_;
 };
 
 }  // namespace
@@ -220,9 +260,9 @@ void check_task(const lf_task* task) {
             LF_BAD_ARGUMENT, "a field of the task is NULL");
 }
 
-void train(const lf_task& task, const Invitation& invitation, Folder& folder, const OrtApiBase* runtime,
-           const Cancellation& cancellation, const TrainingHooks& hooks) {
-    Training(task, invitation, folder, runtime, cancellation).run(hooks);
+std::string train(const lf_task& task, const Invitation& invitation, Folder& folder,
+                  const OrtApiBase* runtime, const Cancellation& cancellation, TrainingHooks hooks) {
+    return Training(task, invitation, folder, runtime, cancellation).run(hooks);
 }
 
 }  // namespace layerfold

@@ -1,5 +1,6 @@
 #pragma once
 #include "body.h"
+#include "used_text.h"
 
 namespace layerfold {
 
@@ -11,11 +12,16 @@ struct TrainingHooks {
     std::function<void(const Scorer&)> compare;
     /// In place of `write_body`.
     std::function<void(File&, const Model&, const Weights&, const Scales&, const Metadata&)> write;
+    /// Runs once the kit and the model have proved usable, before any text is read.
+    std::function<void()> before_reading{};
+    /// It is saved before the body is written.
+    UsedText used{};
 };
 
 void check_task(const lf_task*);
-/// Scores, trains and writes the body. The task's folder and invitation are not read.
-void train(const lf_task&, const Invitation&, Folder&, const OrtApiBase* runtime, const Cancellation&,
-           const TrainingHooks& = {});
+/// Scores, trains and writes the body. The task's folder and invitation are not read. In a private round, what
+/// fails on the text is left blank, and the first such failure is returned.
+std::string train(const lf_task&, const Invitation&, Folder&, const OrtApiBase* runtime, const Cancellation&,
+                  TrainingHooks = {});
 
 }  // namespace layerfold

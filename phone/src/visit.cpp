@@ -14,6 +14,10 @@ constexpr double LONGEST_WAIT_S = 8 * 86'400;
 constexpr double RESUME_S = 30, AFTER_FAILURE_S = 900;
 /// A comparison's time in a round that invites past its deadline.
 constexpr double OVERDUE_S = 10;
+/// The stage in which a private turn works on the text. No report tells how it ended.
+constexpr char READING[] = "reading";
+/// Phones kill apps for many reasons. A second time, it may be the text that does it.
+constexpr int MOST_BROKEN_READINGS = 2;
 
 std::shared_ptr<File> locked(const std::string& folder) {
     make_folder(folder);
@@ -47,7 +51,7 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
     : world_(world),
       cancellation_(cancellation),
       masking_(app.masking),
-      account_{folder + "/turns", app.required},
+      account_{folder + "/turns", app.required, app.cluster},
       app_version_(std::move(app_version)),
       folder_(folder),
       notes_path_(folder + "/notes"),
@@ -59,10 +63,7 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
 
 Notes Visit::loaded(const std::string& cluster) const {
     try {
-        if (auto file = File::if_there(notes_path_)) {
-            Notes notes = Notes::decoded(file->read(file->size_bytes(), 0));
-            if (notes.cluster == cluster) return notes;
-        }
+        if (Notes notes = Notes::read(notes_path_); notes.cluster == cluster) return notes;
     } catch (const Failure& failure) {
         if (failure.status != LF_DISK) std::remove(notes_path_.c_str());
         throw;
@@ -70,10 +71,7 @@ Notes Visit::loaded(const std::string& cluster) const {
     return {cluster};
 }
 
-void Visit::save() const {
-    std::string text = notes_.encoded();
-    File::replace(notes_path_, [&](File& file) { file.write(text.data(), text.size(), 0); });
-}
+void Visit::save() const { notes_.save(notes_path_); }
 
 void Visit::enter(const char* stage) {
     notes_.stage = stage, notes_.app = app_version_.value_or("");
@@ -89,6 +87,7 @@ Shelf& Visit::shelf_of(const std::string& model_id) {
 }
 
 Receipt Visit::turn(const Tasks& tasks, const OrtApiBase* runtime) try {
+    if (notes_.stage == READING) notes_.stage.clear();
     if (!notes_.stage.empty())
         notes_.kept.last_turn = {"killed", std::exchange(notes_.stage, ""), notes_.app};
     if (!app_version_) notes_.kept.last_turn = {};
@@ -147,6 +146,7 @@ void Visit::check_in(const Tasks& tasks) {
     ModelNotes& own = chosen_->notes;
     own.invitation = invited.text, own.deadline_at = world_.unix_s() + invited.deadline_s;
     own.profile = profile_of(tasks.at(chosen_->name)), own.update = {invited.ticket, "", ""};
+    own.broken_readings = 0;
 }
 
 void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtime) {
@@ -167,6 +167,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     phone_.download(invited.base, manifest, invited.source, chosen_->kept_files());
     FileSource unsealed = invited.source.unsealed();
     fetch(phone_.servers, folder, unsealed, *invited.kit);
+    TrainingHooks hooks{comparison(invited), {}};
 
     enter("training");
     auto scales_of = [&](size_t layer) {
@@ -176,38 +177,68 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
         fetch(phone_.servers, folder, invited.source, *file, true);
         return folder.text_of(file->name);
     };
-    TrainingHooks hooks{[&](const Scorer& score) { compare(invited, score); }, {}};
+    if (invited.is_private()) hooks.before_reading = [&] { begin_reading(invited, terms); };
+    if (terms && !invited.is_private()) hooks.used = UsedText(folder_ + "/used", body_key(invited, *terms));
     if (terms)
         hooks.write = [&](auto&... trained) {
-            account_.require_a_turn(invited, terms, true);
             write_masked_body(trained..., *terms,
                               {*masking_, own.profile.device_class, invited.compared, scales_of});
         };
     if (terms) task.spare_memory_bytes -= std::min<uint64_t>(task.spare_memory_bytes, masking_bytes(*terms));
     task.kit = invited.kit->name.c_str(), task.body_path = body_path.c_str();
-    train(task, invited, folder, runtime, cancellation_, hooks);
+    bool gives_up = own.broken_readings >= MOST_BROKEN_READINGS;
+    if (gives_up) task.text_count = task.batch_count = task.held_out_count = 0;
+    hidden_failure_ = train(task, invited, folder, runtime, cancellation_, std::move(hooks));
+    if (gives_up) hidden_failure_ = "this turn's training was cut short twice, so it sent zeros";
     auto body = File::if_there(body_path);
     require(bool(body), LF_DAMAGED, "the update was deleted");
     own.update.digest = digest_of(*body, cancellation_);
 }
 
+/// The phone pays first, since whatever it does from here on could tell of its text.
+void Visit::begin_reading(const Invited& invited, const std::optional<Terms>& terms) {
+    account_.require_a_turn(invited, terms, true);
+    chosen_->notes.broken_readings++;
+    enter(READING);
+}
+
 /// A comparison must not cost the phone its update, so it gets half of the time that the round has left.
-void Visit::compare(Invited& invited, const Scorer& score) {
+void Visit::in_spare_time(const Invited& invited, const std::function<void(const Cancellation&)>& work) {
     Cancellation in_time([&] { cancellation_.check(), world_.check_deadline(); });
     double left_s = chosen_->notes.deadline_at - world_.unix_s();
     try {
-        world_.within(invited.deadline_s ? left_s / 2 : OVERDUE_S, [&] {
-            for (const VersionRef& ref : invited.compared) {
-                Manifest manifest = phone_.manifest(ref, invited.source, invited.compared_precision);
-                manifest.assets.clear();
-                phone_.download(ref, manifest, invited.source, chosen_->kept_files());
-                score(manifest, in_time);
-            }
-        });
+        world_.within(invited.deadline_s ? left_s / 2 : OVERDUE_S, [&] { work(in_time); });
     } catch (const std::exception& cause) {
         if (status_of(cause) == LF_CANCELLED) throw;
     }
-    chosen_->folder.keep_only(chosen_->kept_files());
+}
+
+Manifest Visit::download_compared(Invited& invited, const VersionRef& ref, const Names& spared) {
+    Manifest manifest = phone_.manifest(ref, invited.source, invited.compared_precision);
+    manifest.assets.clear();
+    phone_.download(ref, manifest, invited.source, spared);
+    return manifest;
+}
+
+/// What scores the compared versions after training. A private turn fetches them now, and nothing once it has
+/// read text. Any other holds one at a time.
+std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
+    std::vector<Manifest> fetched;
+    if (invited.is_private())
+        in_spare_time(invited, [&](const Cancellation&) {
+            Names spared = chosen_->kept_files();
+            for (const VersionRef& ref : invited.compared)
+                spared.merge(files_of(ref, fetched.emplace_back(download_compared(invited, ref, spared))));
+        });
+    return [this, &invited, fetched](const Scorer& score) {
+        in_spare_time(invited, [&](const Cancellation& in_time) {
+            for (const Manifest& manifest : fetched) score(manifest, in_time);
+            if (invited.is_private()) return;
+            for (const VersionRef& ref : invited.compared)
+                score(download_compared(invited, ref, chosen_->kept_files()), in_time);
+        });
+        chosen_->folder.keep_only(chosen_->kept_files());
+    };
 }
 
 Receipt Visit::upload(const Invited& invited) {
@@ -233,7 +264,10 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     has_failed_ = status != LF_OK && status != LF_NOT_NOW && reason != "stale";
     // A turn that was cut short is later found to be stale, and the first cause says more.
     bool is_news = status != LF_NOT_NOW && (reason != "stale" || kept.last_turn.outcome.empty());
-    std::string outcome = outcome_of(status, reason);
+    bool was_reading = notes_.stage == READING;
+    is_news &= !(was_reading && may_pass(status));
+    if (was_reading && status == LF_CANCELLED) chosen_->notes.broken_readings--;
+    std::string outcome = was_reading ? "finished" : outcome_of(status, reason);
     if (is_news) kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app};
     kept.next_check_in_at = std::min(kept.next_check_in_at, world_.unix_s() + LONGEST_WAIT_S);
     bool has_tried = !std::exchange(notes_.stage, "").empty() && status != LF_CANCELLED;

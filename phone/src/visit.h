@@ -21,9 +21,11 @@ class Visit {
     using Tasks = std::map<std::string, const lf_task*>;
 
     Receipt turn(const Tasks&, const OrtApiBase*);
-    /// These two are for after `turn`, however it ended.
+    /// These three are for after `turn`, however it ended.
     double next_turn_s() const;
     std::string model() const { return chosen_ ? chosen_->name : ""; }
+    /// Why a private turn sent zeros or blank scores. No server learns of it.
+    const std::string& hidden_failure() const { return hidden_failure_; }
     Released release(const std::string& model, const std::string& precision);
 
   private:
@@ -37,7 +39,10 @@ class Visit {
     void begin_or_resume(const Tasks&);
     void check_in(const Tasks&);
     void make_update(Invited&, lf_task, const OrtApiBase*);
-    void compare(Invited&, const Scorer&);
+    void begin_reading(const Invited&, const std::optional<Terms>&);
+    void in_spare_time(const Invited&, const std::function<void(const Cancellation&)>& work);
+    Manifest download_compared(Invited&, const VersionRef&, const Names& spared);
+    std::function<void(const Scorer&)> comparison(Invited&);
     Receipt upload(const Invited&);
     void end(lf_status, const std::string& reason) noexcept;
 
@@ -53,6 +58,7 @@ class Visit {
     Shelf* chosen_ = nullptr;
     Phone phone_;
     bool has_failed_ = false;
+    std::string hidden_failure_;
 };
 
 }  // namespace layerfold

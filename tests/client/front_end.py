@@ -1,5 +1,6 @@
 """A proxy that reads requests, and lets a test make each answer."""
 
+import re
 from contextlib import asynccontextmanager
 
 import aiohttp
@@ -29,3 +30,19 @@ async def front_end(upstream, hook):
     app.router.add_route("*", "/{rest:.*}", handle)
     async with aiohttp.ClientSession() as session, Server(app) as server:
         yield str(server.make_url(""))
+
+
+@asynccontextmanager
+async def recording(upstream):
+    """Gives its URL, and what it has seen: the versions that were fetched, and the first upload's size."""
+    requests = {}
+
+    async def note(request, forward):
+        if request.method == "PUT":
+            requests.setdefault("upload", request.content_length)
+        elif version := re.search(r"v\d+(?=-)", request.path):
+            requests[version[0]] = True
+        return await forward()
+
+    async with front_end(upstream, note) as url:
+        yield url, requests

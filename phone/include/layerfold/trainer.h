@@ -106,7 +106,8 @@ void lf_trainer_free(lf_trainer* trainer);
 
 /* Scores, chooses layers, trains and packs, on the calling thread. One call at a time for a trainer. */
 lf_status lf_train(lf_trainer* trainer, const lf_task* task);
-/* Why the last lf_train failed, for a developer. It may tell of the text, so it should stay on the phone. */
+/* For a developer: why the last lf_train failed, or in a private round wrote zeros or blank scores. It may tell
+ * of the text, so it should stay on the phone. */
 const char* lf_trainer_message(const lf_trainer* trainer);
 /* From any thread, or a signal handler. The running lf_train, and every later one, ends with LF_CANCELLED. */
 void lf_trainer_cancel(lf_trainer* trainer);

@@ -5,7 +5,7 @@
 
 #include "answers.h"
 #include "crypto.h"
-#include "file.h"
+#include "hashed_file.h"
 #include "seen.h"
 
 namespace layerfold {
@@ -51,7 +51,8 @@ double rho_of_turns(const Json& turns, const Json& left_out) {
     return rho;
 }
 
-/// Of bodies alike in this, only one opens on each layer. Any others can all be opened.
+}  // namespace
+
 std::string body_key(const Invited& invited, const Terms& terms) {
     Seat seat = seat_of(invited.ticket).value();
     std::string key = to_hex(terms.digest) + " " + seat.maker + "/" + seat.phone;
@@ -59,28 +60,32 @@ std::string body_key(const Invited& invited, const Terms& terms) {
     return key;
 }
 
-}  // namespace
-
 void Account::require_a_turn(const Invited& invited, const std::optional<Terms>& terms, bool takes_it) const {
     if (!most) return;
-    auto file = File::if_there(path);
-    std::string text = file ? file->read(file->size_bytes(), 0) : R"({"turns": {}, "budgets": {}})";
-    std::string model = name_of(invited.base.model);
-    double rho = 0;
-    read_json(text, "the phone's saved turns", LF_NOT_PRIVATE, [&](Json saved) {
-        Json &turns = saved.at("turns"), &budgets = saved.at("budgets");
-        if (terms) {
-            const Terms::Budget& budget = terms->budget.value();
-            turns[body_key(invited, *terms)] = {budget.place, budget.schedule.json(), model};
-        }
-        if (!terms || budgets.contains(model)) budgets[model] = rho_of(invited.budget.value());
-        for (const Json& whole : budgets) rho += whole.get<double>() * (1 - ROUNDING);
-        rho = std::max(rho + rho_of_turns(turns, budgets), rho_of_turns(turns, Json::object()));
-        text = text_of(saved);
+    // Only a namesake on the same cluster carries a model's account on. Release 0.5.0 noted no cluster.
+    auto placed = [&](const std::string& name) {
+        return name.find('/') == name.npos ? cluster + "/" + name : name;
+    };
+    std::string model = placed(name_of(invited.base.model));
+    Json turns = Json::object(), budgets = Json::object();
+    read_hashed(path, "the phone's saved turns", LF_NOT_PRIVATE, [&](const Json& saved) {
+        turns = saved.at("turns").get<Json::object_t>();
+        for (Json& turn : turns) turn.at(2) = placed(turn.at(2).get<std::string>());
+        for (const auto& [name, rho] : saved.at("budgets").get<std::map<std::string, double>>())
+            budgets[placed(name)] = rho;
+        rho_of_turns(turns, Json::object());  // It throws if one is malformed.
     });
+    if (terms) {
+        const Terms::Budget& budget = terms->budget.value();
+        turns[body_key(invited, *terms)] = {budget.place, budget.schedule.json(), model};
+    }
+    if (!terms || budgets.contains(model)) budgets[model] = rho_of(invited.budget.value());
+    double rho = 0;
+    for (const Json& whole : budgets) rho += whole.get<double>() * (1 - ROUNDING);
+    rho = std::max(rho + rho_of_turns(turns, budgets), rho_of_turns(turns, Json::object()));
     require(rho <= rho_of(*most), LF_NOT_PRIVATE,
             "by this phone's own count over all models, the round would take it past the app's epsilon");
-    if (takes_it) File::replace(path, [&](File& saved) { saved.write(text.data(), text.size(), 0); });
+    if (takes_it) write_hashed(path, {{"turns", turns}, {"budgets", budgets}});
 }
 
 }  // namespace layerfold

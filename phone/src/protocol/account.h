@@ -4,9 +4,13 @@
 
 namespace layerfold {
 
+/// Of bodies alike in this, only one opens on each layer. Any others can all be opened.
+std::string body_key(const Invited&, const Terms&);
+
 struct Account {
     std::string path;
     std::optional<Invited::Budget> most;  ///< Without it, nothing is counted.
+    std::string cluster{};
 
     /// Throws LF_NOT_PRIVATE if this turn would take the phone past `most`. If it `takes_it`, the turn is
     /// saved in the file. A round without masks has no `terms`, and costs its model's whole budget.

@@ -1,11 +1,11 @@
 """A phone's side of a masked round: which terms it accepts, and the body that it sends."""
 
+import os
 import re
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -24,7 +24,6 @@ from layerfold.protocol.privacy import Bound
 from layerfold.protocol.scores import Score
 from layerfold.protocol.update import MAX_EXAMPLES, for_private_round
 from layerfold.protocol.weights import Floats
-from layerfold.support import files
 
 
 @dataclass
@@ -44,8 +43,8 @@ class Masking:
     least_phones: int = LEAST_PHONES
     """Terms that would open a smaller bucket are refused."""
     turns_file: Path | str | None = None
-    """With `max_epsilon`, the phone counts its own turns here. Without a file, a restart forgets them."""
-    _turns: list[account.Turn] = field(default_factory=list, init=False, repr=False)
+    """With `max_epsilon`, the phone counts its own turns here. It notes used text beside it. The default is
+    in `$XDG_STATE_HOME/layerfold`, or `~/.local/state/layerfold`, under the phone's public key."""
 
     def __post_init__(self) -> None:
         listed = {name: [keys] if isinstance(keys, str) else keys for name, keys in self.holders.items()}
@@ -75,16 +74,12 @@ class Masking:
         )
         return round
 
-    def read_turns(self) -> list[account.Turn]:
-        if self.turns_file and (path := Path(self.turns_file)).exists():
-            self._turns = account.read(path.read_bytes())
-        return self._turns
-
-    def save_turns(self, turns: list[account.Turn]) -> None:
+    @property
+    def turns_path(self) -> Path:
         if self.turns_file:
-            files.make_directory((path := Path(self.turns_file)).parent)
-            files.write(path, msgspec.json.encode(turns))
-        self._turns = turns
+            return Path(self.turns_file)
+        home = os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state"
+        return Path(home, "layerfold", tokens.public_hex(self.key))
 
     def encode(
         self,

@@ -33,5 +33,5 @@ def stop_if_cancelled() -> None:
         raise _Stopped
 
 
-class _Stopped(Exception):
-    pass
+class _Stopped(BaseException):
+    """Like a cancellation, it passes whatever catches errors."""

@@ -5,7 +5,7 @@ import math
 import os
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
+from layerfold.client import unseen
 from layerfold.client.threads import stop_if_cancelled
 from layerfold.client.training_gradients import Forward
 from layerfold.client.training_names import Binding
@@ -48,10 +49,6 @@ def load_weights(module: nn.Module, layout: Layout, tensors: Mapping[str, NDArra
     """Copy a downloaded model into `module`, in the module's own types. A mismatch changes nothing."""
     with _lock_of(module):
         Binding(module, layout).load(tensors)
-
-
-class _Diverged(LayerfoldError):
-    pass
 
 
 class Trainer(Generic[Batch]):
@@ -107,8 +104,9 @@ class Trainer(Generic[Batch]):
         """Choose layers by the invitation's prices, and train them with its recipe's rate and steps.
 
         It returns each trained layer's delta, and leaves out a layer that the loss does not use. A loss that
-        is not finite raises. In a private round that gives zeros, as does having no batch, and it raises if a
-        layer has a buffer, which would get noise, or the module lacks a layer.
+        is not finite raises. In a private round any error on a batch is logged and gives zeros, as does
+        having no batch. It then raises only if a layer has a buffer, which would get noise, or the module
+        lacks a layer.
         """
         recipe = invitation.recipe
         with self.lock:
@@ -135,7 +133,7 @@ class Trainer(Generic[Batch]):
         scales their deltas to make up for it. Without both, the probe only rules out those that have none.
         """
         if not batches:
-            raise LayerfoldError("there is no batch to train on")
+            raise LayerfoldError("there is no batch to train on: too little text, or too little that is new")
         if profile.reach >= len(self.parameters):
             raise LayerfoldError(f"reach is {profile.reach}, and the top layer is {len(self.parameters) - 1}")
         seed = int(rng.integers(2**63))
@@ -176,7 +174,7 @@ class Trainer(Generic[Batch]):
         return deltas
 
     def _train_privately(self, batches: Sequence[Batch], layers: Collection[int]) -> Deltas:
-        """No text, or text that makes the loss diverge, gives zeros. Staying away would tell of it."""
+        """No text, or any failure on it, gives zeros. Staying away would tell of it."""
         if buffers := self._binding.buffers:
             raise LayerfoldError(
                 f"{buffers[0]!r} is a buffer in the module, and private rounds would add noise to it as part "
@@ -189,7 +187,7 @@ class Trainer(Generic[Batch]):
             )
         deltas: Deltas = {}
         if batches:
-            with suppress(_Diverged), self.training(layers):
+            with unseen.failures("training"), self.training(layers):
                 self._backward(batches[0])
                 deltas = self._descend(batches[1:], layers)
                 for index in sorted({*layers} - deltas.keys()):
@@ -333,7 +331,7 @@ class Trainer(Generic[Batch]):
         stop_if_cancelled()
         loss = self._forward(partial(self.loss, batch))
         if not loss.isfinite():
-            raise _Diverged(f"the loss is {loss.item()}: check the data, or lower the rate {self.rate}")
+            raise LayerfoldError(f"the loss is {loss.item()}: check the data, or lower the rate {self.rate}")
         if loss.requires_grad:
             torch.autograd.backward(loss)
 

@@ -1,8 +1,11 @@
 """An invited phone's whole round, with a Hugging Face causal language model."""
 
+from functools import cache
+
 import numpy as np
 from torch import Tensor
 
+from layerfold.client import unseen, used_text
 from layerfold.client.comparing import compare
 from layerfold.client.machine.phone import Model
 from layerfold.client.phone import Client
@@ -18,15 +21,29 @@ from layerfold.protocol.scores import BASE, Score
 async def train_and_submit(
     client: Client, invitation: Invitation, trainer: Trainer[Tensor], profile: Profile, text: Text
 ) -> Receipt:
-    """Download, score the held-out text, train on the rest, compare two versions if asked, and upload."""
-    module, rng = trainer.module, np.random.default_rng()
-    held_out, batches = (cut(invitation.recipe, module, rng) for cut in (text.held_out, text.batches))
+    """Download, score the held-out text, train on the rest, compare two versions if asked, and upload.
+
+    A masked round without a budget gets only text that no such round has had. In a private round, whatever
+    fails on the text is logged, and the phone sends zeros or blank scores.
+    """
+    module, rng, is_private = trainer.module, np.random.default_rng(), bool(invitation.private_layers)
+
+    @cache
+    def cut() -> tuple[list[Tensor], list[Tensor]]:
+        """The batches to score, and those to train on."""
+        given = invitation.recipe, module, rng
+        if used_text.applies(invitation) and client.masking:
+            with used_text.opened(client.masking, invitation) as used:
+                return text.held_out(*given, used), text.batches(*given, used)
+        with unseen.failures("reading", is_private):
+            return text.held_out(*given), text.batches(*given)
+        return [], []
 
     def scored() -> Score:
         modes = {part: part.training for part in module.modules()}
         module.eval()
         try:
-            return score(lambda ids: module(ids, use_cache=False).logits, held_out, text.spelling)
+            return score(lambda ids: module(ids, use_cache=False).logits, cut()[0], text.spelling)
         finally:
             for part, mode in modes.items():
                 part.training = mode
@@ -34,15 +51,20 @@ async def train_and_submit(
     def load_and_score(model: Model) -> Score | None:
         with trainer.lock:
             trainer.load(model.tensors)
-            return scored() if held_out else None
+            with unseen.failures("scoring", is_private):
+                return scored() if cut()[0] else None
+        return None
 
     def score_and_train() -> tuple[dict[int, Score | None], Deltas]:
         with trainer.lock:
             base = load_and_score(downloaded.pop())
             with refusing_to_copy(module):
-                return {BASE: base}, trainer.follow(invitation, profile, batches, rng)
+                return {BASE: base}, trainer.follow(invitation, profile, cut()[1], rng)
 
     downloaded = [await client.download(invitation)]  # In a list, so that it is freed before the training.
+    # A private turn fetches nothing once it has read text.
+    compared = await compare(client, invitation, load_and_score) if is_private else {}
     report, deltas = await in_thread(score_and_train)
-    report |= await compare(client, invitation, load_and_score)
-    return await client.submit(invitation, deltas, len(batches), report)
+    if not is_private:
+        compared = await compare(client, invitation, load_and_score)
+    return await client.submit(invitation, deltas, len(cut()[1]), report | compared)

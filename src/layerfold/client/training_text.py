@@ -16,6 +16,7 @@ from torch import Tensor, nn
 from xxhash import xxh3_64_intdigest
 
 from layerfold.client.training_vocabulary import Spelling, Vocabulary
+from layerfold.client.used_text import Marks, UsedText
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
 
@@ -44,6 +45,8 @@ class Text:
         self.tokens = torch.from_numpy(np.concatenate(tokens))
         """The files end to end, each followed by the tokenizer's end-of-text token."""
         self._is_held_out, self._whole = torch.from_numpy(np.concatenate(marks)), self.tokens
+        self._all_marks = Marks(zip((path.name for path in paths), tokens[1:], strict=True))
+        self._places = torch.arange(len(self.tokens))
         self._start = torch.tensor(self._vocabulary.start(self._texts), dtype=torch.int64)
 
     @cached_property
@@ -54,32 +57,51 @@ class Text:
     def split(self, count: int) -> list["Text"]:
         """Equal shares, for one process that plays several phones."""
         shares = [copy.copy(self) for _ in range(count)]
-        parts = self.tokens.tensor_split(count), self._is_held_out.tensor_split(count)
-        for share, tokens, marks in zip(shares, *parts, strict=True):
-            share.tokens, share._is_held_out = tokens, marks
+        parts = (each.tensor_split(count) for each in (self.tokens, self._is_held_out, self._places))
+        for share, *own in zip(shares, *parts, strict=True):
+            share.tokens, share._is_held_out, share._places = own
         return shares
 
     def windows(self, length: int) -> list[Tensor]:
         """Runs of at most `length` tokens. Each begins with what the tokenizer puts before a text."""
-        return self._cut(self.tokens, length)
+        return [self._run(places) for places in self._cut(self._places, length)]
 
-    def _cut(self, tokens: Tensor, length: int) -> list[Tensor]:
+    def _cut(self, places: Tensor, length: int) -> list[Tensor]:
         if not len(self._start):
-            return windows(tokens, length - 1)
-        pieces = torch.split(tokens, max(1, length - len(self._start)))
-        return [torch.cat([self._start, piece]) for piece in pieces if len(piece)]
+            return windows(places, length - 1)
+        return [piece for piece in torch.split(places, max(1, length - len(self._start))) if len(piece)]
 
-    def batches(self, recipe: Recipe, module: nn.Module, rng: np.random.Generator) -> list[Tensor]:
+    def _run(self, places: Tensor) -> Tensor:
+        return torch.cat([self._start, self._whole[places]])
+
+    def batches(
+        self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
+    ) -> list[Tensor]:
         """A random window for each of the recipe's steps, as a batch of one sequence. None is held out."""
-        runs = self._cut(self.tokens[~self._marks()], _window(recipe, module))
-        return [runs[index][None] for index in rng.permutation(len(runs))[: recipe.steps]]
+        runs = self._cut(self._new(~self._marks(), used), _window(recipe, module))
+        return self._drawn(runs, recipe.steps, rng, used)
 
-    def held_out(self, recipe: Recipe, module: nn.Module, rng: np.random.Generator) -> list[Tensor]:
+    def held_out(
+        self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
+    ) -> list[Tensor]:
         """Up to as many batches of the tenth that `batches` never gives. No trained text joins it later."""
-        places = self._marks().nonzero().flatten()
-        passages = self.tokens[places].tensor_split(((places.diff() > 1).nonzero().flatten() + 1).tolist())
+        places = self._new(self._marks(), used)
+        passages = places.tensor_split(((places.diff() > 1).nonzero().flatten() + 1).tolist())
         runs = [run for passage in passages for run in self._cut(passage, _window(recipe, module))]
-        return [runs[index][None] for index in rng.permutation(len(runs))[: recipe.steps]]
+        return self._drawn(runs, recipe.steps, rng, used)
+
+    def _new(self, wanted: Tensor, used: UsedText | None) -> Tensor:
+        places = self._places[wanted]
+        return places[~torch.from_numpy(used.of(self._all_marks))[places]] if used else places
+
+    def _drawn(
+        self, runs: list[Tensor], count: int, rng: np.random.Generator, used: UsedText | None
+    ) -> list[Tensor]:
+        drawn = [runs[index] for index in rng.permutation(len(runs))[:count]]
+        if used:
+            for places in drawn:
+                used.note(self._all_marks, places.numpy())
+        return [self._run(places)[None] for places in drawn]
 
     def _marks(self) -> Tensor:
         """A phone that would have nothing left to train on holds nothing out."""

@@ -210,6 +210,7 @@ class Phone:
             most,
             turn_in(invitation, round),
             takes_it,
+            self._anchor.cluster,
         ):
             raise _past(most, invitation)
 
@@ -258,9 +259,10 @@ class Phone:
                 f"round {given.round} has {found}, and this app requires at most {most.epsilon:g} "
                 f"at {most.delta:g}"
             )
-        budgets = self._seen.budgets
-        if (given.model in budgets or not self._needs_masks(given)) and not await self._world.aside(
-            spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh
+        budgets, cluster = self._seen.budgets, self._anchor.cluster
+        is_noted = given.model in budgets or spending.placed(given.model, cluster) in budgets
+        if (is_noted or not self._needs_masks(given)) and not await self._world.aside(
+            spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh, cluster
         ):
             raise _past(most, given)
 
@@ -387,7 +389,7 @@ class Phone:
 
         The result has `manifest`, `tensors` and `assets`, with layers decoded to float32. The target of the
         last `release` comes by default as `average` or `int8`, as the operator chose. Without `keep`, the
-        cache is read and left as it is.
+        cache is read and left as it is. With `max_epsilon`, this counts an invitation's turn.
         """
         if (cache := self._cache_of(source)) and not keep:
             cache = cache.read_only()
@@ -445,6 +447,10 @@ class Phone:
             self._files_sources.clear()
             raise
         model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
+        if self._required and isinstance(source, Invitation):  # What the app does next may tell of its text.
+            await self._require_privacy(source)
+            if self._needs_masks(source):
+                await self._require_a_turn(source, await self.terms(source), takes_it=True)
         return model
 
     async def submit(

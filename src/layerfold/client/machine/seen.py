@@ -18,7 +18,7 @@ class Seen(msgspec.Struct):
     ids: dict[str, str] = {}
     """By name, the last that was signed."""
     budgets: dict[str, float] = {}
-    """By name, the rho that is set aside for a model without masks. A namesake takes over what it spent."""
+    """By cluster and name, the rho that is set aside for a model without masks. A namesake takes it over."""
     too_dear: list[str] = []
     """The names that the app's bound has just refused. Such a model needs phones most, so it gives way."""
 

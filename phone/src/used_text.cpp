@@ -1,0 +1,91 @@
+#include "used_text.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "hashed_file.h"
+
+namespace layerfold {
+namespace {
+
+constexpr size_t MARKED_TOKENS = 8, LAST_TOKENS = 4, MOST_MARKS = 1 << 17, NEW_BATCH_ONE_IN = 4;
+
+uint64_t mark_of(const lf_text& text, size_t index) {
+    uint64_t mark = index + 1 < MARKED_TOKENS ? XXH3_64bits(text.name, strlen(text.name)) : 1;
+    for (size_t i = index + 1 - std::min(index + 1, MARKED_TOKENS); i <= index; i++)
+        mark = (mark ^ uint64_t(text.tokens[i])) * 0x9E3779B97F4A7C15, mark ^= mark >> 32;
+    return mark >> 16;
+}
+
+}  // namespace
+
+UsedText::UsedText(std::string path, std::string turn) : path_(std::move(path)), turn_(std::move(turn)) {
+    try {
+        read_hashed(path_, "the marks of used text", LF_DAMAGED, [&](const Json& saved) {
+            for (auto& [key, marks] : saved.get<decltype(earlier_)>()) {
+                if (key == turn_) own_.insert(marks.begin(), marks.end());
+                if (key != turn_) earlier_.emplace_back(key, std::move(marks));
+            }
+        });
+    } catch (const Failure& failure) {
+        if (failure.status != LF_DAMAGED) throw;
+        was_lost_ = true, turn_.clear();
+    }
+    for (const auto& [key, marks] : earlier_) known_.insert(known_.end(), marks.begin(), marks.end());
+    std::sort(known_.begin(), known_.end());
+}
+
+std::vector<bool> UsedText::of(const lf_text& text) {
+    std::vector<bool> used(text.count, was_lost_);
+    if (was_lost_) note(text);
+    for (size_t end = 1; end <= text.count && !known_.empty(); end++)
+        if (std::binary_search(known_.begin(), known_.end(), mark_of(text, end - 1)))
+            std::fill(used.begin() + (end - std::min(end, MARKED_TOKENS)), used.begin() + end, true);
+    return used;
+}
+
+void UsedText::note(const std::vector<Place>& run) {
+    auto leads_to = [&](size_t from, size_t to) {
+        return to < run.size() && run[to].text == run[from].text &&
+               run[to].index == run[from].index + (to - from);
+    };
+    for (size_t i = 0; i < run.size() && !path_.empty(); i++)
+        if ((run[i].index + 1) % MARKED_TOKENS == 0 || !leads_to(i, i + LAST_TOKENS))
+            own_.insert(mark_of(*run[i].text, run[i].index));
+}
+
+void UsedText::note(const lf_text& text) {
+    std::vector<Place> run;
+    for (size_t i = 0; i < text.count; i++) run.push_back({&text, i});
+    note(run);
+}
+
+bool UsedText::takes(const lf_batch& batch) {
+    if (path_.empty() || !batch.tokens) return true;
+    std::vector<lf_text> sequences;
+    size_t used_tokens = 0;
+    for (size_t i = 0; i < batch.sequences; i++) {
+        sequences.push_back({"", batch.tokens + i * batch.length, batch.length, nullptr});
+        std::vector<bool> used = of(sequences.back());
+        used_tokens += std::count(used.begin(), used.end(), true);
+    }
+    if (used_tokens * NEW_BATCH_ONE_IN > batch.sequences * batch.length) return false;
+    for (const lf_text& sequence : sequences) note(sequence);
+    return true;
+}
+
+void UsedText::save() const {
+    if (path_.empty()) return;
+    auto first = earlier_.end();
+    for (size_t count = own_.size(); first != earlier_.begin() && count < MOST_MARKS;)
+        count += (--first)->second.size();
+    Json saved = Json::array();
+    for (; first != earlier_.end(); first++) saved.push_back(Json::array({first->first, first->second}));
+    saved.push_back(Json::array({turn_, own_}));
+    write_hashed(path_, saved);
+}
+
+}  // namespace layerfold

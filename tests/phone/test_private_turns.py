@@ -1,0 +1,85 @@
+"""Nothing that a server sees of a private turn depends on the text, whatever fails on it."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from onnx import TensorProto, helper, numpy_helper
+
+from layerfold.models import tensor_files
+from layerfold.protocol.privacy import BudgetSettings
+from tests.client.front_end import recording
+from tests.kit import apps
+from tests.kit.native import needs_library
+from tests.trust.callers import model_of
+
+pytestmark = needs_library
+SETTINGS = {"goal": 20, "privacy": BudgetSettings(epsilon=8, rounds=12, layers=2)}
+SOUND, SECRET, FOREIGN = ([[[1, 2, 3, token, 5, 6]]] for token in (4, 100, apps.SHAPE.words))
+
+
+def failing_from(token, kit):
+    """With one more graph, which looks every token up in a table of that length."""
+    parts = dict(tensor_files.decode(kit))
+    plan, number = json.loads(parts["plan"].tobytes()), sum(name.startswith("forward/") for name in parts)
+    shape = [plan["sequences"], plan["window"]]
+    graph = helper.make_graph(
+        [helper.make_node("Gather", ["table", "i0"], ["o0"])],
+        "short",
+        [helper.make_tensor_value_info("i0", TensorProto.INT64, shape)],
+        [helper.make_tensor_value_info("o0", TensorProto.FLOAT, shape)],
+        [numpy_helper.from_array(np.zeros(token, np.float32), "table")],
+    )
+    model = helper.make_model(graph, opset_imports=[helper.make_opsetid("", 18)], ir_version=9)
+    step = {"kind": "graph", "graph": number, "inputs": [None], "outputs": [len(plan["slots"])]}
+    plan["blocks"][0].append(step)
+    plan["slots"].append(shape[0] * shape[1])
+    more = {"plan": json.dumps(plan).encode(), f"forward/{number}": model.SerializeToString()}
+    return tensor_files.encode(parts | {name: np.frombuffer(data, np.uint8) for name, data in more.items()})
+
+
+def report_of(phone):
+    return json.loads((phone.folder / "notes").read_text().partition("\n")[2])["kept"]["last_turn"]
+
+
+async def test_a_failure_in_training_scoring_or_comparing_shows_only_to_the_app(phone_in):
+    cluster, first = await phone_in(SETTINGS)
+    await apps.publish_kit(cluster, failing_from(100, apps.model().kit))
+    await cluster.operator.end_round(1)
+    await model_of(cluster, 1)
+    await cluster.operator.compare(1, against=0, precision="bfloat16")
+    texts, seen = [(SOUND, SOUND), (SECRET, SOUND), (SOUND, SECRET), (FOREIGN, SOUND), (SOUND, FOREIGN)], []
+    for number, (batches, held_out) in enumerate(texts):
+        phone = await first.another(f"p{number}")
+        async with recording(cluster.urls[0]) as (url, requests):
+            done = await phone.turn(urls=[url], texts=[], batches=batches, held_out=held_out, max_epsilon=8)
+        assert (done.status, bool(done.message)) == ("ok", number > 0), done
+        seen.append((requests, report_of(phone)))
+    assert seen == seen[:1] * len(texts) and requests["v0"] and requests["upload"]
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+async def test_a_turn_that_dies_after_reading_has_paid_and_ends_in_zeros(phone_in):
+    _, phone = await phone_in(SETTINGS)
+    killer = ["strace", "-o/dev/null", "-P", phone.folder / "body.partial", "-einject=openat:signal=KILL"]
+    for _ in range(2):
+        assert (await phone.turn(prefix=killer, max_epsilon=8)).status == "killed"
+        assert (phone.folder / "turns").exists() and not report_of(phone)["outcome"]
+    done = await phone.turn(max_epsilon=8)
+    assert done.status == "ok" and "zeros" in done.message, done
+
+
+async def test_its_account_is_by_cluster_and_sends_nothing_if_damaged(phone_in, tmp_path):
+    _, first = await phone_in(SETTINGS)
+    assert (await first.turn(max_epsilon=8)).status == "ok"
+    saved = (first.folder / "turns").read_bytes()
+    _, elsewhere = await phone_in(SETTINGS)
+    for app, turns, why in (
+        (first, saved.replace(b":0.", b":0.0"), "damaged"),
+        (elsewhere, saved, "own count"),
+    ):
+        (phone := await app.another(why[:3])).folder.mkdir()
+        (phone.folder / "turns").write_bytes(turns)
+        done = await phone.turn(max_epsilon=8)
+        assert done.status == "not_private" and why in done.message, done

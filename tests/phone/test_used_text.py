@@ -1,0 +1,43 @@
+"""No text goes into two masked sums that have no noise."""
+
+from layerfold.protocol.masking import MaskSettings
+from tests.kit.native import needs_library
+from tests.trust.callers import model_of
+
+pytestmark = needs_library
+SETTINGS = {"goal": 100, "masks": MaskSettings()}
+END = 0
+
+
+def message(name, first, count):
+    return {"name": name, "tokens": [*range(first, first + count), END]}
+
+
+async def turn_in_a_new_round(cluster, phone, **task):
+    done = await phone.turn(**task)
+    await cluster.operator.end_round(number := (await cluster.operator.version()).version + 1)
+    await model_of(cluster, number)
+    (phone.folder / "notes").unlink()  # They have a date for its next check-in.
+    return done.status
+
+
+async def test_a_text_is_used_once_whatever_its_name_and_only_its_growth_is_new(phone_in):
+    cluster, phone = await phone_in(SETTINGS, holders=3)
+    old = message("a", 10, 9)
+    for task, status in (
+        ({"texts": [old]}, "ok"),
+        ({"texts": [old, old | {"name": "b"}]}, "no_text"),
+        ({"texts": [], "batches": [[old["tokens"]]]}, "no_text"),
+        ({"texts": [message("a", 10, 14)]}, "ok"),
+        ({"texts": [message("a", 10, 14)]}, "no_text"),
+    ):
+        assert await turn_in_a_new_round(cluster, phone, **task) == status, task
+
+
+async def test_damaged_marks_cost_the_text_so_far_and_no_later_text(phone_in):
+    cluster, phone = await phone_in(SETTINGS, holders=3)
+    phone.folder.mkdir()
+    (phone.folder / "used").write_text("damaged")
+    old, new = message("a", 10, 9), message("b", 30, 9)
+    for texts, status in ([old], "no_text"), ([old], "no_text"), ([old, new], "ok"):
+        assert await turn_in_a_new_round(cluster, phone, texts=texts) == status
