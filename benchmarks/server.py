@@ -23,6 +23,8 @@ from layerfold.protocol.weights import Floats
 class Server:
     """Steps `weights`, one flat array for each layer, in place. The receipts of `count` go to `close`."""
 
+    has_feedback = True
+
     def __init__(self, layout: Layout, weights: Sequence[Floats], settings: RoundSettings) -> None:
         self.layout, self.weights, self.settings = layout, weights, settings
         self.state = initial_state(layout)
@@ -31,7 +33,7 @@ class Server:
         self.shipped = list(weights)
         """What a release would have."""
         self.optimiser_states = [{} for _ in weights]
-        self.steps = [0] * len(weights)
+        self.steps, self.ages = [0] * len(weights), [0] * len(weights)
         self.totals = [np.zeros_like(each) for each in weights]
         self.open()
 
@@ -82,9 +84,9 @@ class Server:
                 self.steps[index],
                 rules[index],
             )
-            average = optimiser.averaged(
-                self.settings.learning, self.shipped[index], weights, self.steps[index]
-            )
+            age = optimiser.age_after(self.ages[index], pace)
+            self.ages[index] = age = age if self.has_feedback else self.steps[index] + 1
+            average = optimiser.averaged(self.settings.learning, self.shipped[index], weights, age - 1)
             self.weights[index][:] = weights
             self.shipped[index] = self.weights[index] if average is None else average
             self.steps[index] += 1
@@ -114,6 +116,8 @@ class Plan(Struct, frozen=True, kw_only=True):
 
 class FixedRates(Server):
     """For baselines. `reach_power` still slows the blocks that few phones reach."""
+
+    has_feedback = False
 
     def __init__(self, run: Plan, *arguments) -> None:
         super().__init__(*arguments)

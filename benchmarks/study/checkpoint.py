@@ -67,6 +67,7 @@ def restore(path: Path, run: Run, server: Server) -> Progress:
             weights[:] = own.pop("weights")
             server.shipped[layer], server.optimiser_states[layer] = own.pop("average", weights), own
         server.steps, server.rates, server.state = facts.steps, facts.rates, decode_state(bytes(facts.state))
+        server.ages = list(facts.steps)  # No run reverts, or changes its optimiser.
         server.open()
         arrays = (stored[name] for name in ("last_scored", "dealt", "fewest"))
         return Progress(*arrays, facts.done, facts.uploaded_bytes, facts.curve)

@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 from blake3 import blake3
+from msgspec import UNSET
 from msgspec.structs import replace
 
 
@@ -57,7 +58,8 @@ def check_version(
             packed = (exact % 2**64).astype("<u8").tobytes()
             assert outcome.total_hash == blake3(packed).hexdigest(), f"layer {layer}'s total"
         if reverted_to:
-            afresh = replace(reverted_to.layers[layer], state=None, steps=0)
+            older = reverted_to.layers[layer]
+            afresh = replace(older, state=None, steps=0, age=older.known_age or UNSET)
             assert manifest.layers[layer] == afresh, f"layer {layer} was not reverted"
             continue
         if not outcome.applied:

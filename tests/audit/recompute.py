@@ -157,12 +157,20 @@ def check_total(where, stated, parts, count, report):
     return mean
 
 
+def age_of(layer):
+    return layer.get("age", layer["steps"])
+
+
 def check_average(where, layer, before, after, is_averaged, files, report):
-    is_due = is_averaged and after["steps"] > 50
+    # No history here is long enough to take up an optimiser again after its 50th step.
+    is_young = max(age_of(before), age_of(after)) <= 50 and age_of(after) <= after["steps"]
+    is_next = is_young or age_of(after) == age_of(before) + 1
+    report.require(is_next or not is_averaged, "average", where, "has an age of", age_of(after))
+    is_due = is_averaged and age_of(after) > 50
     if report.require(bool(after.get("average")) == is_due, "average", where, after) and is_due:
         kinds = before.get("average") or before["float32"], after["float32"], after["average"]
         old, weights, new = (formats.flat(arrays_of(layer, files[file["name"]])) for file in kinds)
-        c = max(1 / 256, 8 / (after["steps"] - 42))
+        c = max(1 / 256, 8 / (age_of(after) - 42))
         terms = (1 - c) * old.astype(np.float64), c * weights.astype(np.float64)
         allowed = 4 * np.spacing(np.maximum(*map(abs, terms)).astype(F32))
         report.require((abs(new - sum(terms)) <= allowed).all(), "average", where, "is off")
@@ -245,7 +253,8 @@ def check_versions(history, data, report):
             else:
                 mean = check_total(where, stated, parts[index], count, report)
             if target is not None:
-                due = manifests[target]["layers"][index] | {"state": None, "steps": 0}
+                older = manifests[target]["layers"][index]
+                due, after = older | {"state": None, "steps": 0, "age": age_of(older)}, {"age": 0} | after
                 report.require(after == due and not stated["applied"], "revert", where, after, "not", due)
                 states[index] = {}
                 momenta.pop(index, None)

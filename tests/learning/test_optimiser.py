@@ -10,6 +10,7 @@ from layerfold.learning.rates import Rule
 from layerfold.learning.state import initial_state
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
+from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import encode_layer, view_layer
@@ -212,12 +213,15 @@ def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
 
 
 def weights_after(name, rates, below_q_in=None, sent=None):
-    layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name)
+    layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name, clip_factor=0)
     layout, checker = Layout((layer,)), Optimiser({"optimiser": name}, layer)
     state, weights, memory, audited, steps = initial_state(layout), np.zeros(64, "f4"), {}, {}, 0
     for number, rate in enumerate(rates):
         policy = Policy(state, layout, RoundSettings(recipe=RecipeSettings(rate=rate), learning=learning))
-        [rule], mean, pace = policy.rules([]), normal(64, number) * np.float32(sent or rate), None
+        counted = CountedLayer(0, 8 * (sent or rate), 1, 0.0, 0)
+        receipts = [Receipt(number, "a", "", "", 1, Profile(1), (counted,))] * 5
+        mean = normal(64, number) * np.float32(sent or rate)
+        [rule], pace = policy.rules(receipts), None
         if number != below_q_in:
             memory["private_momentum"], old = normal(64), weights  # As after a private round.
             fixed = replace(rule, least=0.01, most=0.01, calm=0.01)
@@ -229,7 +233,7 @@ def weights_after(name, rates, below_q_in=None, sent=None):
                 name, to_builtins(layer), mean, audited, steps, 1, rule.shrinking, rule.rising
             )
             np.testing.assert_allclose(weights - old, took * due, atol=1e-5)
-        state = policy.advance([], {0: pace})
+        state = policy.advance(receipts, {0: pace})
     return weights
 
 

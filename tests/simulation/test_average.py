@@ -4,10 +4,13 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from layerfold.learning import optimiser
 from layerfold.models import tensor_files
+from layerfold.operator.copies import Source
 from layerfold.operator.export import export
+from layerfold.protocol import records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.weights import decode_layer
 from tests.simulation.world import counted, simulated
@@ -46,3 +49,39 @@ async def test_the_average_follows_steps_only_and_is_what_an_export_has(world, t
     await export(third, fetch, folder := tmp_path / str(len(list(tmp_path.iterdir()))))
     exported = tensor_files.open_file(folder / "model.safetensors").tensors
     assert exported[layer.tensors[0].name].ravel().tolist() == after.tolist()
+
+
+async def share_of_the_last_step(server, before, after):
+    files = before.layers[0].file("average"), after.layers[0].float32, after.layers[0].file("average")
+    fetch, layer = server.core.tracker.blobs.get, after.layout.layers[0]
+    old, weights, new = [decode_layer(layer, await fetch(file.name)) for file in files]
+    return np.linalg.norm(new - old) / np.linalg.norm(weights - old)
+
+
+@simulated
+async def test_the_average_goes_on_after_a_revert_and_in_a_copy(world):
+    [server] = await world.start(servers=1, quorum=2, learning=LearningSettings())
+    for _ in range(3):
+        third, _ = await run_round(world, server, (0,), (0,))
+    tracker = server.core.tracker
+    copy = await Source(third, world.config).copied(
+        tracker.blobs, tracker.blobs, tracker.state.view.storage, 9
+    )
+    assert (copy.layers[0].steps, copy.layers[0].known_age) == (0, 3)
+    world.configure(revert=records.Revert("id", 4, world.history.round.base), ended_round=4)
+    reverted = await world.published(4)
+    after, _ = await run_round(world, server, (0,), (0,))
+    assert after.layers[0].steps == 1
+    assert await share_of_the_last_step(server, reverted, after) == pytest.approx(8 / 11, rel=1e-3)
+
+
+@simulated
+async def test_a_new_optimisers_search_is_not_averaged_by_the_steps_of_the_last(world):
+    [server] = await world.start(servers=1, quorum=2, learning=LearningSettings(optimiser="mean"))
+    made = []
+    for number in range(1, 7):
+        if number == 4:
+            world.configure(settings=replace(world.config.settings, learning=LearningSettings()))
+        made.append((await run_round(world, server, (0,), (0,)))[0])
+    assert not made[4].layers[0].average
+    assert await share_of_the_last_step(server, *made[4:]) == pytest.approx(8 / 9, rel=1e-3)

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -248,19 +249,28 @@ async def test_a_beat_that_lands_late_does_not_move_the_deadline(world):
 
 @simulated
 async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_last_step(world):
-    [server] = await world.start(servers=1, goal=1, learning=LearningSettings(optimiser="adam"))
+    [server] = await world.start(
+        servers=1, goal=1, learning=LearningSettings(optimiser="adam", clip_factor=0)
+    )
+
+    async def obeyed(layers):
+        now = world.history.round
+        deltas = {layer: np.full(4, now.settings.recipe.rate, np.float32) for layer in layers}
+        await counted(server, world.update("a", deltas=deltas))
+        return (await world.published(now.number)).round
+
     settings = world.config.settings
     world.configure(
         settings=replace(settings, recipe=replace(settings.recipe, rate=settings.recipe.rate / 4))
     )
     stepped = [(0, 1), (0,), (0, 1)]
-    rounds = [(await run_round(world, server, layers)).round for layers in stepped]
+    rounds = [await obeyed(layers) for layers in stepped]
     stated = [
         [each.layers[i].shrinking for i in layers] for each, layers in zip(rounds, stepped, strict=True)
     ]
     assert stated == [[1, 1], [0.25], [1, 0.25]]
     world.configure(settings=settings)
-    assert [(await run_round(world, server, (0,))).round.layers[0].rising for _ in range(2)] == [1, 4]
+    assert [(await obeyed((0,))).layers[0].rising for _ in range(2)] == [1, 4]
 
 
 @simulated

@@ -75,6 +75,15 @@ class Cohort:
         found = medians(cells[sent], self.norm[sent], len(self.makers) * self.layer_count)
         return found.reshape(-1, self.layer_count)
 
+    def lengths(self, clips: Reals) -> Reals:
+        """By layer: the weighted mean of the clipped norms, zeros aside. The round's mean is no longer."""
+        weights = self.by_maker_and_layer(self.weight * (self.norm > 0)).sum(axis=0)
+        terms = self.weight * np.minimum(self.norm, clips[self.layer])
+        order = np.argsort(terms)  # These are not integers, so they are added in one order.
+        return np.asarray(
+            np.bincount(self.layer[order], terms[order], self.layer_count) / np.maximum(weights, 1)
+        )
+
 
 Receipts = Table | Sequence[Receipt] | Cohort
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from layerfold.learning import _passes, probe
 from layerfold.learning._passes import product as product
-from layerfold.learning.rates import SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
+from layerfold.learning.rates import MOST_TRACE_GROWTH, SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.pace import Pace
@@ -73,16 +73,18 @@ def step(
     """
     with np.errstate(all="ignore"), contextlib.suppress(np.linalg.LinAlgError):
         state = state if rule.shrinking == 1 else _shrunk(state, rule.shrinking)
-        remembered = _borne_out(layer, mean, state) if method(settings, layer) == "muon" else state
+        remembered = _borne_out(layer, mean, state) if method(settings.optimiser, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
         moved, kept = _direction(settings, layer, mean, remembered, steps)
         del remembered
         rate, pace = rule.factor, None
         if rule.pace:
-            trace = state.get("trace") if rule.pace.steps else None
+            trace = state.get("trace") if rule.pace.steps > rule.pace.resumed_at else None
+            if trace is not None and rule.is_linear and rule.rescaling != 1:
+                trace = trace * np.float32(min(rule.rescaling, MOST_TRACE_GROWTH))
             pace = rule.after(_agreement(mean, trace, *rule.believed), _swing(mean, state.get("momentum")))
-            rate *= pace.rate
+            rate *= pace.rate * (_warmth(pace, steps) if "variance" in kept else 1.0)
             kept["trace"] = _blend(trace, moved, trace_decay(pace))
             pace = replace(pace, probe=probe.take(layer, kept["trace"]))
         rate = max(rate, SMALLEST_RATE)
@@ -93,10 +95,19 @@ def step(
     return Step(weights.copy(), {}, 0.0, rule.pace)
 
 
+def age_after(age: int, pace: Pace | None) -> int:
+    """The count that sets the length of a layer's average, after a step that gave `pace`.
+
+    It goes with the weights and their rate, and not with the optimiser's state. A search that begins anew
+    moves too fast for an old average, and an average that was dropped begins short again.
+    """
+    return min(pace.steps, max(age, SEARCH_STEPS) + 1) if pace else 0
+
+
 def averaged(settings: LearningSettings, average: Floats, weights: Floats, steps: int) -> Floats | None:
     """The weights to ship after a step that gave `weights`, or None while those are the best.
 
-    `average` is what was to be shipped before, and `steps` the number of earlier steps.
+    `average` is what was to be shipped before, and `steps` is one less than the layer's new age.
     """
     if settings.optimiser == "mean" or steps < SEARCH_STEPS:
         return None
@@ -111,9 +122,9 @@ def stored(state: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
     return {name: halved(each) if name == "trace" else each for name, each in state.items()}
 
 
-def method(settings: LearningSettings, layer: Layer) -> str:
+def method(optimiser: str, layer: Layer) -> str:
     """Muon suits hidden matrices only: a head's rows belong to words of very different frequency."""
-    return "adam" if (settings.optimiser, layer.kind) == ("muon", "head") else settings.optimiser
+    return "adam" if (optimiser, layer.kind) == ("muon", "head") else optimiser
 
 
 def _squares(strip: Floats) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -153,11 +164,17 @@ def _shrunk(state: Mapping[str, Floats], factor: float) -> Mapping[str, Floats]:
 
 
 def _risen(state: Mapping[str, Floats], mean: Floats, steps: int, most: float) -> Mapping[str, Floats]:
-    """Old variance would make Adam's steps several times too long. Only the means show if phones obeyed."""
+    """Old variance would make Adam's steps several times too long. The mean says how far it must grow."""
     if "variance" not in state or not (known := float(state["variance"].sum(dtype=np.float64))):
         return state
     factor = min(most * most, product(mean, mean) * (1 - VARIANCE_DECAY**steps) / known)
     return {**state, "variance": (state["variance"] * np.float64(max(1.0, factor))).astype(np.float32)}
+
+
+def _warmth(pace: Pace, steps: int) -> float:
+    """Adam corrects its variance by all the layer's steps. One that began again later is still too small."""
+    fresh = min(pace.steps - pace.resumed_at, steps + 1) if pace.resumed_at else steps + 1
+    return math.sqrt((1 - VARIANCE_DECAY**fresh) / (1 - VARIANCE_DECAY ** (steps + 1)))
 
 
 def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mapping[str, Floats]:
@@ -182,9 +199,9 @@ def _direction(
 ) -> tuple[Floats, dict[str, Floats]]:
     if settings.optimiser == "mean":
         return mean.copy(), {}
-    keep = _muon_momentum(steps) if method(settings, layer) == "muon" else MOMENTUM
+    keep = _muon_momentum(steps) if method(settings.optimiser, layer) == "muon" else MOMENTUM
     momentum = _blend(state.get("momentum"), mean, keep)
-    if method(settings, layer) == "adam":
+    if method(settings.optimiser, layer) == "adam":
         spread, ratio = (recycled_array(len(mean), np.float32) for _ in range(2))
         variance = _blend(state.get("variance"), np.square(mean, out=spread), VARIANCE_DECAY)
         np.sqrt(np.divide(variance, np.float32(1 - VARIANCE_DECAY ** (steps + 1)), out=spread), out=spread)

@@ -10,6 +10,7 @@ from layerfold.learning import grid, rates, steering, votes, weighting
 from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
+from layerfold.learning.paces import paces_for, set_aside
 from layerfold.learning.probe import Meter
 from layerfold.learning.state import LearningState
 from layerfold.protocol.layout import Layout
@@ -26,6 +27,8 @@ WEIGHT_PER_EXAMPLE = 16
 LEAST_USUAL_WEIGHT = 256
 """No weight is below 1, so this bounds how far a maker can be cut."""
 NAMED_ROUNDS = 3
+OUTGROWN_CLIP = 0.95
+"""Deltas that fill so much of it, on average, will grow as it does."""
 TAKEN_OVER = 1.5
 """A maker above its cap has taken a layer over if it also has this many times its share of the phones."""
 
@@ -42,7 +45,7 @@ class Policy:
         self._phone_rate, self._phone_steps = settings.recipe.rate, settings.recipe.steps
         self._max_share = settings.max_maker_share
         self._learning = learning = settings.learning
-        self._paces = state.paces if state.optimiser == learning.optimiser else {}
+        self._paces = paces_for(state, learning, layout.layers)
 
         self._controllers = state.controllers if learning.steering_gain else {}
         zeros = [0.0] * len(layout.layers)
@@ -176,31 +179,53 @@ class Policy:
             faulty.reshape(shares.shape), phones / 10, np.maximum(self._max_share, TAKEN_OVER * phones)
         )
         taken_over = (shares > allowed).any(axis=0)
-        ranges = [rates.range_of(method(self._learning, layer), layer) for layer in self._layers]
+        ranges = [rates.range_of(method(self._learning.optimiser, layer), layer) for layer in self._layers]
         paces = [
             rates.anchored(self._paces.get(i) or Pace(each.first), each) for i, each in enumerate(ranges)
         ]
-        freedom, floors = self._freedom(seen), self._floors(cohort, paces, ranges)
-        fastest = max((paces[index].rate for index in self._blocks), default=0.0)
+        units, is_linear = self._units(cohort, paces, usual), self._learning.optimiser == "momentum"
+        current = [rates.converted(pace, *unit, is_linear) for pace, unit in zip(paces, units, strict=True)]
+        freedom, floors = self._freedom(seen), self._floors(cohort, current, ranges)
+        fastest = max((current[index].rate for index in self._blocks), default=0.0)
         return [
             rates.Rule(
                 factors[index],
-                pace,
+                paces[index],
                 least=max(within.least, floors[index]),
                 most=min(
-                    max(pace.rate, within.least, floors[index]) if taken_over[index] else within.most,
-                    fastest * rates.held_back(freedom[index], pace) if freedom[index] < 1 else within.most,
+                    within.most,
+                    max(pace.rate, within.least, floors[index]) if taken_over[index] else math.inf,
+                    fastest * rates.most_over_fastest(freedom[index], pace) if fastest else math.inf,
                 ),
                 believed=(lowest, highest),
                 damping=float(pushes.damping[index]),
                 calm=within.first,
-                phone_rate=votes.followed_rate(self._state.phone_rate, self._phone_rate),
-                rising=max(1.0, self._phone_rate / (pace.phone_rate or math.inf)),
+                unit=units[index][0],
+                rescaling=units[index][1],
+                is_linear=is_linear,
             )
             for index, (pace, within, (lowest, highest)) in enumerate(
-                zip(paces, ranges, pushes.believed.tolist(), strict=True)
+                zip(current, ranges, pushes.believed.tolist(), strict=True)
             )
         ]
+
+    def _units(
+        self, cohort: Cohort, paces: Sequence[Pace], usual: Sequence[float]
+    ) -> list[tuple[float, float]]:
+        """By layer, as `rates.measured` gives them. Manifests show how lengths change, so they are rough."""
+        clips, found = [self.clip(index) for index in range(len(paces))], []
+        lengths, rate = (
+            cohort.lengths(np.array(clips)).tolist(),
+            max(self._phone_rate, votes.LEAST_PHONE_RATE),
+        )
+        for pace, length, clip, norm in zip(paces, lengths, clips, usual, strict=True):
+            # One maker's faint deltas must not wipe the state out. A first step's clip may be a low guess.
+            least = norm / votes.FAINT if pace.unit else norm
+            is_imposed = self._lag != 1 or length > OUTGROWN_CLIP * clip
+            found.append(
+                rates.measured(pace, length and rate * votes.rough(max(length, least) / rate), is_imposed)
+            )
+        return found
 
     def _floors(self, cohort: Cohort, paces: Sequence[Pace], ranges: Sequence[rates.Range]) -> list[float]:
         """The reach limit may have held a block's own search back, so it can borrow the top blocks'."""
@@ -282,5 +307,6 @@ class Policy:
             makers=seen,
             optimiser=self._learning.optimiser,
             paces=dict(sorted(found.items())),
+            resting=set_aside(state, self._learning.optimiser),
             evenness=state.evenness,
         )

@@ -55,6 +55,14 @@ SMALLEST_RATE = 1e-30
 """No limit goes lower. Rates change by factors, so one of 0 would stay there."""
 FADE_POWER = 2.0
 """From then on, the limit of a block that few phones reach falls as this power of its steps."""
+RELEASE_POWER = 16
+"""The limit then passes the fastest rate where 98% of phones reach a block, and hardly changes under 95%."""
+HELD_ANCHOR = 0.25
+"""Of the top block's. A neighbour's that is lower was found under the limit by reach."""
+MOST_TRACE_GROWTH = 4.0
+"""In one conversion. The usual clip allows no more, and any factor at all could overflow float32."""
+SEARCH_JUMP, SETTLED_JUMP = 2.5, 1.5
+"""Deltas so many times longer or shorter convert a layer's state: `journal/measured-units.md`."""
 
 
 def range_of(method: str, layer: Layer) -> Range:
@@ -83,6 +91,38 @@ def anchored(pace: Pace, within: Range) -> Pace:
     return replace(pace, anchor=max(pace.rate, within.first))
 
 
+def measured(pace: Pace, length: float, is_imposed: bool) -> tuple[float, float]:
+    """The unit of a step on deltas of this length, and by what factor the layer's state must follow.
+
+    A change `is_imposed` if the model cannot be its cause. In the search the model's own gradients change
+    fast, and feedback follows them freely. So the unit slides along, and only a jump converts anything.
+    Later, small changes add up until they do.
+    """
+    if not (length and pace.unit):
+        return length or pace.unit, 1.0
+    factor, is_searching = length / pace.unit, pace.steps < SEARCH_STEPS
+    if is_imposed or max(factor, 1 / factor) > (SEARCH_JUMP if is_searching else SETTLED_JUMP):
+        return length, factor
+    return length if is_searching else pace.unit, 1.0
+
+
+def converted(pace: Pace, unit: float, factor: float, is_linear: bool) -> Pace:
+    """For deltas so many times as long. A step `is_linear` if its direction and its trace grow with them.
+
+    Longer deltas may come of an overshoot, and must then outvote the old ones. So the square grows only
+    as far as the trace does.
+    """
+    directions = factor if is_linear else 1.0
+    return replace(
+        pace,
+        rate=pace.rate / directions,
+        square=pace.square * (min(1.0, factor) * min(directions, MOST_TRACE_GROWTH)) ** 2,
+        anchor=pace.anchor / directions,
+        unit=unit,
+        rescaling=factor,
+    )
+
+
 def floor(layer: Layer, pace: Pace, anchor: float, plenty: float) -> float:
     steps, multiple = pace.steps + 1, THIN_FLOOR + plenty * (FLOORS[layer.kind] - THIN_FLOOR)
     return anchor * multiple * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
@@ -97,10 +137,20 @@ def held_back(freedom: float, pace: Pace) -> float:
     return float(freedom * (FLOOR_STEPS / max(FLOOR_STEPS, pace.steps)) ** (FADE_POWER * (1 - freedom)))
 
 
+def most_over_fastest(freedom: float, pace: Pace) -> float:
+    """`held_back`, but with no limit as that nears 1. The block may itself be the fastest, and must rise."""
+    share = held_back(freedom, pace)
+    return share / (1 - share**RELEASE_POWER) if share < 1 else math.inf
+
+
 def usual_anchor(paces: Sequence[Pace]) -> float:
-    """The geometric mean of the anchors that are final, or 0."""
+    """The geometric mean of the anchors that are final and that reach did not hold back, or 0.
+
+    `paces` end with the top block's, which it never holds back.
+    """
     anchors = [pace.anchor for pace in paces if pace.steps >= SEARCH_STEPS]
-    return statistics.geometric_mean(anchors) if anchors else 0.0
+    free = [anchor for anchor in anchors if anchor >= HELD_ANCHOR * anchors[-1]]
+    return statistics.geometric_mean(free) if free else 0.0
 
 
 @dataclass(frozen=True)
@@ -119,26 +169,28 @@ class Rule:
     """What the round's mean is multiplied by."""
     calm: float = math.inf
     """A swing takes the rate no lower than this, so a maker that swings on purpose cannot stop a layer."""
-    phone_rate: float = 0.0
-    """This round's, as in `Pace`."""
-    rising: float = 1.0
-    """How far `recipe.rate` is above that of the last step. The means may grow by as much, or not at all."""
+    unit: float = 0.0
+    rescaling: float = 1.0
+    is_linear: bool = False
+    """These three convert `pace`. `least` and `most` already suit the result."""
 
     @property
     def shrinking(self) -> float:
-        """How far that fell since the last step. The optimiser's state is in the units of phones' deltas."""
-        last = self.pace.phone_rate if self.pace else 0.0
-        return self.phone_rate / last if 0 < self.phone_rate < last else 1.0
+        return min(1.0, self.rescaling)
+
+    @property
+    def rising(self) -> float:
+        return max(1.0, self.rescaling)
 
     def after(self, agreement: float, swing: float) -> Pace:
         """`agreement` is the product of the round's mean with the trace of earlier directions.
 
         `swing` is the cosine by which that mean points against the momentum.
         """
-        pace = self.pace
-        assert pace is not None
+        assert self.pace is not None
+        pace = converted(self.pace, self.unit, self.rescaling, self.is_linear)
         if not pace.steps:
-            return Pace(self._bounded(pace.rate), 0.0, 1, phone_rate=self.phone_rate)
+            return replace(pace, rate=self._bounded(pace.rate), steps=1)
         agreement /= 1 - TRACE_DECAY**pace.steps
         square = SQUARE_DECAY * pace.square + (1 - SQUARE_DECAY) * agreement**2
         usual = math.sqrt(square / (1 - SQUARE_DECAY**pace.steps))
@@ -152,7 +204,7 @@ class Rule:
             anchor = (anchor or rate) * (rate / (anchor or rate)) ** (
                 1 / (pace.steps + 1 - SEARCH_STEPS // 2)
             )
-        return Pace(rate, square, pace.steps + 1, anchor, phone_rate=self.phone_rate)
+        return replace(pace, rate=rate, square=square, steps=pace.steps + 1, anchor=anchor, probe=None)
 
     def _bounded(self, rate: float, bearable: float = math.inf) -> float:
         """The floor gives way to a strong swing, or it would keep a layer swinging for good."""

@@ -42,6 +42,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """The optimiser that `paces` were found for."""
     paces: dict[int, Pace] = {}
     """By layer, for those that have taken a step."""
+    resting: dict[str, dict[int, Pace]] = {}
+    """The `paces` of other optimisers, for when one is taken up again."""
     evenness: dict[int, float] = {}
     """By layer: `grid.evenness` of the last mean that it stepped with."""
     buckets: dict[str, list[Bucketing]] = {}

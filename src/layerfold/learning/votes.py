@@ -44,6 +44,10 @@ SHOWN_PHONES, SHOWN_MAKERS = 5, 3
 """Phones are shown only a median of so many. One phone's norms would let them test a guess at its text."""
 SHOWN_STEPS = 8
 """To a doubling. A median's own noise must blur these, or each maker would keep a bias of its own."""
+CROWD_PHONES, CROWD_SHARE = 20.0, 0.02
+"""A whole vote on reach needs so many recent phones, and such a share of all makers'."""
+ABSENT_ROUNDS = 7
+"""A maker that has missed so many has no say on what is usual. The recipe or the model may have changed."""
 
 
 class Maker(Struct, frozen=True):
@@ -142,6 +146,16 @@ def _excess(cohort: Cohort) -> Reals:
     return np.asarray(weights / np.where(others > 0, fair + chance, np.inf))
 
 
+def _absences(makers: Mapping[str, Maker]) -> dict[str, int]:
+    """In rounds, up to the last that had any phone."""
+    last = max((maker.last_round for maker in makers.values()), default=0)
+    return {name: last - maker.last_round for name, maker in makers.items()}
+
+
+def _present(makers: Mapping[str, Maker]) -> dict[str, Maker]:
+    return {name: makers[name] for name, rounds in _absences(makers).items() if rounds < ABSENT_ROUNDS}
+
+
 def _lower_median(values: Sequence[float]) -> float:
     """Of those above 0. Of two makers that disagree, the one that asks for less is believed."""
     votes = sorted(value for value in values if value > 0)
@@ -170,7 +184,7 @@ def _voted_norms(makers: Mapping[str, Maker], layer_count: int, expected: float)
     return voted
 
 
-def _rough(norm: float) -> float:
+def rough(norm: float) -> float:
     return norm and float(f"{2 ** (round(SHOWN_STEPS * math.log2(norm)) / SHOWN_STEPS):.3g}")
 
 
@@ -210,10 +224,10 @@ def usual_norms(
     """
     earlier, voted = (
         _voted_norms(_with_showable_norms(makers, len(old), quorum), len(old), max(old) or guess).tolist()
-        for makers in (before, now)
+        for makers in map(_present, (before, now))
     )
     return [
-        _slowly(norm, vote and max(_rough(vote), min(_rough(last) or norm, norm / MAX_FALL)))
+        _slowly(norm, vote and max(rough(vote), min(rough(last) or norm, norm / MAX_FALL)))
         for norm, last, vote in zip(old, earlier, voted, strict=True)
     ]
 
@@ -227,7 +241,7 @@ def sound_norms(makers: Mapping[str, Maker], usual: Sequence[float], lag: float)
     """What a maker's norms are judged by. The usual ones may be `lag` times too low for the recipe's rate."""
     if lag <= 1 or not any(usual):
         return list(usual)
-    voted = _voted_norms(makers, len(usual), lag * max(usual))
+    voted = _voted_norms(_present(makers), len(usual), lag * max(usual))
     return list(np.clip(voted, usual, np.multiply(usual, lag)).tolist())
 
 
@@ -239,7 +253,7 @@ def shown_norms(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str
         is_own = np.greater_equal(maker.norm_phones or 0, SHOWN_PHONES) & np.greater(maker.norms, 0)
         return list(np.where(is_own, maker.norms, shared).tolist())
 
-    return {name: tuple(map(_rough, shown(maker))) for name, maker in makers.items()}
+    return {name: tuple(map(rough, shown(maker))) for name, maker in makers.items()}
 
 
 def without_stale_norms(makers: Mapping[str, Maker], coverage: Mapping[str, Coverage]) -> dict[str, Maker]:
@@ -257,7 +271,8 @@ def at_rate(makers: dict[str, Maker], last: float, asked: float) -> dict[str, Ma
 
 def usual_examples(old: float, makers: Mapping[str, Maker], quorum: int) -> float:
     """Every phone can read this in the weight that its receipt states."""
-    medians, phones = np.reshape([(each.examples, each.phones) for each in makers.values()], (-1, 2)).T
+    voters = _present(makers).values()
+    medians, phones = np.reshape([(each.examples, each.phones) for each in voters], (-1, 2)).T
     return _slowly(old, _lower_median(_showable(medians, phones, quorum).tolist()))
 
 
@@ -282,15 +297,31 @@ def credits(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, li
     }
 
 
-def reach(makers: Mapping[str, Maker], layer_count: int) -> Reals:
-    """The share of phones that can reach each layer: the makers' mean, without the highest and lowest.
+def _says(makers: Mapping[str, Maker]) -> Reals:
+    """How much of a vote each has: less without a crowd, and less for each round that it has missed."""
+    phones = np.array([maker.reaching[-1] for maker in makers.values()])
+    crowd = max(CROWD_PHONES, CROWD_SHARE * phones.sum())
+    says = np.minimum(1, phones / crowd) * MEMORY ** np.array(list(_absences(makers).values()))
+    return np.asarray(says / says.max())
 
+
+def reach(makers: Mapping[str, Maker], layer_count: int) -> Reals:
+    """The share of phones that can reach each layer: the makers' mean, without the highest and lowest vote.
+
+    Of fewer than three whole votes, only what exceeds two is left out at each end.
     Where the highest is alone, or nearly, that would be nothing. So it keeps its own part of the plain mean.
     """
-    shares = [np.divide(maker.reaching, maker.reaching[-1]) for maker in makers.values()]
-    ranked = np.sort(shares or [np.ones(layer_count)], axis=0)
-    trimmed = (ranked[1:-1] if len(ranked) > 2 else ranked).mean(axis=0)
-    return np.asarray(np.maximum(trimmed, ranked[-1] / len(ranked)))
+    if not makers:
+        return np.ones(layer_count)
+    shares = np.array([np.divide(maker.reaching, maker.reaching[-1]) for maker in makers.values()])
+    order, says = np.argsort(shares, axis=0, kind="stable"), _says(makers)
+    ranked, total = np.take_along_axis(shares, order, axis=0), says.sum()
+    left_out = np.clip(total - 2, 0, 1)
+    counted = np.diff(
+        np.clip(says[order].cumsum(axis=0), left_out, total - left_out), axis=0, prepend=left_out
+    )
+    trimmed = (counted * ranked).sum(axis=0) / counted.sum(axis=0)
+    return np.asarray(np.maximum(trimmed, (says[:, None] * shares).max(axis=0) / total))
 
 
 def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: float) -> list[Concern]:
@@ -306,7 +337,7 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
             found.append(Concern(name, "heavy", tuple(layers)))
         if is_steering:
             found.append(Concern(name, "steering", (int(np.abs(maker.leans).argmax()),)))
-        if maker.examples > OUTSIZED * examples:
+        if 0 < OUTSIZED * examples < maker.examples:
             found.append(Concern(name, "examples"))
         if maker.reaching[top] < maker.reaching[-1] * usual_reach / 2:
             found.append(Concern(name, "reach", (top,)))

@@ -78,7 +78,7 @@ class Source(NamedTuple):
             return FileRef(name, file.size_bytes)
 
         async def copy_layer(layer: LayerFiles) -> LayerFiles:
-            files = asdict(layer := replace(layer, state=None, steps=0)).items()
+            files = asdict(layer := layer.without_state()).items()
             return replace(layer, **{key: await copy(one) for key, one in files if isinstance(one, FileRef)})
 
         old = self.manifest

@@ -189,7 +189,7 @@ def as_whole(entry: records.VersionEntry, manifest: Manifest, whole: set[str]) -
 def to_go_on_from(entry: records.VersionEntry, manifest: Manifest) -> Manifest:
     if entry.has_state:
         return manifest
-    return replace(manifest, layers=tuple(replace(layer, state=None, steps=0) for layer in manifest.layers))
+    return replace(manifest, layers=tuple(layer.without_state() for layer in manifest.layers))
 
 
 async def _with_comparisons(

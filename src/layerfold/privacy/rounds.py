@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.optimiser import Step
+from layerfold.learning.paces import set_aside
 from layerfold.learning.state import LEARNING_FORMAT, LearningState
 from layerfold.learning.sums import SumPart
 from layerfold.learning.total import Total
@@ -156,6 +157,7 @@ class PrivateRound:
             rounds=state.rounds + 1,
             optimiser=self._optimiser,
             paces=dict(sorted(found.items())),
+            resting=set_aside(state, self._optimiser),
         )
 
     def unspent(self) -> Spending:

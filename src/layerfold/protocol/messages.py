@@ -235,6 +235,20 @@ class LayerFiles(Struct, frozen=True):
     """The gains under which phones mask this layer, if a masked round made it."""
     int8: FileRef | UnsetType = UNSET
     """What to ship, in 8 bits. Releases up to 0.4.0 stored none: take `average` then."""
+    age: int | UnsetType = UNSET
+    """The count that sets [the length of `average`](docs/reference/formulas.md#the-average), if it is not
+    `steps`."""
+
+    @property
+    def known_age(self) -> int:
+        return self.steps if self.age is UNSET else self.age
+
+    def counted(self, steps: int, age: int) -> "LayerFiles":
+        return structs.replace(self, steps=steps, age=UNSET if age == steps else age)
+
+    def without_state(self) -> "LayerFiles":
+        """The optimiser starts afresh, and the average goes on."""
+        return structs.replace(self, state=None).counted(0, self.known_age)
 
     def weights(self) -> list[FileRef]:
         files = self.float32, self.bfloat16, self.int6, self.average, self.scales, self.int8
@@ -270,9 +284,9 @@ class LayerOutcome(Struct, frozen=True):
     damping: float = 1.0
     """What the optimiser multiplied the mean by. It is under 1 when one maker began to push the layer."""
     shrinking: float = 1.0
-    """What it first scaled its state by. It is under 1 when `recipe.rate` has fallen since the last step."""
+    """What it first scaled its state by. It is under 1 when the phones' deltas have become shorter."""
     rising: float = 1.0
-    """The most that Adam's spread was then scaled by. It is over 1 for a time after that rate has risen."""
+    """The most that Adam's spread was then scaled by. It is over 1 when they have become longer."""
     opened: int | UnsetType = UNSET
     """In a masked round: the phones whose buckets were opened and found sound. Q counts these."""
     dropped: tuple[Dropped, ...] | UnsetType = UNSET

@@ -19,5 +19,9 @@ class Pace(Struct, frozen=True, omit_defaults=True):
     anchor: float = 0.0
     """The rate that the first search found. 0 until that is half over."""
     probe: Probe | None = None
-    phone_rate: float = 0.0
-    """The `recipe.rate` of its last step, as far as the clip had followed it. 0 up to release 0.3.0."""
+    unit: float = 0.0
+    """The length of the phones' deltas that this and the optimiser's state suit. 0 up to release 0.5.0."""
+    rescaling: float = 1.0
+    """The factor by which its last step converted those."""
+    resumed_at: int = 0
+    """Its `steps` when another optimiser last took over. Its trace and its variance are no older."""

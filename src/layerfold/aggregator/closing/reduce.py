@@ -193,9 +193,14 @@ class Reducer:
             if not (stepped and self._scheme.keeps_average):
                 return stepped and (stepped, None)
             shipped = flat if average is None else weights.view_layer(layer, average)
-            return stepped, optimiser.averaged(settings, shipped, stepped.weights, files.steps)
+            age = self._age(index, stepped)
+            return stepped, optimiser.averaged(settings, shipped, stepped.weights, age - 1)
 
         return await self._compute(unless_passed, f"the step of {layer.name}", is_ended, step, None)
+
+    def _age(self, index: int, stepped: optimiser.Step) -> int:
+        pace = stepped.pace if self._scheme.keeps_average else None
+        return optimiser.age_after(self.book.base.layers[index].known_age, pace)
 
     def _encode(
         self, index: int, stepped: optimiser.Step, average: Floats | None
@@ -211,5 +216,5 @@ class Reducer:
             return file
 
         state = add("state", weights.encode_file(optimiser.stored(stepped.state))) if stepped.state else None
-        steps = book.base.layers[index].steps + 1
-        return msgspec.structs.replace(files, state=state, steps=steps), blobs
+        files = files.counted(book.base.layers[index].steps + 1, self._age(index, stepped))
+        return msgspec.structs.replace(files, state=state), blobs

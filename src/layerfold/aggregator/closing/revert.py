@@ -59,7 +59,7 @@ def reverted(trained: Manifest, older: Manifest) -> Manifest:
         trained = replace(adopting(trained, older), taken_from=Origin(older.model or "", older.version))
     return replace(
         trained,
-        layers=tuple(replace(layer, state=None, steps=0) for layer in older.layers),
+        layers=tuple(layer.without_state() for layer in older.layers),
         frozen=older.frozen,
         learning=older.learning,
         round=replace(record, layers=outcomes),

@@ -1,6 +1,5 @@
 """A round in which no server can read an update. `aggregator/masking/` has its parts."""
 
-import functools
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -311,10 +310,6 @@ class MaskedScheme(Scheme[CellTotals]):
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
         return super().learnt(state, results)
 
-    @functools.cached_property
-    def _blank_rules(self) -> list[Rule]:
-        return self.policy.rules([])
-
     def outcome(
         self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int
     ) -> LayerOutcome:
@@ -323,5 +318,4 @@ class MaskedScheme(Scheme[CellTotals]):
         outcome = replace(outcome, opened=found.phones, dropped=found.dropped)
         if not outcome.applied or found.phones < quorum:
             return replace(outcome, applied=False)
-        rule = self._blank_rules[layer]
-        return replace(outcome, damping=found.damping, shrinking=rule.shrinking, rising=rule.rising)
+        return replace(outcome, damping=found.damping)

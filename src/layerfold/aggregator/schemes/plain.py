@@ -126,4 +126,4 @@ class PlainScheme(IntegerScheme):
             return outcome
         rule = self._rule(final, layer)
         damping = rule.damping if honoured.phones >= quorum else 1.0  # Fewer phones could show in it.
-        return replace(outcome, damping=damping, shrinking=rule.shrinking, rising=rule.rising)
+        return replace(outcome, damping=damping)

@@ -303,12 +303,15 @@ class Scheme(ABC, Generic[TotalT]):
     ) -> LayerOutcome:
         """`honoured` are the layer's updates that were not lost. It has no `result` if it had no update."""
         result, clip = result if honoured.phones else None, self.policy.clip(layer)
+        rescaling = result.pace.rescaling if result and result.pace else 1.0
         return LayerOutcome(
             phones=honoured.phones,
             weight=honoured.weight,
             applied=bool(result and honoured.phones >= quorum and not result.failed),
             clip=clip,
             unit_exponent=unit_exponent(clip),
+            shrinking=min(1.0, rescaling),
+            rising=max(1.0, rescaling),
             total_hash=(result.total_hash or None) if result else None,
             rate=result.rate if result else 0.0,
         )

@@ -103,6 +103,8 @@ class Audit:
         older = self._manifests.get(source, after)
         if [layer.weights() for layer in after.layers] != [layer.weights() for layer in older.layers]:
             yield Violation("quorum", f"{name} does not have the weights of version {source}")
+        if [layer.known_age for layer in after.layers] != [layer.known_age for layer in older.layers]:
+            yield Violation("quorum", f"{name} does not go on with the averages of version {source}")
 
     def _add(
         self, layout: Layout, outcome: RoundRecord, receipt: Receipt, totals: Sequence[Total]
@@ -169,7 +171,9 @@ class Audit:
             for file in (old.average, new.average)
         )
         kind = self._settings["learning"]["optimiser"]
-        if not is_average(kind, new.steps, start if last is None else last, weights, average):
+        if new.known_age != (0 if kind == "mean" else old.known_age + 1):
+            yield Violation("counted_once", f"{name} went from an age of {old.known_age} to {new.known_age}")
+        if not is_average(kind, new.known_age, start if last is None else last, weights, average):
             yield Violation("counted_once", f"{name} has not the average that its weights give")
         if self._buckets:
             self.tally["stepped" if kind == "mean" else "not_recomputed"] += 1
