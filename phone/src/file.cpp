@@ -92,7 +92,7 @@ std::shared_ptr<File> File::scratch(const std::string& beside) {
 }
 
 void File::replace(const std::string& path, const std::function<void(File&)>& write) {
-    std::string partial = path + ".partial", above = folder_of(path);
+    std::string partial = path + ".partial";
     unlink(partial.c_str());
     File file(open(partial.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), partial);
     if (file.descriptor_ < 0) throw system_failure(LF_DISK, "create", partial);
@@ -104,9 +104,13 @@ void File::replace(const std::string& path, const std::function<void(File&)>& wr
         unlink(partial.c_str());
         throw;
     }
-    File folder(open(above.c_str(), O_RDONLY | O_CLOEXEC), above);
-    if (folder.descriptor_ < 0 || (fsync(folder.descriptor_) && errno != EINVAL))
-        throw system_failure(LF_DISK, "sync", above);
+    sync(folder_of(path));
+}
+
+void File::sync(const std::string& path) {
+    File file(open(path.c_str(), O_RDONLY | O_CLOEXEC), path);
+    if (file.descriptor_ < 0 || (fsync(file.descriptor_) && errno != EINVAL))
+        throw system_failure(LF_DISK, "sync", path);
 }
 
 File::File(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {}

@@ -27,6 +27,8 @@ class File {
     static std::shared_ptr<File> scratch(const std::string& beside);
     /// `path` gets all that `write` writes, on the disk, or stays as it was.
     static void replace(const std::string& path, const std::function<void(File&)>& write);
+    /// Of a file or a folder.
+    static void sync(const std::string& path);
 
     File(int descriptor, std::string name);
     File(const File&) = delete;

@@ -298,6 +298,9 @@ Visit::Released Visit::release(const std::string& model, const std::string& prec
     Names names = files_of(release.target, manifest);
     if (std::exchange(own.coming_release_files, names) != names) save();
     phone_.download(release.target, manifest, release.source, place.kept_files());
+    for (const std::string& name : names) File::sync(place.folder.path_of(name));
+    for (std::string path = place.path + "/files"; path != folder_; path.erase(path.rfind('/')))
+        File::sync(path);
     if (names != own.release_files) own.earlier_release_files = std::exchange(own.release_files, names);
     save();
     place.folder.keep_only(place.kept_files());

@@ -215,3 +215,12 @@ async def test_a_turn_spares_a_cut_release_and_one_whose_notes_were_damaged(phon
     (phone.folder / "notes").write_bytes(b"")
     assert [(await phone.turn()).status for _ in range(2)] == ["damaged", "ok"]
     assert len(in_use) > 4 and all(map(Path.exists, in_use))
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+async def test_a_release_is_on_the_disk_before_the_app_has_it(phone_in, tmp_path):
+    cluster, phone = await phone_in()
+    await cluster.operator.release(0)
+    done = await phone.release(prefix=("strace", "-y", "-etrace=fsync", "-o", tmp_path / "calls"))
+    synced = set(re.findall(r"fsync\(\d+<(.*)>\)", (tmp_path / "calls").read_text()))
+    assert done.files and {*done.files.values(), str(phone.folder / "files")} <= synced
