@@ -20,7 +20,7 @@ Fix a phone of maker M. The adversary is the operator, with every key, disk and 
 [One plan](masks-one-plan.md) is assumed to hold, which takes one honest voter that remembers. Compare a run in which the phone sends anything with one in which it sends zeros and no scores, in the same rounds.
 
 - If the operator keeps to the turns and the account, the runs differ by at most the ρ that the manifest states.
-- Otherwise they differ by at most the ρ of the app's `max_epsilon`, as long as the app requires masks and keeps its file of turns. One case of this is [not proved](#a-gap-rounds-out-of-order).
+- Otherwise they differ by at most the ρ of the app's `max_epsilon`, as long as the app requires masks and keeps its file of turns.
 
 Both are computational: they rest on ring-LWE, HPKE, Ed25519, AES and BLAKE3.
 
@@ -36,6 +36,7 @@ This says nothing across slots: the sums of two layers may hold different bodies
 That covers terms that no phone would accept, whose offers are the operator's own, and noise that is opened alone. It can only gain. Wrapping, dropped buckets and the step are then post-processing.
 
 **3. The draws form chains.** A holder makes one draw for a set of terms, from fresh random bytes. It takes back only a draw of the same schedule and layer sizes and of the place before, and forgets that draw as it does so.
+It must also have seen that draw's plan certified, so what is opened with `z[t]` is fixed before any later sum tells of `z[t]`. A [void](#a-round-that-opens-nothing) draw is in no sum, and is left out here and in step 2.
 Draws are never stored. So each `z` is in at most two sums: its own, and one at the next place. A restart, with any disk, only ends chains. The operator can start as many chains as it likes, and choose where each goes on, but cannot fork one.
 A second draw under the same terms, after a restart, begins or continues another chain. Each slot of the phone's update is opened with at most one of the two, by step 1. Its slots need not all choose the same.
 
@@ -62,14 +63,35 @@ A model that had a round without masks costs its whole budget besides, [on the o
 
 **Not covered.** Who took part, when and with which layers. A holder resumed twice from a snapshot of its memory, which forks a chain. An app that loses its file of turns starts from nothing. M's holder can be slow or wrong, and the sampler's timing is not hidden.
 
-### A gap: rounds out of order
+### Rounds out of order
 
-Step 4 needs `d[t]` to be fixed before anything is known of `z[t]`. A holder does not enforce that. It draws for the next place whether or not the last has closed, and an operator can open that later noise alone.
-It then knows `z[t+1] - λ z[t]` before it chooses whom to invite at place t, on which layers, and which bodies to open. The model and the recipe are already fixed, by the terms.
+Step 4 needs `d[t]` to be fixed before anything is known of `z[t]`. In 0.5.0 a holder did not enforce that. It drew for the next place whether or not the last had closed, and an operator could open that later noise alone.
+It then knew `z[t+1] - λ z[t]` before it chose whom to invite at place t, on which layers, and which bodies to open. The model and the recipe are already fixed, by the terms.
 
 With real numbers this gains nothing. The sums are jointly Gaussian, and in any order of opening, the squared shifts of the conditional laws add up to the same `Σ ‖d[t]‖²`. All 720 orders of six places agreed to 1e-14.
 With the floors, the law of an earlier draw given a later sum is no longer exactly a discrete Gaussian, and we have no proof. We expect a second term of the floors' size, and know of no attack.
-A holder could close the gap by taking back only a draw whose plan it has seen certified. It would then also end its chain whenever it misses a close, which was not built or measured.
+
+So a holder now takes back only a draw whose plan it has seen certified. A plan names every envelope, and so fixes `d[t]`.
+
+| How it learns of the plan | Verdict |
+|---|---|
+| From its own vote | The others can certify another plan without it. |
+| From a request for shares | Only six of nine are asked, so three chains would end in every round. |
+| **The votes come with `finish`, and again with the next request for noise** | Chosen. A chain ends only if the holder misses the first, and the second is from an aggregator that did not close the round. |
+
+### A round that opens nothing
+
+A round that is ended thin keeps its place in the period, but its draw has already taken back the last one. That one then stayed in the weights: five rounds with an empty one between each two left 3.4 to 3.6 draws, where 1.2 are due.
+
+| | Verdict |
+|---|---|
+| Give the next round the same noise | An operator that opens both has the difference of two totals, with no noise. |
+| Open the noise alone, and add it to the next round's | The chain gets more steps than the period has rounds, and the account does not pay for those. |
+| **Have the holders certify a plan with no bucket** | Chosen. |
+
+With one plan for each set of terms, no honest holder then ever gives a share of that draw. It is *void*, and the one that it took back is free again. The next draw is fresh.
+That holds only if shares are needed. So the holder also checks that the terms seat exactly the holders that it pins, each with an offer of its own.
+The leader asks for those votes after it has published, for at most 2 s, so `revert` still needs no holder. Without them the draw stays, and the log says `noise_left`.
 
 ## Options
 

@@ -32,6 +32,7 @@ def drawn(secret, layer):
 
 class NoisedWorld(masked_world.MaskedWorld):
     async def start(self, *given, makers=("acme", "bolt"), **changes):
+        self._every_draw = set()
         self._drawn_for, self.draws = {}, {}
         """The second has, by mark, a draw's secret and the one that it takes back."""
         own = {"privacy": BUDGET, "masks": MaskSettings(bits=16, least_phones=3), "holders": 5 - len(makers)}
@@ -53,7 +54,11 @@ class NoisedWorld(masked_world.MaskedWorld):
         for holder in self.holders.values():
             for terms, one in holder.core._draws._draws.items():
                 self.draws[one.mark], self._drawn_for[one._secret] = (one._secret, one._before), terms
-        taken = [before for _, before in self.draws.values() if before]
+                self._every_draw.add(one)
+        takers = {one for one in self._every_draw if one._before}
+        void = {one for one in takers if not (one.took_back or one.has_plan)}
+        assert not {one.digest for one in void} & {key[0] for key in self.opened}, "a void draw was opened"
+        taken = [one._before for one in takers - void]
         assert len(set(taken)) == len(taken), "one draw was taken back twice"
         return answer
 

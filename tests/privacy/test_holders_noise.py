@@ -12,9 +12,11 @@ from layerfold.client import spending
 from layerfold.client.masking import Masking
 from layerfold.errors import LayerfoldError
 from layerfold.holder import noise as holder_noise
-from layerfold.holder.noise import Draws
+from layerfold.holder.messages import Certificate
+from layerfold.holder.noise import NOTHING, Draws
 from layerfold.holder.shelf import require_apart
 from layerfold.masks import account, arithmetic, body, envelope, noise, plan, terms, witnesses
+from layerfold.masks.committee import Vote
 from layerfold.masks.opening import Opener
 from layerfold.privacy import accounting, noised_scores
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -37,12 +39,18 @@ def draw_of(draws, round, maker="h0"):
     return draws.of(round, [PARTIES.identities[maker]])
 
 
+def close(draws, round, plan=bytes(32), voters=("h0", "h1", "h2")):
+    votes = [Vote(name, True).signed(round.digest, plan, [PARTIES.identities[name]]) for name in voters]
+    draws.close(Certificate(round.digest, plan, votes), PARTIES.pins)
+
+
 class Noised(Operator):
     """It has every key that an operator has, and h0's noise as its holder gave it."""
 
     def __init__(self, round, draws):
         super().__init__(PARTIES, round)
         self.draw = draw = draw_of(draws, round)
+        close(draws, round)
         upload = body.Upload(envelope.Head(round, draw.envelope), draw.envelope, {})
         self.sent[draw.mark] = Sent("h0", envelope.NOISE, {}, upload)
 
@@ -87,6 +95,32 @@ def test_no_draw_is_taken_back_twice_so_many_next_rounds_do_not_average_to_it():
     others = [round_at(1, version=2), round_at(1, scope="other"), round_at(2), round_at(1), round_at(1)]
     cosines = [np.corrcoef(first, Noised(each, draws).total()[0])[0, 1] for each in others]
     assert [abs(cosine) > 0.05 for cosine in cosines] == [False, False, False, True, False]
+
+
+@pytest.mark.parametrize("voters", [(), ("h1",), ("h0", "h1", "h2")])
+def test_a_draw_is_taken_back_only_once_its_round_has_a_plan(voters):
+    draws, round = Draws("h0"), round_at(0)
+    draw_of(draws, round)
+    if voters:
+        close(draws, round, voters=voters)
+    assert bool(draw_of(draws, round_at(1))._before) == (len(voters) == 3)
+
+
+@pytest.mark.parametrize(
+    "flaw", [None, "too few votes", "another plan", "the operator's offers", "few offers"]
+)
+def test_a_draw_is_free_again_only_if_nobody_can_open_the_one_that_took_it_back(flaw):
+    draws, round = Draws("h0"), round_at(1)
+    first, offers = Noised(round_at(0), draws).draw, round.terms.holders
+    if flaw == "the operator's offers":
+        offers = tuple(replace(one, box_key=offers[0].box_key) for one in offers)
+    round = terms.Round.of(replace(round.terms, holders=offers[:1] if flaw == "few offers" else offers))
+    assert draw_of(draws, round)._before == first._secret
+    voters = ["h0", "h1", "h2"][: 1 if flaw == "too few votes" else 3]
+    for _ in range(2):
+        close(draws, round, bytes(32) if flaw == "another plan" else NOTHING, voters)
+        assert draw_of(draws, round_at(1))._before == (None if flaw else first._secret)
+        flaw = flaw or "it has been used"
 
 
 def test_a_holder_repeats_its_bytes_and_one_that_restarted_cannot_go_on_with_them():

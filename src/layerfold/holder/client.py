@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
@@ -9,7 +10,7 @@ from typing import TypeVar
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
 from layerfold.holder.link import Answer, Fetch, Link, Order, Transport, require_safe
-from layerfold.holder.noise import pieces
+from layerfold.holder.noise import NOTHING, pieces
 from layerfold.masks import committee, sharing, witnesses
 from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
 from layerfold.masks.opening import Shares, Shut
@@ -18,10 +19,11 @@ from layerfold.masks.terms import Round
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support import tls
+from layerfold.support import logs, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
 
+logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _GREETING_S, _HEARING_S = 2.0, 10.0
@@ -76,7 +78,10 @@ class Holders:
         self._links: dict[str, Link] = {}
         self._telling: dict[str, asyncio.Task[None]] = {}
         self._finishing: list[asyncio.Task[None]] = []
+        self._voiding: list[asyncio.Task[None]] = []
         self.pins: committee.Pins = {}
+        self.closed: messages.Certificate | None = None
+        """Of the last round under a budget. A holder needs it to take that round's noise back."""
 
     def seat(self, seats: Mapping[str, Seat]) -> None:
         for name in self._links.keys() - seats.keys():
@@ -90,7 +95,7 @@ class Holders:
         self.pins = {name: seat.keys for name, seat in seats.items()}
 
     async def close(self) -> None:
-        for task in (tasks := [*self._telling.values(), *self._finishing]):
+        for task in (tasks := [*self._telling.values(), *self._finishing, *self._voiding]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         await self._transport.close()
@@ -152,7 +157,9 @@ class Holders:
 
     async def noise(self, round: Round, maker: str) -> tuple[Head, bytes]:
         """The envelope of that maker's, checked as a phone's is. It tries once."""
-        request = messages.Request(terms_digest=round.digest, terms=round.data)
+        if self._voiding:
+            await asyncio.wait(self._voiding)
+        request = messages.Request(terms_digest=round.digest, terms=round.data, closed=self.closed)
         sealed = await self._ask_own(round, maker, "noise", request)
         try:
             head = Head(round, sealed)
@@ -295,6 +302,18 @@ class Holders:
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
         return Shares(earlier.rows | rows, earlier.settled.union(rows if is_final else ()))
 
+    def void(self, round: Round) -> None:
+        """Once a round that opened nothing is published: has the holders agree that it never will."""
+
+        async def vote() -> None:
+            try:
+                votes = await self.certify(round, NOTHING, _GREETING_S)
+                self.closed = messages.Certificate(round.digest, NOTHING, votes)
+            except (SecondPlan, Unavailable) as error:
+                logs.event(logger, "noise_left", logging.WARNING, round=round.terms.round, why=str(error))
+
+        self._voiding = [*(task for task in self._voiding if not task.done()), spawn(vote())]
+
     def leave(self, round: Round, tells_them: bool) -> None:
         """Once it is published. It waits for nothing."""
         for link in self._links.values():
@@ -304,7 +323,7 @@ class Holders:
 
     async def finish(self, round: Round) -> None:
         """Once it is published, so that holders free its memory. They also do that by themselves, later."""
-        request, links = messages.Request(terms_digest=round.digest), self._seated(round)
+        request, links = messages.Request(terms_digest=round.digest, closed=self.closed), self._seated(round)
         self.leave(round, tells_them=False)
         calls = {name: link.call("finish", request, type(None)) for name, link in links.items()}
         await _gather(calls, _GREETING_S, lambda _: _GREETING_S)

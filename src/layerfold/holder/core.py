@@ -157,12 +157,17 @@ class Holder:
         """Its envelope. Under terms that no phone would accept it may be read, and the proof allows that."""
 
         def work() -> bytes:
+            self._close_draw(request)
             try:
                 return self._draws.of(self._read(request), [self._voter.key, *self.trust.identities]).envelope
             except ValueError:
                 raise Refusal(Reason.BAD_REQUEST, "nothing can be sealed to one of the offers") from None
 
         return await _on(self._noise_thread, work)
+
+    def _close_draw(self, request: messages.Request) -> None:
+        if request.closed:
+            self._draws.close(request.closed, self.trust.settings.holders)
 
     async def codes(self, request: messages.AskCodes) -> bytes:
         def work() -> bytes:
@@ -225,6 +230,8 @@ class Holder:
 
     async def finish(self, request: messages.Request) -> None:
         await self._in_turn(request, lambda: self._shelves.drop(request.terms_digest))
+        if request.closed:
+            await _on(self._noise_thread, lambda: self._close_draw(request))
 
 
 async def _on(thread: Pool, work: Callable[[], T]) -> T:

@@ -23,10 +23,20 @@ class Greeting(Struct, frozen=True):
     least_phones: int
 
 
+class Certificate(Struct, frozen=True):
+    """That those terms have this plan, and can have no other."""
+
+    terms_digest: Digest
+    plan: Digest
+    votes: Annotated[list[Vote], Meta(max_length=MOST_HOLDERS)]
+
+
 class Request(Struct, frozen=True, kw_only=True):
     terms_digest: Digest
     terms: bytes = b""
     """Sent once the holder has said `not_found`, and with every vote."""
+    closed: Certificate | None = None
+    """With `finish` and `noise`: of the last round to have closed. The next draw of noise depends on it."""
 
 
 class Hear(Request, frozen=True, kw_only=True):

@@ -2,6 +2,7 @@
 
 Each round takes back most of the last one's. Were one draw taken back twice, the two sums could be averaged
 to find it. A disk may be an old one, so draws are only ever in memory: after a restart nothing is taken back.
+Nor is a draw taken back before its round has a plan, or the operator could choose that knowing of the draw.
 """
 
 import os
@@ -12,7 +13,8 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from numpy.typing import NDArray
 
-from layerfold.masks import arithmetic, envelope, sharing
+from layerfold.holder.messages import Certificate
+from layerfold.masks import arithmetic, committee, envelope, plan, sharing
 from layerfold.masks.terms import LAYER_FIGURES, SCORES, Round
 from layerfold.privacy import gaussian
 from layerfold.privacy.accounting import DECAY_ONE
@@ -21,6 +23,8 @@ from layerfold.protocol.reasons import Reason, Refusal
 PIECE_VALUES = 32 * arithmetic.TILE
 """A piece takes about 30 ms and 30 MB to make, however large its layer is."""
 _MOST_LAYERS, _DRAWS_A_MODEL, _MOST_DRAWS, _MOST_BYTES = 1000, 3, 1024, 64 << 20
+NOTHING = plan.digest_of_slots({})
+"""The plan of a round that opens no bucket, and no noise."""
 
 
 def pieces(values: int) -> range:
@@ -38,6 +42,11 @@ def _chain(round: Round) -> object:
     return round.model, round.terms.budget.schedule, sizes
 
 
+def _are_the_holders_own(offers: Sequence[committee.Offer], pins: committee.Pins) -> bool:
+    """Noise that is sealed to any others can be read without a plan."""
+    return sorted(one.holder for one in offers) == sorted(pins) and all(one.is_sound(pins) for one in offers)
+
+
 class Draw:
     """For one set of terms. It gives the same bytes however often it is asked."""
 
@@ -49,7 +58,8 @@ class Draw:
         self.model, self.chain, self.place = round.model, _chain(round), terms.budget.place
         self._secret: bytes = os.urandom(32)
         self._before = before._secret if before else None
-        self._digest, self._bits, self._decay = round.digest, terms.bits, terms.budget.schedule.decay
+        self.took_back, self.has_plan, self.offers = before, False, terms.holders
+        self.digest, self._bits, self._decay = round.digest, terms.bits, terms.budget.schedule.decay
         self._layers = {
             index: (terms.layers[index].values, terms.makers[maker][index].grain)
             for index in round.noised_layers
@@ -78,7 +88,7 @@ class Draw:
             noise -= drawn(self._before) * self._decay // DECAY_ONE
         plain = (noise // grain % arithmetic.MODULUS).astype(np.int32)
         seed = _derived(self._secret, f"mask {index}")
-        return arithmetic.mask_part(self._digest, index, self._bits, seed, first, plain)
+        return arithmetic.mask_part(self.digest, index, self._bits, seed, first, plain)
 
 
 class Draws:
@@ -98,8 +108,8 @@ class Draws:
                 Reason.BAD_REQUEST,
                 f"the terms need a part for {self._maker}, and a budget on at most {_MOST_LAYERS} layers",
             )
-        wanted = _chain(round), budget.place - 1
-        last = [terms for terms, one in self._draws.items() if (one.chain, one.place) == wanted]
+        wanted = _chain(round), budget.place - 1, True
+        last = [terms for terms, one in self._draws.items() if (one.chain, one.place, one.has_plan) == wanted]
         before = self._draws.pop(last[-1]) if last else None
         draw = self._draws[round.digest] = Draw(round, self._maker, identities, before)
         for terms in [terms for terms, one in self._draws.items() if one.model == round.model][
@@ -110,9 +120,22 @@ class Draws:
             del self._draws[next(iter(self._draws))]
         return draw
 
+    def close(self, closed: Certificate, pins: committee.Pins) -> None:
+        """A draw that nobody can ever open frees the one that it took back."""
+        draw = self._draws.get(closed.terms_digest)
+        if not draw or draw.has_plan:
+            return
+        if not committee.is_certified(draw.offers, draw.digest, closed.plan, closed.votes, pins):
+            return
+        before, draw.took_back = draw.took_back, None
+        if closed.plan != NOTHING:
+            draw.has_plan = True
+        elif before and _are_the_holders_own(draw.offers, pins):
+            self._draws[before.digest] = before
+
     @property
     def _size_bytes(self) -> int:
-        return sum(len(one.envelope) for one in self._draws.values())
+        return sum(len(one.envelope) * (2 if one.took_back else 1) for one in self._draws.values())
 
     def named(self, terms: bytes, mark: bytes) -> Draw:
         if (draw := self._draws.get(terms)) is None or draw.mark != mark:

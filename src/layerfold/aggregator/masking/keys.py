@@ -19,6 +19,7 @@ from layerfold.aggregator.state.scheme import Compute
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
 from layerfold.holder.client import Holders, SecondPlan, Unseated, listed
+from layerfold.holder.messages import Certificate
 from layerfold.masks.committee import Vote
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.terms import Round
@@ -94,6 +95,8 @@ class Keys:
                 raise Awaiting(str(error)) from None
             await self._ledger.write(transactions.votes(seen, msgspec.json.encode(votes)))
         self._votes = votes
+        if self._round.terms.budget:
+            self._holders.closed = Certificate(self._round.digest, self.plan.digest, votes)
 
     async def open(self, slot: int, is_ended: bool, work: Callable[[Shares], Awaitable[T]]) -> T:
         """`work` raises `Shut` for the buckets that more holders' shares might open."""

@@ -104,6 +104,8 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
 
     def end(self, leads: bool) -> None:
         self._noises.end()
+        if leads and self._is_withheld and self._drawn:
+            self._services.holders.void(self._drawn.round)
         super().end(leads)
 
     def warnings(self) -> list[str]:
