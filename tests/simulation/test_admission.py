@@ -1,6 +1,7 @@
 """Pacing and sampling, with real check-ins in virtual time."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -8,7 +9,7 @@ from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import CheckIn, Invitation, Profile
 from layerfold.support.clock import now_s
-from tests.kit.arrivals import PACED, Crowd
+from tests.kit.arrivals import PACED, Crowd, invited_update
 from tests.simulation.loop import watched
 from tests.simulation.world import KEY, PROFILE, counted, simulate
 
@@ -129,6 +130,28 @@ def test_a_maker_whose_phones_never_upload_cannot_hold_the_invitations():
             await asyncio.sleep(0.02)
         taken = sum(isinstance(answer, Invitation) for answer in await asyncio.gather(*answers))
         assert len(crowd.invited_s) >= max(25, 0.6 * taken)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize(("returning", "others"), [(3, ()), (3, ("silent",)), (1, ())])
+def test_a_maker_whose_phones_often_vanish_is_invited_again_once_the_other_is_full(returning, others):
+    async def main(world):
+        settings = {"goal": 200, "invite_s": 18, "phone_s": 600, "return_rate": 0.9, "max_maker_share": 0.5}
+        [server] = await world.start(servers=1, makers=("acme", "bolt", *others), **settings)
+        of_bolt = itertools.count()
+
+        async def visit(phone, maker):
+            answer = await server.check_in(phone, maker)
+            if isinstance(answer, Invitation) and (maker == "acme" or next(of_bolt) % 4 < returning):
+                await server.upload(invited_update(world, phone, answer))
+
+        for number in range(2000):
+            watched(visit(f"p{number}", ("acme", "bolt")[number % 2]))
+            await asyncio.sleep(0.05)
+            if 1 in world.history.manifests:
+                break
+        await world.published(1, within_s=5)
 
     simulate(main)
 

@@ -149,19 +149,28 @@ class Quota:
 
         That is its share of them, so that one which floods the lottery leaves places over for the rest.
         And its share of the open invitations, which phones that never upload would otherwise all hold.
-        And no more than will find a seat.
+        That does not hold for places which no other maker could seat. And no more than will find a seat.
         """
         book, settings, most = self._book, self._book.settings, {}
-        for maker in makers if places and not self.is_due else ():
-            if (seats := self._seats(maker, now_s)) is None:
+        limits = {maker: self._seats(maker, now_s) for maker in makers if places and not self.is_due}
+        seated = {maker: self._could_seat(maker, seats) for maker, seats in limits.items()}
+        for maker, seats in limits.items():
+            if seats is None:
                 continue
             share = seats / settings.goal
             may_open = max(_SMALL // 2, math.ceil(share * (sum(self._open.values()) + self.wanted)))
-            invited, busy = self._invitations.by_maker[maker], self._busy.get(maker, 0.0)
-            seated = timetable.missing(seats, settings.return_rate, book.by_maker[maker], invited, busy)
-            in_all = min(may_open - self._open.get(maker, 0), seated)
+            held = min(self._open.get(maker, 0), self._invitations.by_maker[maker] - book.by_maker[maker])
+            left_over = self.wanted - (sum(seated.values()) - seated[maker])
+            in_all = min(max(may_open - max(0, held), left_over), seated[maker])
             most[maker] = min(math.ceil(share * places), _share(in_all, servers))
         return most
+
+    def _could_seat(self, maker: str, seats: int | None) -> int:
+        """In invitations."""
+        if seats is None:
+            return self.wanted
+        book, invited, busy = self._book, self._invitations.by_maker[maker], self._busy.get(maker, 0.0)
+        return timetable.missing(seats, book.settings.return_rate, book.by_maker[maker], invited, busy)
 
     def _seats(self, maker: str, now_s: float) -> int | None:
         """A maker with nothing counted takes no share from others, but is held to the one it would get."""
