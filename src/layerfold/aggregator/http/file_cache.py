@@ -5,7 +5,7 @@ import contextlib
 import math
 import weakref
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Container
+from collections.abc import Container
 from typing import NamedTuple
 
 from layerfold.aggregator import memory
@@ -18,6 +18,7 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 from layerfold.support.tasks import each
+from layerfold.support.turns import Turns
 
 _FETCHES_AT_ONCE = 4
 _MOST_WAITING, _LONGEST_WAIT_S = 256, 2.0
@@ -36,6 +37,10 @@ class File:
 
 def not_found() -> Refusal:
     return Refusal(Reason.NOT_FOUND, "no such file")
+
+
+def _too_many() -> Refusal:
+    return Refusal(Reason.OVERLOADED, "too many files are being fetched")
 
 
 def bundled(state: State) -> list[str | None]:
@@ -78,8 +83,8 @@ class FileCache:
         self._alive = weakref.WeakValueDictionary[str, File]()
         self._recent: OrderedDict[str, tuple[list[File], float]] = OrderedDict()
         self._gather, self._fetch = Memo(self._gather_once, 0), Memo(self._fetch_once, 0)
-        self._current_turns, self._other_turns = (asyncio.Semaphore(_FETCHES_AT_ONCE) for _ in range(2))
-        self._others_waiting = 0
+        self._current_turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
+        self._other_turns = Turns(_FETCHES_AT_ONCE, _MOST_WAITING, _LONGEST_WAIT_S, _too_many)
         self._listed: dict[str, dict[str, int]] = {}
         """A bundled manifest -> its files. It is read only once a file of another version is wanted."""
         self._coming: dict[str, list[str]] = {}
@@ -155,35 +160,17 @@ class FileCache:
                     files = {}
                 self._listed[name] = files
 
-    @contextlib.asynccontextmanager
-    async def _turn(self, name: str) -> AsyncIterator[None]:
+    async def _turn(self, name: str) -> contextlib.AbstractAsyncContextManager[None]:
         """The current versions' files never wait behind others."""
-        bundle = names.parse_bundle(name)
         if "-manifest." not in name and name not in self._current():
             await self._list_the_bundled()
-        if bundle or name in self._current():
-            await (turns := self._current_turns).acquire()
-        else:
-            await self._wait_briefly(turns := self._other_turns)
-        try:
-            yield
-        finally:
-            turns.release()
-
-    async def _wait_briefly(self, turns: asyncio.Semaphore) -> None:
-        self._others_waiting += 1
-        try:
-            async with asyncio.timeout(_LONGEST_WAIT_S if self._others_waiting <= _MOST_WAITING else 0):
-                await turns.acquire()
-        except TimeoutError:
-            raise Refusal(Reason.OVERLOADED, "too many files are being fetched") from None
-        finally:
-            self._others_waiting -= 1
+        is_current = names.parse_bundle(name) or name in self._current()
+        return self._current_turns if is_current else self._other_turns.of("anyone")
 
     async def _gather_once(self, name: str) -> list[File]:
         has_model = self._tracker.state is not None
         try:
-            async with self._turn(name):
+            async with await self._turn(name):
                 parts = [name]
                 if bundle := names.parse_bundle(name):
                     manifest = decode_manifest((await self._fetch(bundle.manifest)).data)

@@ -26,12 +26,20 @@ from layerfold.protocol.scores import Score
 from layerfold.protocol.turn_reports import Day, since_yesterday
 from layerfold.protocol.weights import decode_manifest
 from layerfold.support.sharing import Memo
+from layerfold.support.turns import Turns
 
 _ROUNDS_SHOWN = 10
 _WHOLE_S = 12.0
 """An `OperatorClient` waits 15 s for a server."""
 _SLOWEST_BYTES_PER_S = 1 << 20
 """A request that reads a round's receipts gets the time for those as well."""
+_TURNS = Turns(
+    at_once=2,
+    most_in_line=32,
+    longest_wait_s=3.0,
+    refusal=lambda: Refusal(Reason.OVERLOADED, "this maker has too many such requests under way", 2),
+)
+"""For each maker and kind of request, over all models. They share the loop and threads with uploads."""
 
 
 @contextlib.asynccontextmanager
@@ -66,48 +74,56 @@ class MakerRoutes:
                 found.setdefault(one.maker, {}).setdefault(layer, []).append(one)
         return found
 
-    async def _own(
-        self, request: web.Request, limit: asyncio.Timeout
-    ) -> tuple[State, str, int, list[Receipt]]:
-        state, who = await caller(request, "maker")
-        number = _published_round(request, state)
-        more_s = await self._archive.receipts_bytes(number) / _SLOWEST_BYTES_PER_S
-        limit.reschedule((limit.when() or 0.0) + more_s)
-        return state, who.maker, number, await self._archive.receipts_of(number, who.maker)
+    @contextlib.asynccontextmanager
+    async def _own(self, request: web.Request) -> AsyncIterator[tuple[State, str, int, list[Receipt]]]:
+        """The block has the maker's turn, and no deadline."""
+        async with contextlib.AsyncExitStack() as turn:
+            async with _deadline() as limit:
+                state, who = await caller(request, "maker")
+                number = _published_round(request, state)
+                await turn.enter_async_context(_TURNS.of((who.maker, "receipts")))
+                more_s = await self._archive.receipts_bytes(number) / _SLOWEST_BYTES_PER_S
+                limit.reschedule((limit.when() or 0.0) + more_s)
+                own = await self._archive.receipts_of(number, who.maker)
+            yield state, who.maker, number, own
 
     async def receipts(self, request: web.Request) -> web.Response:
         """For a maker's token: a list of each `Receipt` of that maker in a published round."""
-        async with _deadline() as limit:
-            state, _, _, own = await self._own(request, limit)
-        return json_answer(await asyncio.to_thread(lambda: [sign_receipt(state.view, r) for r in own]))
+        async with self._own(request) as (state, _, _, own):
+            return json_answer(await asyncio.to_thread(lambda: [sign_receipt(state.view, r) for r in own]))
 
     async def unhonoured(self, request: web.Request) -> web.Response:
         """For a maker's token: a list of its `Unhonoured`. An operator gets every maker's. Under a rescue's
         number, they are those of the round that it dropped."""
         async with _deadline():
             state, who = await caller(request, "maker", "operator")
-            listed = await self._archive.unhonoured(_published_round(request, state))
+            async with _TURNS.of((who.maker, "unhonoured")):
+                listed = await self._archive.unhonoured(_published_round(request, state))
         return json_answer([one for one in listed if who.role == "operator" or one.maker == who.maker])
 
     async def proof(self, request: web.Request) -> web.Response:
         """For a maker's token: the `Proof` of its receipts."""
-        async with _deadline() as limit:
-            return json_answer(await self._proof(*await self._own(request, limit)))
+        async with self._own(request) as (state, maker, number, own):
+            statements = await asyncio.to_thread(
+                lambda: sorted(statement(named(state.view, one)) for one in own)
+            )
+            async with _deadline():
+                return json_answer(await self._proof(state, maker, number, statements))
 
-    async def _proof(self, state: State, maker: str, number: int, own: list[Receipt]) -> Proof:
+    async def _proof(self, state: State, maker: str, number: int, statements: list[str]) -> Proof:
         view = state.view
         key = records.version_key(number)
         entry = (await self._tracker.ledger.read(key)).decoded(key, records.VersionEntry)
         data = entry and bytes(await self._tracker.blobs.get(entry.ref.manifest))
         record = data and decode_manifest(data).round
-        if not (entry and data and record and (record.receipt_lists or not own)):
+        if not (entry and data and record and (record.receipt_lists or not statements)):
             raise Refusal(Reason.NO_LONGER_KNOWN, f"round {number} has no record that proves receipts")
         return Proof(
             maker=maker,
             keyring=view.secrets.keyring,
             manifest=data.decode(),
             signature=(await self._aggregator.notary.version(view, entry.ref)).signature,
-            statements=await asyncio.to_thread(lambda: sorted(statement(named(view, one)) for one in own)),
+            statements=statements,
             key_may_be_lost=view.secrets.was_lost(number),
         )
 
@@ -115,7 +131,8 @@ class MakerRoutes:
         """For a maker's token: its `MakerFigures`."""
         async with _deadline():
             state, who = await caller(request, "maker")
-            return await self._figures(await with_counts(self._tracker, state), who.maker)
+            async with _TURNS.of((who.maker, "figures")):
+                return await self._figures(await with_counts(self._tracker, state), who.maker)
 
     async def _figures(self, state: State, maker: str) -> web.Response:
         view, book = state
