@@ -120,6 +120,10 @@ class Desk:
                 return caller
         return None
 
+    def is_beyond(self, request: CheckIn) -> bool:
+        """The round has masks, and the app has none. `check_in` would send it away for long."""
+        return bool((state := self._tracker.state) and state.book.scheme.has_terms and not request.masks)
+
     def need(self, caller: tokens.Caller, request: CheckIn) -> Need | None:
         """No I/O. None if this server cannot answer for the model."""
         if (state := self._tracker.state) is None:
@@ -147,8 +151,8 @@ class Desk:
         self._require_fit(view)
         if not claim or claim[0] not in view.config.makers or request.seen_version > book.base.version:
             return Candidate(token, request)
-        if book.scheme.has_terms and not request.masks:  # Such phones must not thin the others' draw.
-            return _come_back("not_sampled", self._rest_s(_ROUNDS_WITHOUT_MASKS, request))
+        if self.is_beyond(request):  # Such phones must not thin the others' draw.
+            return _come_back("not_sampled", min(admission.rounds_s(_ROUNDS_WITHOUT_MASKS), _LONGEST_REST_S))
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         is_known, at_s = bool(caller) or hash(token) in self._proven, now_s()

@@ -213,7 +213,7 @@ class Admission:
 
     def rounds_s(self, rounds: int) -> float:
         """About how long so many rounds take."""
-        return rounds * self._returns.recall.round_s
+        return rounds * max(self._returns.recall.round_s, self._window_s)
 
     def beat(self, view: View, book: Book, now_s: float) -> Beat:
         """This server's part of a beat."""

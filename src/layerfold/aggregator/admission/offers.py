@@ -50,6 +50,7 @@ def answer(token: str, offers: Sequence[Offered]) -> ComeBack | Later:
 
 def _from_the_neediest(token: str, caller: Caller, offers: Sequence[Offered]) -> ComeBack | Later:
     allowed = [one for one in offers if caller.may_use(one.name)]
+    allowed = [one for one in allowed if not one.desk.is_beyond(one.request)] or allowed
     needs = [(need, one) for one in allowed if (need := one.desk.need(caller, one.request))]
     if not needs or caller.role != "phone":
         return (allowed or offers)[0].answer(token)
