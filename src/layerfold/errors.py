@@ -8,6 +8,10 @@ class LayerfoldError(Exception):
     cause."""
 
 
+class Fatal(LayerfoldError):
+    """An aggregator cannot safely go on. It logs any other error, and tries again."""
+
+
 class Unavailable(LayerfoldError):
     """Too few servers answered. A write that raises this may still land, even much later."""
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import os
 import random
+import signal
 import sys
 from asyncio.subprocess import PIPE
 from collections import Counter
@@ -15,14 +17,17 @@ from layerfold.aggregator import memory
 from layerfold.aggregator.admission.link import Link
 from layerfold.aggregator.rhythm import Rhythm
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.local import Placement
 from layerfold.operator import models
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.protocol import model_ids, receipts, tickets, tokens
 from layerfold.protocol.keyring import is_signed
+from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim import shapes
 from layerfold.storage import connect, scopes
 from layerfold.support.fair_room import FairRoom
+from tests.aggregator.connection import begun
 from tests.aggregator.phones import Phones, Upload, until
 
 LAYERS = [(0, 1), (1, 2), (0, 3), (2, 3)]
@@ -260,3 +265,58 @@ async def test_a_model_whose_turn_came_to_nothing_lets_the_phone_go_to_another(f
 
     await until(is_let_go)
     assert await fleet.invited_to(token, "failing") == "failing"
+
+
+async def test_a_ticket_of_a_model_that_the_cluster_never_had_is_not_called_forgotten(fleet):
+    upload = await fleet.first.prepare("p")
+    foreign = tickets.issue(replace(tickets.peek(upload.ticket), scope="0" * 16), bytes(32))
+    assert (await fleet.first.deliver(Upload(foreign, upload.body))).reason == "bad_ticket"
+
+
+async def test_an_app_without_masks_rests_for_long_only_if_every_model_that_it_offers_has_them(fleet):
+    for name in "de", "fr":
+        await fleet.add(name, settings=replace(fleet.settings, masks=MaskSettings()))
+    await fleet.cluster.operator.pause()
+
+    async def answer(*offered):
+        asked = {"profile": {"budget": 4}, "models": [{"model": one} for one in offered]}
+        return (await fleet.first.insist("POST", "/v1/check-in", fleet.first.token("p"), json=asked)).json
+
+    for offered in ["de"], ["fr"], ["de", "fr"]:
+        assert (await answer(*offered))["after_s"] > 10
+    assert (await answer("de", "default"))["reason"] == "paused"
+
+
+async def test_metrics_and_the_list_tell_of_every_model_though_nobody_serves_the_first(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    huge = shapes.filled(shapes.of_sizes([9_000_000]), 0)
+    cluster = await start_cluster(tiny_settings, huge, aggregator_settings={"memory_gb": 4})
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    await cluster.aggregators[0].stop()
+    cluster.placements["aggregator-1"] = Placement(settings={"memory_gb": 1})
+    await cluster.add_aggregator().start()
+    await cluster.aggregators[1].ready()
+
+    async def has_both():
+        text = (await Phones(cluster, None).ask("GET", "/metrics", cluster.operator_token, 1)).body.decode()
+        wanted = "ledger_up 1", 'stalled{model="de"} 0', 'stalled{model="default"} 1'
+        return all(f"layerfold_cluster_{line}.0" in text for line in wanted)
+
+    await until(has_both)
+    rows = (await Phones(cluster, None).insist("GET", "/v1/models", cluster.operator_token, 1)).json
+    assert [row["state"] for row in rows] == ["stalled", "training"]
+
+
+async def test_a_model_that_is_added_during_a_drain_drains_too(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster(aggregators=2, aggregator_settings={"drain_s": 600, "idle_s": 600})
+    phones = Phones(cluster, tiny_checkpoint.layout)
+
+    async def is_draining(model):
+        return (await phones.check_in(phones.token("q"), models=[{"model": model}])).reason == "draining"
+
+    async with begun(phones, await phones.prepare("p"), 10):
+        os.kill(cluster.aggregators[0].pid, signal.SIGTERM)
+        await until(lambda: is_draining("default"))
+        await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+        await until(lambda: is_draining("de"))

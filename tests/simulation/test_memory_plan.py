@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator import memory
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.errors import LayerfoldError
 from tests.simulation.world import counted, simulate
 
 
@@ -47,3 +49,35 @@ def test_a_round_closes_with_one_of_everything_at_a_time(monkeypatch, dies, borr
 
     for seed in range(3):
         simulate(main, seed)
+
+
+def two_budgets(monkeypatch, settings):
+    """With models whose books are only the gigabytes that they need."""
+
+    def plan(settings, book, kit_bytes=0, others_bytes=0):
+        share = book * 1e9 / (book * 1e9 + others_bytes)
+        return memory.Plan(
+            None, 0, 0, round(100 * share), memory._common_bytes(settings) + book * 10**9, 0, 0
+        )
+
+    monkeypatch.setattr(memory, "plan", plan)
+    monkeypatch.setattr(memory.pages, "_pool", memory.pages._Pool())
+    monkeypatch.setattr(memory.spill, "after", lambda *_: None)
+    budgets = [first := memory.Budget(settings), memory.Budget(settings, first)]
+    for budget, open_gb in zip(budgets, (3, 1), strict=True):
+        budget.open_round = lambda open_gb=open_gb: (open_gb, 0)
+        budget.foresee = lambda changes: changes.get("gb", 1)
+        budget.take(budget.plan(open_gb, 0))
+    return budgets
+
+
+def test_a_new_model_takes_its_part_from_the_others_at_once(monkeypatch):
+    two_budgets(monkeypatch, AggregatorSettings(storage=["unused"], memory_gb=7))
+    assert memory.pages._pool.size_bytes == 100
+
+
+def test_a_change_must_fit_beside_another_models_open_round_though_its_next_is_cheaper(monkeypatch):
+    _, second = two_budgets(monkeypatch, AggregatorSettings(storage=["unused"], memory_gb=7))
+    second.require_room([], {"gb": 2}, is_shared=False)
+    with pytest.raises(LayerfoldError, match="not changed"):
+        second.require_room([], {"gb": 4}, is_shared=False)

@@ -57,3 +57,17 @@ def test_a_python_without_memfd_has_files_in_memory(monkeypatch):
     monkeypatch.delattr(os, "memfd_create", raising=False)
     (memory := pages.file_buffer(5))[:] = b"hello"
     assert os.pread(memory.obj.fileno(), 5, 0) == b"hello"
+
+
+def test_a_pool_that_grows_keeps_only_the_old_pages_that_are_in_use():
+    kept, late, early = (recycled_buffer(4 << 20) for _ in range(3))
+    for view in kept, late, early:
+        view[:] = b"\1" * len(view)
+    old = np.frombuffer(pages._pool._arena.memory, np.uint8)  # A page that was given back reads as zeros.
+    del early, view
+    pages.keep_at_most(64 << 20)
+    recycled_buffer(1 << 20)
+    assert old.sum() == 8 << 20
+    del late
+    recycled_buffer(1 << 20)
+    assert old.sum() == sum(kept) == 4 << 20

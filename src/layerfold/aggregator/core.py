@@ -36,7 +36,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.orphans import Orphans
 from layerfold.aggregator.uploads.path import Uploads
-from layerfold.errors import LayerfoldError, Unavailable, public_words
+from layerfold.errors import Fatal, Unavailable, public_words
 from layerfold.holder.client import Holders
 from layerfold.migrations import old_verdicts
 from layerfold.protocol import records
@@ -80,7 +80,7 @@ class Aggregator:
         """It shares the server's links and memory with the one that it is `beside`."""
         self.settings, self._seal_key = settings, seal_key
         self._ledger = MonotonicLedger(ledger)
-        self.supervisor = Supervisor(fatal=(LayerfoldError,), but_not=(Unavailable, Refusal))
+        self.supervisor = Supervisor(fatal=(Fatal,))
         process = secrets.token_hex(4)
         holders, its = Holders(settings.cluster_tls), beside.tracker if beside else None
         self.schemes = Schemes(blobs, seal_key, self._ledger, holders)
@@ -143,7 +143,7 @@ class Aggregator:
             except Unavailable as error:
                 self._report(error)
             await asyncio.sleep(self.settings.poll_s / 2)
-        raise LayerfoldError(f"{GONE_BACK}: start this aggregator again")
+        raise Fatal(f"{GONE_BACK}: start this aggregator again")
 
     def drain(self) -> None:
         self.fitness.note(Ailment.DRAINING, "this server is stopping; use another")

@@ -8,10 +8,11 @@ from functools import partial
 
 from layerfold.aggregator import polling
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.peers.exchange import Transport
 from layerfold.aggregator.peers.lines import Lines
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import Fatal, Unavailable
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.names import FIRST_SCOPE, Bytes
 from layerfold.protocol.reasons import Reason, Refusal
@@ -67,13 +68,34 @@ class Host:
             return Refusal(Reason.UNAVAILABLE, f"`layerfold init` has not finished adding the model {name}")
         return Refusal(Reason.NOT_FOUND, f"there is no model {name!r:.60}")
 
+    def may_have_had(self, scope: str) -> bool:
+        """After a restore or a rescue, a model may be forgotten altogether."""
+        listed, state = self.listed, self.first.tracker.state
+        is_listed = scope in (*listed.every_scope, *listed.deleted, *listed.lost)
+        return is_listed or not state or bool(state.view.secrets.lost_rounds or state.view.config.loss)
+
+    @property
+    def spokesman(self) -> Aggregator:
+        """For what concerns the whole cluster: the oldest model that this server can serve."""
+        able = (
+            one for one in self.served.values() if one.tracker.state and not one.fitness.of(Ailment.BARRED)
+        )
+        return next(able, self.first)
+
+    def drain(self) -> None:
+        """Models that begin later follow the first."""
+        for one in self.served.values():
+            one.drain()
+
     async def fresh(self) -> records.Models:
         """A linearizable read of the list, which `served` then follows. Any number of callers share it."""
         return await self._read(self.settings.poll_s / 4)
 
     async def run(self) -> None:
         """Until it is cancelled, or the first model's aggregator finds that this process must end."""
-        watching = asyncio.create_task(self.first.supervisor.keep("following the models", self._watch))
+        watching = asyncio.create_task(
+            self.first.supervisor.keep_for_good("following the models", self._watch)
+        )
         try:
             await self.first.run()
         finally:
@@ -93,6 +115,8 @@ class Host:
             self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside
         )
         aggregator.tracker.on_read = partial(self._notice, scope)
+        if beside and beside.fitness.of(Ailment.DRAINING):
+            aggregator.drain()
         return aggregator
 
     def _notice(self, scope: str, live: Snapshot) -> None:
@@ -149,10 +173,11 @@ class Host:
         try:
             await asyncio.sleep(after_s)
             await aggregator.run()
-        except LayerfoldError as error:
+        except Fatal as error:
             self.first.tracker.ledger.has_gone_back |= aggregator.tracker.ledger.has_gone_back
             self._end(scope)
             self._begin(scope, polling.doze_s(self.settings))
             self.served[scope].supervisor.note("counting", error)
         finally:
-            await aggregator.tracker.holders.close()
+            if self.served.get(scope) is not aggregator:  # Or the server is stopping, and still has requests.
+                await aggregator.tracker.holders.close()

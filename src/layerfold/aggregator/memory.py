@@ -206,6 +206,10 @@ class Budget:
         self._line.append(self._has_asked)
         self.foresee: Callable[[Mapping[str, object]], Book | None] = lambda _: None
         """The model's next round, were those fields of its config changed."""
+        self.open_round: Callable[[], tuple[Book, int] | None] = lambda: None
+        """With the size of its kit."""
+        self.on_change: Callable[[Plan], None] = lambda _: None
+        """Is told the model's new plan when another has changed its part."""
 
     async def wait_for_turn(self) -> None:
         """Older models go first, so a restart leaves out the same ones. One that is broken is passed."""
@@ -233,10 +237,15 @@ class Budget:
                 name, settings = one.name, replace(settings, memory_gb=one.memory_bytes / 1e9)
         common_bytes = _common_bytes(settings)
 
+        def own_bytes(model: Budget, changes: Mapping[str, object]) -> int:
+            """Its open round may last for any time, so the dearer of that and the next counts."""
+            books = (opened := model.open_round()) and opened[0], model.foresee(changes)
+            return max((plan(settings, book).least_bytes - common_bytes for book in books if book), default=0)
+
         def least_bytes(changes: Mapping[str, object]) -> int:
-            books = (one.foresee(changes if is_shared or one is self else {}) for one in {self, *self._taken})
+            models = {self, *self._taken}
             return common_bytes + sum(
-                plan(settings, book).least_bytes - common_bytes for book in books if book
+                own_bytes(one, changes if is_shared or one is self else {}) for one in models
             )
 
         if (needed_bytes := least_bytes(changes)) > settings.memory_bytes and needed_bytes > least_bytes({}):
@@ -246,7 +255,11 @@ class Budget:
             )
 
     def take(self, planned: Plan) -> None:
-        self._taken[self] = planned
+        before, self._taken[self] = self._taken.get(self), planned
+        for other in () if before and before.least_bytes == planned.least_bytes else self._taken:
+            if other is not self and (opened := other.open_round()):
+                self._taken[other] = other.plan(*opened)
+                other.on_change(self._taken[other])
         pages.keep_at_most(sum(one.pool_bytes for one in self._taken.values()))
         spill.after(sum(one.spare_bytes for one in self._taken.values()), self._settings.scratch_dir)
 

@@ -15,7 +15,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import Fatal, Unavailable
 from layerfold.privacy import choice
 from layerfold.protocol import records
 from layerfold.storage import outage, transactions
@@ -144,7 +144,7 @@ class Presence:
         except Unavailable as error:
             is_lost = self._tracker.state is None and STRANGER in str(error)
             if is_lost and outage.has_changed_hands(await self._tracker.blobs.health()):
-                raise LayerfoldError(
+                raise Fatal(
                     "the storage nodes have become another cluster: start this aggregator again"
                 ) from None
             raise

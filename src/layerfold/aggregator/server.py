@@ -171,12 +171,11 @@ def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> No
 async def _drain(host: Host) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
     served = host.served.values()
+    host.drain()
     logs.event(logger, "draining", open_uploads=sum(one.entrance.open for one in served))
 
     async def wait_while(is_busy: Callable[[Aggregator], int], most_s: float) -> None:
         deadline_s = now_s() + most_s
-        for one in served:
-            one.drain()
         while now_s() < deadline_s and any(map(is_busy, served)):
             await asyncio.sleep(0.02)
 
@@ -205,7 +204,7 @@ async def _share_memory(aggregator: Aggregator, phones: PhoneRoutes) -> None:
 
 @contextlib.contextmanager
 def _keeping(aggregator: Aggregator, loops: dict[str, Callable[[], Awaitable[None]]]) -> Iterator[None]:
-    chores = [asyncio.create_task(aggregator.supervisor.keep(*loop)) for loop in loops.items()]
+    chores = [asyncio.create_task(aggregator.supervisor.keep_for_good(*loop)) for loop in loops.items()]
     try:
         yield
     finally:
@@ -229,6 +228,7 @@ class _Outfitter:
         room = self._most_files, self.phones.first.bodies.spools if scope else None
         bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, *room)
         own = models[scope] = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
+        aggregator.tracker.budget.on_change = lambda plan: bodies.resize(plan.parts.transfers_bytes)
         loops: dict[str, Callable[[], Awaitable[None]]] = {
             "forgetting absent aggregators": lambda: absences.forget_old(aggregator.tracker.ledger),
             "noting phones' reports": aggregator.desk.turns.run,
@@ -298,5 +298,6 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         door.stop_listening()
         peers.close()
         leaving = [one.leave() for one in host.served.values()]
-        await asyncio.gather(*leaving, runner.cleanup(), quick.close(), host.first.tracker.holders.close())
+        await asyncio.gather(*leaving, runner.cleanup(), quick.close())
+        await asyncio.gather(*(one.tracker.holders.close() for one in host.served.values()))
         door.close()

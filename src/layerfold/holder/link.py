@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import io
 import logging
 import math
@@ -38,6 +39,8 @@ _CALL_S, _CONNECT_S = 30.0, 2.0
 _RETRY_S, _LINGER_S, _MOST_ATTEMPTS = 0.25, 5.0, 5
 _MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
 _REASONS = {reason.value: reason for reason in Reason}
+_context_of = functools.cache(tls.client_context)
+"""From the process's start, so that a model which begins in a failed renewal has the last sound pair."""
 
 
 class Answer(NamedTuple):
@@ -57,14 +60,13 @@ class Transport:
     """HTTP, under the cluster's certificate. It opens nothing until it is used."""
 
     def __init__(self, identity: tls.Identity | None) -> None:
-        self._identity = identity
+        self._context = _context_of(identity) if identity else None
         self._session: aiohttp.ClientSession | None = None
 
     async def send(self, url: str, body: bytes | None) -> tuple[int, bytes]:
         if self._session is None:
-            context = tls.client_context(self._identity) if self._identity else True
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=context, limit=0, limit_per_host=16),
+                connector=aiohttp.TCPConnector(ssl=self._context or True, limit=0, limit_per_host=16),
                 timeout=aiohttp.ClientTimeout(total=_CALL_S, sock_connect=_CONNECT_S),
                 auto_decompress=False,
             )

@@ -5,7 +5,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from layerfold.errors import LayerfoldError
+from layerfold.errors import Fatal
 from layerfold.protocol.names import Bytes
 
 T = TypeVar("T")
@@ -24,6 +24,6 @@ def decode(
     """
     found = read(data, type=_Format).format
     if not 1 <= found <= known:
-        raise LayerfoldError(f"{what} has format {found}, and this release reads only format {known}")
+        raise Fatal(f"{what} has format {found}, and this release reads only format {known}")
     record: T = read(data, type=kind)
     return record

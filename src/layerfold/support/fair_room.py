@@ -11,9 +11,13 @@ class FairRoom:
         self._held: dict[FairRoom, int] = beside._held if beside else {}
         self._held[self] = 0
 
+    @property
+    def held_by_all(self) -> int:
+        return sum(self._held.values())
+
     def has(self, amount: int) -> bool:
         is_modest = self._held.get(self, 0) * len(self._held) < self._total
-        return sum(self._held.values()) + amount <= self._total * (1 if is_modest else 1 - _KEPT_BACK)
+        return self.held_by_all + amount <= self._total * (1 if is_modest else 1 - _KEPT_BACK)
 
     def take(self, amount: int) -> None:
         """Or give it back, if it is negative."""

@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import functools
+import itertools
 import mmap
 import os
 import threading
@@ -74,6 +75,16 @@ class _Arena(NamedTuple):
     memory: memoryview
     lent: list[Extent]
 
+    def release(self, start: int, end: int) -> None:
+        """Give those pages back to the kernel."""
+        start, end = start + -start % mmap.PAGESIZE, end - end % mmap.PAGESIZE
+        if start < end and isinstance(self.memory.obj, mmap.mmap):
+            self.memory.obj.madvise(mmap.MADV_DONTNEED, start, end - start)
+
+    def release_the_gaps(self) -> None:
+        for (_, start), (end, _) in itertools.pairwise([[0, 0], *self.lent, [len(self.memory), 0]]):
+            self.release(start, end)
+
 
 class _Pool:
     """Lends the lowest gap that fits, so it touches little more than the most that was in use at once."""
@@ -88,9 +99,12 @@ class _Pool:
         """The memory, and what gives it back. None if there is no gap."""
         with self._lock:
             while self._returned:
-                (_, lent), extent = self._returned.pop()
-                del lent[bisect.bisect_left(lent, extent)]
+                arena, extent = self._returned.pop()
+                del arena.lent[bisect.bisect_left(arena.lent, extent)]
+                if arena is not self._arena:
+                    arena.release(*extent)
             if len(self._arena.memory) < self.size_bytes:
+                self._arena.release_the_gaps()  # One buffer that lasts would keep all its pages.
                 self._arena = _Arena(huge_buffer(self.size_bytes + self.size_bytes // 8), [])
             (memory, lent), start = (arena := self._arena), 0
             for next_start, next_end in lent:

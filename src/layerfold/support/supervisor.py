@@ -76,6 +76,15 @@ class Supervisor:
             pause_s = _FIRST_PAUSE_S if _now_s() - began_s > SHOWN_S else min(_LONGEST_PAUSE_S, 2 * pause_s)
             await asyncio.sleep(pause_s)
 
+    async def keep_for_good(self, name: str, loop: Callable[[], Awaitable[object]]) -> None:
+        """For a task that nobody awaits. A fatal error would end only that, and unseen."""
+        while True:
+            try:
+                return await self.keep(name, loop)
+            except self._fatal as error:
+                self.note(name, error)
+            await asyncio.sleep(_LONGEST_PAUSE_S)
+
     @contextlib.contextmanager
     def containing(self, name: str, is_vital: bool = False) -> Iterator[None]:
         """For one piece of work that the caller can do without. An error is noted, and goes no further."""

@@ -129,7 +129,11 @@ class _ByModel:
         return [(method, path, functools.partial(self._handle, at)) for at, (method, path, _) in listed]
 
     async def _handle(self, at: int, request: web.Request) -> web.StreamResponse:
-        aggregator = request[AGGREGATOR] = await self._host.named(named := request.query.get("model", ""))
+        named = request.query.get("model", "")
+        is_for_all = not named and request.path == "/metrics"
+        aggregator = request[AGGREGATOR] = (
+            self._host.spokesman if is_for_all else await self._host.named(named)
+        )
         if "." in named and self._host.served.get(model_ids.scope_of(named)) is not aggregator:
             raise Refusal(Reason.NOT_FOUND, f"there is no model {named!r:.60}: another model has that name")
         request[REFUSALS] = aggregator.refusals

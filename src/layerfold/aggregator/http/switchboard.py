@@ -138,6 +138,8 @@ class Switchboard:
     def _of_ticket(self, text: str) -> PhoneRoutes:
         scope = ticket.scope if (ticket := tickets.peek(text)) else FIRST_SCOPE
         if scope not in self._host.served:
+            if not self._host.may_have_had(scope):
+                raise _Unserved(Refusal(Reason.BAD_TICKET, "the ticket is altered, or from another cluster"))
             raise _Unserved(Refusal(Reason.NO_LONGER_KNOWN, "this ticket's model was deleted or lost"))
         return self.models[scope]
 

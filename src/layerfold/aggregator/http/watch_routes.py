@@ -91,7 +91,9 @@ class WatchRoutes:
                     if found.overview and "model" not in request.query:
                         served = request.app[HOST].served
                         scopes = (model_ids.scope_of(one.id) for one in found.overview.models)
-                        beside = [served[scope] for scope in scopes if scope and scope in served]
+                        beside = [
+                            one for one in map(served.get, scopes) if one and one is not self._aggregator
+                        ]
                         others = await self._others.of(beside, found, _METRICS_HISTORY, until_s)
                 elif found.is_trusted:
                     storage = found.nodes
@@ -133,7 +135,7 @@ class WatchRoutes:
     def _set_gauges(self) -> None:
         aggregator, settings = self._aggregator, self._aggregator.settings
         metrics.certificate_expiry.set(tls.expires_at(settings.tls, settings.cluster_tls) or math.inf)
-        metrics.open_uploads.set(aggregator.entrance.open)
+        metrics.open_uploads.set(aggregator.entrance.room.held_by_all)
         if self._tracker.state:
             view, book = self._tracker.state
             metrics.version.set(book.base.version)

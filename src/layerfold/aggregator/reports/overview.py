@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.status import Reporter
@@ -36,13 +37,22 @@ _AT_ONCE = 8
 _JOINING_S = 60.0
 
 
+def _is_deserted(model: Aggregator) -> bool:
+    """A server that cannot join fences nobody, so it believes only the members that have beaten of late."""
+    if not (model.fitness.of(Ailment.BARRED) and (state := model.tracker.state)):
+        return False
+    return all(time.time() - (beat.date or 0.0) > _JOINING_S for beat in state.view.beats.values())
+
+
 def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
     opened, config = every_model.open_round(seen), seen.required(records.CONFIG, records.Config)
     shipping, budget = seen.decoded(records.RELEASE, Shipping) or Shipping(), opened.settings.budget
     if who.role in MAKERS_ROLES:
         channels = seen.decoded(records.CHANNELS, dict[str, Channel]) or {}
         shipping = channels.get(who.maker, Channel()).in_force(shipping, who.maker)
-    if own and (state := own.tracker.state) and state.view.members:
+    if own and _is_deserted(own):
+        is_stalled = True
+    elif own and (state := own.tracker.state) and state.view.members:
         is_stalled = diagnosis.is_stalled(*state, now_s())
     else:
         is_stalled = time.time() - opened.opened_at > _JOINING_S
@@ -133,7 +143,7 @@ class OtherStatuses:
         self._last = last = {one: self._last[one] for one in models if one in self._last}
 
         async def look(model: Aggregator) -> Status | None:
-            if (state := model.tracker.state) is None:
+            if (state := model.tracker.state) is None or _is_deserted(model):
                 return None
             revisions = map(state.view.revision_of, (records.ROUND, records.CONFIG))
             mark = *revisions, state.book.counted, now_s() // _UNCHANGED_S

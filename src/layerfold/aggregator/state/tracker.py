@@ -22,7 +22,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
 from layerfold.aggregator.state.scheme import AnyScheme
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of, round_in
-from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.errors import Fatal, Missing, Unavailable
 from layerfold.holder.client import Holders
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.records import commit_key
@@ -91,6 +91,7 @@ class Tracker:
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
         self.budget: memory.Budget = memory.Budget(settings, beside.budget if beside else None)
+        self.budget.open_round = lambda: (self.state.book, self._kit_bytes()) if self.state else None
         self.rhythm: Rhythm = Rhythm(settings.commit_interval_s, beside.rhythm if beside else None)
         self.holders, self._open_scheme = holders, open_scheme
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
@@ -116,8 +117,10 @@ class Tracker:
         """A linearizable read."""
 
     def memory(self, book: Book) -> memory.Plan:
-        kit = self.state.view.config.kit if self.state else None
-        return self.budget.plan(book, kit.size_bytes if kit else 0)
+        return self.budget.plan(book, self._kit_bytes())
+
+    def _kit_bytes(self) -> int:
+        return kit.size_bytes if self.state and (kit := self.state.view.config.kit) else 0
 
     def rouse(self, seconds: float = AWAKE_S) -> None:
         self.awake_until_s = max(self.awake_until_s, now_s() + seconds)
@@ -332,7 +335,7 @@ class Tracker:
             if self.is_bookkeeper(view) and not await self._catch_up(book, view, reply.snapshot.entries):
                 return None
             if book.is_in_doubt:
-                raise LayerfoldError("an error spoiled this aggregator's counts: start it again")
+                raise Fatal("an error spoiled this aggregator's counts: start it again")
             book.is_informed |= view.is_booked
             book.follow(view)
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
