@@ -91,7 +91,7 @@ PAIRS = {
     "release": (lambda c: c.release(1), lambda c: c.roll_back()),
     "pin": (lambda c: c.pin(1), lambda c: c.unpin(1)),
     "unpin": (lambda c: c.unpin(1), lambda c: c.pin(1)),
-    "compare": (lambda c: c.compare(1, 0), lambda c: c.compare(0, 1)),
+    "compare": (lambda c: c.compare(1, 0), lambda c: c.compare(1, 0, 77)),
     "evaluate": (lambda c: c.record_evaluation(scored(1)), lambda c: c.record_evaluation(scored(2))),
     "revert": (lambda c: reverted(c, 0), lambda c: reverted(c, 1)),
 }

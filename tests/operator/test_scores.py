@@ -126,7 +126,8 @@ async def test_a_verdict_and_a_point_outlast_other_comparisons_retention_and_a_r
     await cli.text("restore", "kept")
     await restored.ready()
     assert "worse for 2" in await cli.error("release", 1)
-    await cli.text("release", 0)
+    assert "better for 1 of 3" in await cli.error("release", 0)
+    await cli.text("release", 0, "--yes")
     assert (await restored.status()).baseline.scores.version == 0
 
 
@@ -143,7 +144,7 @@ async def test_the_last_verdict_outlasts_retention_and_a_restore(cli, worse_tria
     cli.use(restored := await start_cluster(checkpoint=None))
     await cli.text("restore", "kept")
     await restored.ready()
-    await cli.text("release", 0)
+    await cli.text("release", 0, "--yes")
     assert "worse for 2" in await cli.error("release", 1)
 
 

@@ -71,7 +71,7 @@ async def test_a_restore_under_another_authority_says_that_phones_are_locked_out
 def test_promote_heeds_a_comparison_made_either_way_round(trial_first, trial_wins):
     release, trial = (VersionRef(number, f"v{number}", "") for number in (1, 2))
     shipping = Shipping(target=release, trial=Trial(trial, Audience(share=0.1)))
-    asked = Comparison(3, *((trial, release) if trial_first else (release, trial)), 60, "bfloat16")
+    asked = Comparison(3, *((trial, release) if trial_first else (release, trial)), 60, "average")
     figures = Figures(60, *[Estimate(-0.5 if trial_first == trial_wins else 0.5, 0.1)] * 3)
     result = ComparisonResult(asked, verdict_of(figures), {"acme": figures})
     for to_everyone in (True, False):

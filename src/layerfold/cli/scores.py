@@ -15,7 +15,7 @@ from layerfold.protocol.recipe import Precision
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.protocol.operator import Status
-    from layerfold.protocol.scores import ComparisonResult
+    from layerfold.protocol.scores import Comparison, ComparisonResult
 
 _NAMES = "a number, latest, release or trial"
 
@@ -65,8 +65,12 @@ def _version(name: str, status: "Status") -> int:
 
 
 async def _start(
-    client: "OperatorClient", config: Path | None, sides: list[str], phones: int | None, precision: Precision
-) -> None:
+    client: "OperatorClient",
+    config: Path | None,
+    sides: list[str],
+    phones: int | None,
+    precision: Precision | None,
+) -> "Comparison":
     from layerfold.operator import copies
     from layerfold.storage import connect
 
@@ -81,11 +85,12 @@ async def _start(
         client.compare, own.get(sides[0], number), own.get(sides[1], number), phones, precision
     )
     if not (guests := [side for side in sides if side not in own]):
-        await ask()
-        return
+        return await ask()
     settings = load(config)
     async with connect(settings.storage, settings.cluster_tls) as cluster:
-        await copies.lend(cluster, status.model, await copies.find(cluster, guests[0]), ask, as_guest=number)
+        return await copies.lend(
+            cluster, status.model, await copies.find(cluster, guests[0]), ask, as_guest=number
+        )
 
 
 def compare(
@@ -100,7 +105,13 @@ def compare(
             help="How many of each maker to ask. Default: three times Q, and at least 60 (500 if private).",
         ),
     ] = None,
-    precision: Annotated[Precision, typer.Option(help="The weights that they fetch.")] = "average",
+    precision: Annotated[
+        Precision | None,
+        typer.Option(
+            help="The weights that they fetch. Default: each version as it is shipped, or else `average`. "
+            "Under `average` and `int8`, a release that is to be beaten stays as it is shipped."
+        ),
+    ] = None,
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the result.")] = 0,
     name: NameOption = None,
     config: ConfigOption = None,
@@ -110,10 +121,16 @@ def compare(
     from layerfold.operator import score_report
 
     async def work(client: "OperatorClient") -> "ComparisonResult":
+        asked = None
         if candidate is not None:
-            await _start(client, config, [candidate, against], phones, precision)
+            asked = await _start(client, config, [candidate, against], phones, precision)
         deadline_s = asyncio.get_running_loop().time() + wait
         while result := (await client.status(history=0)).comparison:
+            if asked and not result.comparison.repeats(asked):
+                raise LayerfoldError(
+                    f"another comparison has begun since this one of round {asked.round}. "
+                    "`release` and `promote` heed both"
+                )
             if result.verdict or asyncio.get_running_loop().time() >= deadline_s:
                 return result
             await asyncio.sleep(1)

@@ -10,6 +10,7 @@ import typer
 from layerfold.cli._operator import OneModel, confirm, say, show
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.recipe import ReleasePrecision
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
@@ -35,12 +36,17 @@ def _confirm_deletions(found: "Deletions", yes: bool) -> None:
 
 
 def _confirm_shipping(
-    model: OneModel, shipping: "Shipping", version: int, to_everyone: bool, yes: bool
+    model: OneModel,
+    shipping: "Shipping",
+    version: int,
+    precision: ReleasePrecision,
+    to_everyone: bool,
+    yes: bool,
 ) -> None:
     from layerfold.operator import score_report
 
     results = model.ask(lambda client: client.comparisons(version))
-    if doubt := score_report.doubt(results, shipping, version, to_everyone):
+    if doubt := score_report.doubt(results, shipping, version, to_everyone, precision):
         confirm(doubt, yes)
 
 
@@ -85,7 +91,7 @@ def release(
     model = OneModel(config, name, is_changed=version is not None)
     if version is not None:
         shipping = model.ask(lambda client: client.shipping())
-        _confirm_shipping(model, shipping, version, not makers and fraction == 1, yes)
+        _confirm_shipping(model, shipping, version, precision, not makers and fraction == 1, yes)
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:
@@ -113,18 +119,20 @@ def promote(
     """Release the version that is on trial to every phone.
 
     It asks first as `release` does, or if the last comparison with the release is unfinished or unclear.
+    Only a comparison of both in the precisions that they are shipped in can prove the trial better.
     """
     model = OneModel(config, name, is_changed=True)
     shipping = model.ask(lambda client: client.shipping())
     if shipping.trial:
-        _confirm_shipping(model, shipping, shipping.trial.target.version, True, yes)
+        version = shipping.trial.target.version
+        _confirm_shipping(model, shipping, version, shipping.precision_of(version), True, yes)
     _show_shipping(model, as_json, model.ask(lambda client: client.promote(shipping.number)))
 
 
 def rollback(name: NameOption = None, config: ConfigOption = None, as_json: JsonOption = False) -> None:
     """End the trial, or if there is none, go back to the release before this one.
 
-    It can go back through the last 20 released versions, but not past a restore or a rescue.
+    It can go back through the last 20 releases, each in its precision, but not past a restore or a rescue.
     """
     model = OneModel(config, name, is_changed=True)
     _show_shipping(model, as_json, model.ask(lambda client: client.roll_back()))

@@ -195,10 +195,10 @@ class OperatorClient:
         candidate: int,
         against: int,
         phones: int | None = None,
-        precision: Precision = "average",
+        precision: Precision | None = None,
         copy: str = "",
     ) -> Comparison:
-        """Have some phones of the next round score both versions. `status` has the result."""
+        """Have some phones of the next round score both versions, by default as shipped. See `status`."""
         message = {"candidate": candidate, "against": against, "phones": phones, "precision": precision}
         return await self._order("POST", "/v1/admin/comparison", Comparison, message | {"copy": copy})
 

@@ -1,8 +1,10 @@
 """Shows the phones' scores to people."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 from layerfold.operator.tables import table
+from layerfold.protocol.recipe import ReleasePrecision
 from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, Rise, VersionScores, verdict_of
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
@@ -66,7 +68,7 @@ def rise_line(rise: Rise) -> str:
 def headline(result: ComparisonResult, maker: str | None = None) -> str:
     """With a `maker`, the result is only its own part."""
     asked = result.comparison
-    new, old = asked.label(asked.candidate), asked.label(asked.against)
+    new, old = asked.pair
     if result.unreadable:
         return f"Round {asked.round} compared version {new} with {old}, and the result cannot be read."
     if result.verdict is None:
@@ -84,32 +86,54 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
 
 
 def doubt(
-    results: Sequence[ComparisonResult], shipping: Shipping, version: int, to_everyone: bool
+    results: Sequence[ComparisonResult],
+    shipping: Shipping,
+    version: int,
+    to_everyone: bool,
+    precision: ReleasePrecision = "average",
 ) -> str | None:
-    """What speaks against shipping `version`. `results` are its comparisons, the newest first.
+    """What speaks against shipping `version` in that precision. `results` are its own, the newest first.
 
-    Harm to a maker does, until that maker judges the same pair again. So does a result that cannot be read.
-    Before a trial goes to everyone, its last comparison with the release must have found it better.
+    Harm to a maker does, until that maker judges the pair again, in the same precisions or in those that
+    ship. So does a result that cannot be read. Before a trial that has been compared with the release goes to
+    everyone, their last comparison as they ship must have found it better.
     """
-    release = shipping.target.version if shipping.target else None
-    promotes = to_everyone and shipping.trial and shipping.trial.target.version == version
-    judged: dict[int, set[str]] = {}
-    for result in results if version != release else ():
-        candidate, against = result.comparison.candidate.version, result.comparison.against.version
-        if version not in (candidate, against):
-            continue
-        other, good, bad = (
-            (against, "better", "worse") if candidate == version else (candidate, "worse", "better")
-        )
-        is_unproven = promotes and other == release and other not in judged and result.verdict != good
-        since = judged.setdefault(other, set())
-        harms = any(verdict_of(each) == bad for maker, each in result.makers.items() if maker not in since)
-        # A challenger that did not win, and was not shipped, says nothing against going back.
-        counts = candidate in (version, release) or result.verdict == "better"
-        if counts and (harms or is_unproven or (result.unreadable and not since)):
-            return headline(result)
-        since.update(result.makers)
-    return None
+    release = str(shipping.target.version) if shipping.target else None
+    released_as = shipping.precision_of(shipping.target.version) if shipping.target else "average"
+    if (str(version), precision) == (release, released_as):
+        return None
+    needs_proof = bool(to_everyone and shipping.trial and shipping.trial.target.version == version)
+    judged, unproven = defaultdict[tuple[str, str, str], set[str]](set), None
+    for result in results:
+        asked = result.comparison
+        for (own, other), good, bad in (
+            (asked.sides, "better", "worse"),
+            (asked.sides[::-1], "worse", "better"),
+        ):
+            if asked.label(own.ref) != str(version) or (str(version), own.precision) == (
+                release,
+                released_as,
+            ):
+                continue
+            rival = asked.label(other.ref)
+            scored = rival, own.precision, other.precision
+            shipped = rival, precision, released_as if rival == release else "average"
+            since = judged[scored] | judged[shipped]
+            harms = any(
+                verdict_of(each) == bad for maker, each in result.makers.items() if maker not in since
+            )
+            # The lost result of a challenger that was not shipped says nothing against going back.
+            is_lost = (
+                result.unreadable and not since and asked.label(asked.candidate) in (str(version), release)
+            )
+            if harms or is_lost:
+                return headline(result)
+            if needs_proof and rival == release and scored == shipped:
+                needs_proof, unproven = False, None if result.verdict == good else headline(result)
+            elif needs_proof and rival == release:
+                unproven = unproven or f"{headline(result)} They have not been compared as they would ship."
+            judged[scored].update(result.makers)
+    return unproven
 
 
 def comparison_lines(result: ComparisonResult, maker: str | None = None) -> list[str]:

@@ -25,7 +25,9 @@ def lines(shipping: Shipping, whose: str = "every maker") -> list[str]:
     ]
     found += trial_lines(shipping, whose)
     if target and shipping.earlier and not trial and shipping.earlier[-1] not in shipping.in_doubt:
-        found.append(f"A rollback would return to version {shipping.earlier[-1]}.")
+        last = shipping.past()[-1]
+        precision = " in 8 bits" if last.is_8_bit else " in float32" * (last.version == target.version)
+        found.append(f"A rollback would return to version {last.version}{precision}.")
     if shipping.pins:
         found.append(f"Pinned: {', '.join(map(str, shipping.pins))}.")
     return found

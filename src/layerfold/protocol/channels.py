@@ -18,11 +18,13 @@ class Channel(Struct, frozen=True):
     is_held: bool = False
     """Its phones get `own`, and nothing that the operator releases."""
     own: Shipping = Shipping()
-    """Its number and history go on while the maker follows the operator."""
+    """Its number, its history and its earlier releases stay while the maker follows the operator."""
+    followed_at: int = 0
+    """The operator's number when the maker last began to follow."""
 
     def in_force(self, operators: Shipping, maker: str) -> Shipping:
         """With nothing of other makers. Both sides' numbers only rise, and so does their sum."""
-        chosen = self.own if self.is_held else _as_seen_by(maker, operators)
+        chosen = self.own if self.is_held else _as_seen_by(maker, self._followed(operators))
         return replace(chosen, number=operators.number + self.own.number, history=self.own.history)
 
     def held(self, operators: Shipping, maker: str, date_s: float) -> "Channel":
@@ -35,8 +37,17 @@ class Channel(Struct, frozen=True):
     def following(self, operators: Shipping, date_s: float) -> "Channel":
         if not self.is_held:
             return self
-        own = Shipping(self.own.number, history=self.own.history[1 - KEPT :])
-        return Channel(False, own.noted("follow", operators.target, date_s))
+        target = operators.target
+        own = self.own.to_everyone(target, bool(target and operators.is_8_bit(target)))
+        own = holding(own.with_past(own.past(), None, False).noted("follow", target, date_s)).own
+        return Channel(False, own, operators.number)
+
+    def _followed(self, operators: Shipping) -> Shipping:
+        """With the earlier releases that this maker's phones were given, and none that a hold kept out."""
+        if not self.own.number:
+            return operators
+        since = [one for one in operators.past() if one.replaced_at > self.followed_at]
+        return operators.remembering(self.own.past() + since)
 
 
 Channels = Mapping[str, Channel]
@@ -67,7 +78,7 @@ def standing(channels: Channels, operators: Shipping, maker: str) -> Standing:
 
 
 def holding(own: Shipping) -> Channel:
-    return Channel(True, replace(own, earlier=own.earlier[-KEPT:], history=own.history[-KEPT:]))
+    return Channel(True, replace(own.remembering(own.past()[-KEPT:]), history=own.history[-KEPT:]))
 
 
 def shipped(channels: Channels) -> list[VersionRef]:
@@ -76,14 +87,15 @@ def shipped(channels: Channels) -> list[VersionRef]:
 
 def protected(channels: Channels) -> set[int]:
     """The versions whose weights no retention takes."""
-    earlier = (version for channel in channels.values() for version in channel.own.earlier)
-    return {*earlier, *(ref.version for ref in shipped(channels))}
+    return {version for channel in channels.values() for version in channel.own.protected()}
 
 
 def withdrawn(channels: Channels, date_s: float) -> Channels:
     """After a restore or a rescue, a maker that held still does, and ships nothing."""
     return {
-        maker: holding(one.own.withdrawn(one.own.number + 1, date_s)) if one.is_held else one
+        maker: holding(one.own.withdrawn(one.own.number + 1, date_s))
+        if one.is_held
+        else replace(one, own=replace(one.own, in_doubt=one.own.earlier))
         for maker, one in channels.items()
     }
 

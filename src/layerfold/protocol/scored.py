@@ -20,15 +20,6 @@ def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
     return replace(entry, comparisons=tuple(sorted((*entry.comparisons, asked), key=lambda one: one.round)))
 
 
-def in_own_numbers(asked: Comparison, entries: Mapping[int, VersionEntry]) -> Comparison | None:
-    """A guest gives way to the version that adopted it. None if there is none."""
-    if asked.guest is None:
-        return asked
-    ref = next((entry.ref for entry in entries.values() if entry.taken_from == asked.guest), None)
-    side = "candidate" if asked.candidate.model == GUEST else "against"
-    return replace(asked, guest=None, **{side: ref}) if ref else None
-
-
 def outdated(results: Sequence[ComparisonResult]) -> list[Comparison]:
     """Of one pair's results, oldest first: those that are no maker's last word, and not the newest."""
     found, judged = [], set[str]()
@@ -43,7 +34,6 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
     """Those that keep weights or receipts, or the scores of weights that are kept. `last` is the config's."""
     kept = {version for version, entry in entries.items() if entry.has_weights or entry.has_receipts}
     kept |= {version + 1 for version in kept}
-    kept |= {last.round} if last and last.guest else set()
     shippable = {entry.first_version for entry in entries.values() if entry.has_weights}
     # An entry of release 0.3.0 may have the weights of any version up to its own.
     old = (version for version, entry in entries.items() if entry.has_weights and entry.first_version is None)
@@ -54,8 +44,9 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
         return oldest <= version if first is None else first in shippable or first <= last_old
 
     for one in (one for entry in entries.values() for one in filed(entry, last).comparisons):
-        own = in_own_numbers(one, entries)
-        pair = (own.candidate.version, own.against.version) if own else (one.filed_under,)
-        if any(map(may_ship, pair)):
-            kept |= {*pair, one.round}
+        own = [side.version for side in (one.candidate, one.against) if side.model != GUEST]
+        # Another model's weights can be adopted at any time, and again.
+        is_foreign = one.guest or any(version in entries and entries[version].taken_from for version in own)
+        if is_foreign or any(map(may_ship, own)):
+            kept |= {*own, one.round}
     return {version: entry for version, entry in entries.items() if version in kept}

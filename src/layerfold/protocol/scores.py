@@ -4,15 +4,15 @@ import contextlib
 import math
 import struct
 from collections.abc import Callable, Mapping, Sequence
-from typing import Literal
+from typing import Literal, NamedTuple, get_args
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
-from layerfold.protocol.messages import Origin, VersionRef
-from layerfold.protocol.recipe import Precision
+from layerfold.protocol.messages import Compare, Origin, VersionRef
+from layerfold.protocol.recipe import Precision, TrainingPrecision
 
 MAX_LOSS = 30.0
 """In nats a token. A blind guess among a million tokens costs 14."""
@@ -173,6 +173,16 @@ GUEST = "guest.0000000000000000"
 """The model that the copy of another model's version names, so that it can pass for a version of none."""
 
 
+_IN_WORDS = {"average": "", "int8": " in 8 bits"} | {
+    name: f" as trained in {name}" for name in get_args(TrainingPrecision)
+}
+
+
+class Side(NamedTuple):
+    ref: VersionRef
+    precision: Precision
+
+
 class Comparison(Struct, frozen=True, omit_defaults=True):
     """An operator's word that some phones of `round` score two versions. It says nothing to later rounds."""
 
@@ -184,6 +194,32 @@ class Comparison(Struct, frozen=True, omit_defaults=True):
     precision: Precision
     guest: Origin | None = None
     """What the side whose model is `GUEST` is a copy of. Its own number only tells it from the other side."""
+    guest_weights: str = ""
+    """Its `weights.identity`. Releases up to 0.5.0 kept none."""
+    against_precision: Precision | None = None
+    """If it is not `precision`. One side is then in 8 bits, and the other is the average."""
+    stand_in: VersionRef | None = None
+    """What phones then get for that other side: its manifest without the 8-bit files, as a guest's."""
+
+    @property
+    def sides(self) -> tuple[Side, Side]:
+        return Side(self.candidate, self.precision), Side(
+            self.against, self.against_precision or self.precision
+        )
+
+    @property
+    def pair(self) -> list[str]:
+        """What is compared, in words."""
+        return [self.label(ref) + _IN_WORDS[precision] for ref, precision in self.sides]
+
+    def repeats(self, other: "Comparison") -> bool:
+        return (self.pair, self.guest) == (other.pair, other.guest)
+
+    def for_phones(self) -> Compare:
+        """Phones take one precision for both sides, and the average of a layer that has no 8-bit file."""
+        if self.stand_in is None:
+            return Compare((self.candidate, self.against), self.precision)
+        return Compare(tuple(ref if kind == "int8" else self.stand_in for ref, kind in self.sides), "int8")
 
     @property
     def filed_under(self) -> int:

@@ -149,6 +149,12 @@ def first_version(manifest: Manifest) -> int:
     return max(file.version for file in files if isinstance(file, names.VersionFileName))
 
 
+def identity(manifest: Manifest) -> str:
+    """The same for every version that ships these weights, whatever its model and its number."""
+    files = manifest.frozen, *(layer.file("average") for layer in manifest.layers)
+    return names.digest(" ".join(file.name.rpartition(".")[2] for file in files if file).encode())
+
+
 def _tensors(layout: Layout) -> object:
     return [(layer.name, layer.kind, layer.tensors) for layer in layout.layers], layout.frozen, layout.tied
 

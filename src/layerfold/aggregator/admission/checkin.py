@@ -272,5 +272,6 @@ class Desk:
         asked = view.comparison
         if asked is None or self._admission.invited_of(maker, view, book, now_s()) > asked.phones:
             return None
-        refs = [await self._notary.version(view, ref) for ref in (asked.candidate, asked.against)]
-        return Compare(tuple(refs), asked.precision)
+        given = asked.for_phones()
+        refs = [await self._notary.version(view, ref) for ref in given.versions]
+        return Compare(tuple(refs), given.precision)

@@ -46,7 +46,7 @@ def _too_many() -> Refusal:
 def bundled(state: State) -> list[str | None]:
     """The manifests whose bundles are served. No other is: each is as large as the model."""
     view = state.view
-    compared = [view.comparison.candidate, view.comparison.against] if view.comparison else []
+    compared = list(view.comparison.for_phones().versions) if view.comparison else []
     others = (ref.manifest for ref in view.shipping.shipped() + channels.shipped(view.channels) + compared)
     return [view.round.base.manifest, state.book.base.previous, *others]
 

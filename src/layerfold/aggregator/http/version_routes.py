@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import Annotated, Any
 
 from aiohttp import web
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, json
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing import retention
@@ -26,7 +26,7 @@ from layerfold.protocol.recipe import Precision, ReleasePrecision
 from layerfold.protocol.scores import GUEST, Comparison
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Action, Audience, Shipping
-from layerfold.protocol.weights import decode_manifest, require_alike, signing_key
+from layerfold.protocol.weights import decode_manifest, identity, require_alike, signing_key
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Transaction
 from layerfold.support.clock import now_s
@@ -60,12 +60,22 @@ class _Compare(Struct, forbid_unknown_fields=True):
     candidate: int
     against: int
     phones: Annotated[int, Meta(ge=2, le=10_000_000)] | None = None
-    precision: Precision = "average"
+    precision: Precision | None = None
     copy: str = ""
     """The manifest of a guest, whose number is one of the two."""
 
 
-def _comparison(asked: _Compare, refs: list[VersionRef], number: int, settings: RoundSettings) -> Comparison:
+def _precisions(asked: _Compare, shipping: Shipping, guest: int | None) -> tuple[Precision, Precision]:
+    """Each side as phones get it, unless told otherwise. Rounding the release too would flatter its rival."""
+    sides = asked.candidate, asked.against
+    own, rivals = ((Shipping() if side == guest else shipping).precision_of(side) for side in sides)
+    is_release = shipping.target and shipping.target.version == asked.against != guest
+    if is_release and asked.precision in ("average", "int8"):
+        return asked.precision, rivals
+    return asked.precision or own, asked.precision or rivals
+
+
+def _phones(asked: _Compare, settings: RoundSettings) -> int:
     if asked.candidate == asked.against:
         raise LayerfoldError(f"both versions are {asked.candidate}: name two")
     if settings.budget and not settings.budget.scores_share:
@@ -73,7 +83,11 @@ def _comparison(asked: _Compare, refs: list[VersionRef], number: int, settings: 
     usual = max(_QUORUMS_ASKED * settings.quorum, _PRIVATE_PHONES if settings.budget else _LEAST_PHONES)
     if (phones := asked.phones or usual) < settings.quorum:
         raise LayerfoldError(f"scores of fewer than Q = {settings.quorum:,} phones are never shown")
-    return Comparison(number, refs[0], refs[1], phones, asked.precision)
+    return phones
+
+
+def _as_guest(state: State, version: int, name: str, data: bytes) -> VersionRef:
+    return VersionRef(version, name, signing_key(state.view.secrets).sign(data).hex(), GUEST)
 
 
 def _is_done(shipping: Shipping, action: Action, after: int) -> bool:
@@ -223,20 +237,36 @@ class VersionRoutes:
         across_models.require_affordable(book.base, copy, budgets, asked.without_privacy, *owed)
         return VersionRef(copy.version, asked.copy, "", copy.model or "")
 
-    async def _with_guest(
-        self, state: State, asked: _Compare, number: int, keep: Keeper
-    ) -> tuple[list[VersionRef], Origin | None]:
-        """Both sides of a comparison in that round."""
-        sides = asked.candidate, asked.against
-        if not asked.copy:
-            return [await keep(side) for side in sides], None
-        copy, data = await self._copy(asked.copy, range(number, sys.maxsize))
-        if copy.model != GUEST or copy.version not in sides:
-            raise LayerfoldError("that is not the manifest of a guest with one of those two numbers")
-        guest = VersionRef(copy.version, asked.copy, signing_key(state.view.secrets).sign(data).hex(), GUEST)
-        return [
-            guest if side == copy.version else await keep(side) for side in sides
-        ], copy.taken_from or None
+    async def _comparison(
+        self, state: State, asked: _Compare, number: int, settings: RoundSettings, keep: Keeper
+    ) -> Comparison:
+        """For that round."""
+        sides, refs, copy = (asked.candidate, asked.against), dict[int, VersionRef](), None
+        if asked.copy:
+            copy, data = await self._copy(asked.copy, range(number, sys.maxsize))
+            if copy.model != GUEST or copy.version not in sides:
+                raise LayerfoldError("that is not the manifest of a guest with one of those two numbers")
+            refs[copy.version] = _as_guest(state, copy.version, asked.copy, data)
+        precisions = _precisions(asked, state.view.shipping, copy.version if copy else None)
+        for side, precision in zip(sides, precisions, strict=True):
+            refs[side] = refs.get(side) or await keep(side, precision == "int8")
+        made = Comparison(number, refs[sides[0]], refs[sides[1]], _phones(asked, settings), precisions[0])
+        if copy:
+            made = replace(made, guest=copy.taken_from or None, guest_weights=identity(copy))
+        if precisions[0] == precisions[1]:
+            return made
+        stand_in = await self._without_8_bits(state, refs[sides[precisions.index("average")]], number)
+        return replace(made, against_precision=precisions[1], stand_in=stand_in)
+
+    async def _without_8_bits(self, state: State, ref: VersionRef, number: int) -> VersionRef:
+        """It lasts until that round is published. It names no round, so no rescue takes it for a version."""
+        blobs = self._aggregator.tracker.blobs
+        whole = decode_manifest(await blobs.get(ref.manifest))
+        layers = tuple(replace(layer, int8=UNSET) for layer in whole.layers)
+        data = json.encode(replace(whole, model=GUEST, layers=layers, previous=None, round=None))
+        name = names.version_file(number, "manifest", data).name
+        await blobs.put({name: data}, state.view.storage)
+        return _as_guest(state, ref.version, name, data)
 
     async def compare(self, request: web.Request) -> web.Response:
         """In the open round if it has invited nobody yet, or else in the next."""
@@ -252,12 +282,15 @@ class VersionRoutes:
             is_late |= view.round.phase != "open" or book.scheme.has_terms
             settings = view.config.settings if is_late else book.settings
             keep, number = Keeper(self._aggregator), book.number + is_late
-            refs, guest = await self._with_guest(state, asked, number, keep)
-            wanted = replace(_comparison(asked, refs, number, settings), guest=guest)
-            if (running := view.comparison) and is_late:
-                if replace(wanted, round=running.round) == running:
-                    return None, running
-                raise Refusal(Reason.CONFLICT, f"round {running.round} has a comparison: wait for its end")
+            wanted = await self._comparison(state, asked, number, settings, keep)
+            if (waiting := view.config.comparison) and waiting.round >= book.number:
+                has_begun = waiting.round < number
+                if not wanted.repeats(waiting) or (has_begun and waiting.phones != wanted.phones):
+                    raise Refusal(
+                        Reason.CONFLICT, f"round {waiting.round} has a comparison: wait for its end"
+                    )
+                if has_begun:
+                    return None, waiting
             guards, last, entry = keep.guards, view.config.comparison, None
             if last and last.round < book.number + is_late:
                 entry, guard = await self._archive.entry(last.filed_under)

@@ -6,7 +6,7 @@ import contextlib
 import copy
 import math
 import statistics
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple, Self
 
@@ -20,8 +20,8 @@ from layerfold.learning import scoring, trends
 from layerfold.protocol import records, scored
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Baseline, Evaluation
-from layerfold.protocol.scores import Comparison, ComparisonResult, Rise, RoundScores, VersionScores
-from layerfold.protocol.weights import decode_manifest, first_version
+from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Rise, RoundScores, VersionScores
+from layerfold.protocol.weights import decode_manifest, identity
 from layerfold.storage import paging
 from layerfold.storage.interfaces import Span
 from layerfold.support.clock import now_s
@@ -42,7 +42,7 @@ class ScoreReports:
         """Unless it `insists`, it does without what storage cannot give now, as the rest of a status must."""
         self._tracker, self._insists, self._turns = tracker, insists, asyncio.Semaphore(_READS_AT_ONCE)
         self._file, self._kept = Memo(self._load, _KEPT), Memo(self._load_kept, 1)
-        self._first = Memo(self._load_first_version, _KEPT)
+        self._identity = Memo(self._load_identity, _KEPT)
         self._until_s = math.inf
 
     def until(self, at_s: float) -> Self:
@@ -134,8 +134,7 @@ class ScoreReports:
     ) -> records.VersionEntry:
         """With that comparison, and without those of the same pair that no longer say anything."""
         entry = scored.filed(entry, asked)
-        other = asked.guest, asked.against.version
-        if len(pair := [one for one in entry.comparisons if (one.guest, one.against.version) == other]) < 2:
+        if len(pair := [one for one in entry.comparisons if one.repeats(asked)]) < 2:
             return entry
         outdated = scored.outdated(await asyncio.gather(*(self.result(state, one) for one in pair)))
         return replace(entry, comparisons=tuple(one for one in entry.comparisons if one not in outdated))
@@ -151,43 +150,53 @@ class ScoreReports:
         filed = [
             one for entry in entries.values() for one in scored.filed(entry, config.comparison).comparisons
         ]
-        every = {own: one for one in filed if (own := scored.in_own_numbers(one, entries))}
-        sides = sorted(
-            {side for one in every for side in (one.candidate, one.against)}, key=lambda ref: ref.version
-        )
+        own = (side for one in filed for side in (one.candidate, one.against) if side.model != GUEST)
         asked_about = [ref for ref in (state.view.shipping.target, entries[version].ref) if ref]
-        refs = [*sides, *asked_about]
-        found = await asyncio.gather(*(self._first_version(ref, entries.get(ref.version)) for ref in refs))
-        first = {ref.version: number for ref, number in zip(refs, found, strict=True)}
-        standing_for = {first[ref.version]: ref for ref in refs}
+        adopters = {entry.taken_from: entry.ref for entry in entries.values() if entry.taken_from}
+        refs = [*sorted({*own, *adopters.values()}, key=lambda ref: ref.version), *asked_about]
+        weights = await self._identities(refs, entries) if filed else {}
+        if any(one.guest for one in filed) and weights[version].isdecimal():
+            raise Unavailable(f"version {version} cannot be read just now, so its comparisons are not known")
+        standing_for = {weights.get(ref.version): ref for ref in refs}
 
-        def renamed(side: VersionRef) -> VersionRef:
-            return (
-                side
-                if side.version in (ref.version for ref in asked_about)
-                else standing_for[first[side.version]]
+        def weights_of(one: Comparison, side: VersionRef) -> str:
+            if side.model != GUEST:
+                return weights[side.version]
+            return one.guest_weights or (
+                weights[adopters[one.guest].version] if one.guest in adopters else ""
             )
 
-        async def result(one: Comparison) -> ComparisonResult:
-            named = replace(one, candidate=renamed(one.candidate), against=renamed(one.against))
-            return replace(await self.result(state, every[one]), comparison=named)
+        def renamed(one: Comparison, side: VersionRef) -> VersionRef:
+            is_asked_about = side.model != GUEST and side.version in (ref.version for ref in asked_about)
+            return side if is_asked_about else standing_for.get(weights_of(one, side), side)
 
-        its = (
-            one
-            for one in every
-            if first[version] in (first[one.candidate.version], first[one.against.version])
-        )
+        async def result(one: Comparison) -> ComparisonResult:
+            candidate, against = renamed(one, one.candidate), renamed(one, one.against)
+            guest = one.guest if GUEST in (candidate.model, against.model) else None
+            named = replace(one, candidate=candidate, against=against, guest=guest)
+            return replace(await self.result(state, one), comparison=named)
+
+        its = (one for one in filed if weights[version] in (weights_of(one, ref) for ref, _ in one.sides))
         return await asyncio.gather(*map(result, sorted(its, key=lambda one: -one.round)))
 
-    async def _first_version(self, ref: VersionRef, entry: records.VersionEntry | None) -> int:
-        if entry is None:
-            return ref.version
-        if entry.first_version is not None:
-            return entry.first_version
-        with contextlib.suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(_PATIENCE_S):
-                return await self._first(ref.manifest)
-        return ref.version
+    async def _identities(
+        self, refs: Sequence[VersionRef], entries: Mapping[int, records.VersionEntry]
+    ) -> dict[int, str]:
+        """By version. Weights of which no manifest can be read go by the first number that they had."""
+
+        async def read(ref: VersionRef) -> str:
+            with contextlib.suppress(Missing, Unavailable, TimeoutError):
+                async with asyncio.timeout(_PATIENCE_S):
+                    return await self._identity(ref.manifest)
+            return ""
+
+        def first(ref: VersionRef) -> int:
+            entry = entries.get(ref.version)
+            return ref.version if entry is None or entry.first_version is None else entry.first_version
+
+        found = await asyncio.gather(*map(read, refs))
+        known = {first(ref): one for ref, one in zip(refs, found, strict=True) if one}
+        return {ref.version: known.get(first(ref), str(first(ref))) for ref in refs}
 
     async def result(self, state: State, asked: Comparison) -> ComparisonResult:
         if asked.round >= state.book.number:
@@ -216,9 +225,9 @@ class ScoreReports:
         entries = await paging.version_entries(self._tracker.ledger)
         return [version for version, entry in entries.items() if entry.has_weights]
 
-    async def _load_first_version(self, manifest: str) -> int:
+    async def _load_identity(self, manifest: str) -> str:
         async with self._turns:
-            return first_version(decode_manifest(await self._tracker.blobs.get(manifest)))
+            return identity(decode_manifest(await self._tracker.blobs.get(manifest)))
 
     async def _load(self, manifest: str) -> RoundScores:
         async with self._turns:

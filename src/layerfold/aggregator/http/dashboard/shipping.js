@@ -32,10 +32,11 @@ export function drawShipping({ shipping, held, history, comparison, reverts, pau
   fill("changes", newest.map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
 }
 
-function compared({ comparison: { candidate, against, guest }, verdict, makers, unreadable }, paused) {
+function compared({ comparison: { candidate, against, guest, precision, against_precision }, verdict, makers, unreadable }, paused) {
   const without = unreadable ? pill("warn", "the result cannot be read") : pill("", paused ? "waits for the rounds to resume" : "phones are scoring");
   const isEmpty = verdict && !Object.keys(makers).length;
   const result = isEmpty ? pill("warn", "too few phones compared them") : verdict ? pill(VERDICTS[verdict], verdict) : without;
   const label = (side) => (side.model === GUEST ? origin(guest) : side.version);
-  return [`Version ${label(candidate)} against ${label(against)}: `, result];
+  const bits = (kind) => (kind === "int8" ? " in 8 bits" : "");
+  return [`Version ${label(candidate)}${bits(precision)} against ${label(against)}${bits(against_precision ?? precision)}: `, result];
 }

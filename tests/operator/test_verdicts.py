@@ -1,0 +1,108 @@
+"""A verdict is on weights in a precision, under whatever number or model they come."""
+
+import pytest
+
+from layerfold.client.comparing import compare
+from layerfold.operator.score_report import doubt
+from layerfold.protocol.messages import Profile, VersionRef
+from layerfold.protocol.scores import Comparison, ComparisonResult, Estimate, Figures, Score
+from layerfold.protocol.shipping import Audience, Shipping, Trial
+from tests.aggregator.phones import until
+from tests.kit.several import phone, play
+
+RELEASE, TRIAL = (VersionRef(number, f"v{number}", "") for number in (1, 2))
+DEFAULT = "--name=default"
+
+
+def result(verdict, precision="average", against=None, **differences):
+    losses = differences or {"acme": {"better": -1, "unclear": 0, "worse": 1}[verdict]}
+    makers = {maker: Figures(60, *[Estimate(loss, 0.1)] * 3) for maker, loss in losses.items()}
+    return ComparisonResult(
+        Comparison(3, TRIAL, RELEASE, 60, precision, against_precision=against), verdict, makers
+    )
+
+
+@pytest.mark.parametrize(
+    ("release", "trial", "options"),
+    [("average", "int8", []), ("average", "int8", ["--precision=int8"]), ("int8", "average", [])],
+)
+async def test_phones_score_the_trial_and_the_release_as_each_is_shipped(
+    cli, start_cluster, release, trial, options
+):
+    cli.use(cluster := await start_cluster())
+    await play(cluster, "default")
+    await cli.text("release", 0, "--precision", release)
+    await cli.text("release", 1, "--share", "5%", "--precision", trial)
+    assert (await cli.text("compare", "trial", *options)).count("in 8 bits") == 1
+    scored = {}
+
+    def scorer(model):
+        scored[model.manifest.version] = model.manifest
+        return Score(3, 0, 0)
+
+    async with phone(cluster) as client:
+        invitation = await client.invitation(Profile(2))
+        await compare(client, invitation, scorer)
+    for version, precision in enumerate([release, trial]):
+        shipped = (await cluster.operator.manifest(version)).layer_files(precision)
+        assert scored[version].layer_files(invitation.compare.precision) == shipped
+    await play(cluster, "default")
+    assert "better for 1 of 1" in await cli.text("compare")
+
+
+def test_only_a_comparison_as_they_ship_proves_a_trial():
+    shipping = Shipping(target=RELEASE, trial=Trial(TRIAL, Audience(share=0.1), is_8_bit=True))
+    for other in result("better"), result("better", "int8"):
+        assert "not been compared as they would ship" in doubt([other], shipping, 2, True, "int8")
+        assert not doubt([other, result("better", "int8", "average")], shipping, 2, True, "int8")
+
+
+def test_harm_is_cleared_only_in_its_own_precision_or_in_the_one_that_ships():
+    shipping = Shipping(target=RELEASE)
+    assert doubt([result("better", "int8", "average"), result("worse")], shipping, 2, True)
+    results = [result("better"), result("worse", "int8", "average")]
+    assert not doubt(results, shipping, 2, True) and doubt(results, shipping, 2, True, "int8")
+    assert doubt(results, Shipping(target=TRIAL), 2, True, "int8")
+
+
+def test_harm_to_one_maker_counts_on_the_side_that_was_to_be_beaten():
+    assert doubt([result("unclear", acme=-1, bolt=0)], Shipping(), 1, True)
+
+
+async def test_a_comparison_that_waits_is_not_replaced_by_another_pair(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    for _ in range(2):
+        await play(cluster, "default")
+    await cli.text("compare", 2, "--against", 1)
+    assert "wait for its end" in await cli.error("compare", 1, "--against", 0)
+    assert (await cli.json("compare", 2, "--against", 1, "--phones", 77))["comparison"]["phones"] == 77
+
+
+async def test_a_version_that_lost_to_another_models_is_not_released_unasked(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await play(cluster, "default")
+    await cli.text("init", "--from=default:1", "--name=rival")
+    await cli.text("release", 1, "--precision=int8", DEFAULT)  # Phones know the guest by that number too.
+    assert "8 bits" not in await cli.text("compare", 0, "--against=rival:0", DEFAULT)
+    await play(cluster, "default")
+    await cli.text("release", 2, DEFAULT)
+    assert "worse than version rival:0" in await cli.error("release", 0, DEFAULT)
+
+
+async def test_a_guests_verdict_outlasts_a_new_number_its_rival_and_a_first_adoption(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cli.text("init", "--from=default:0", "--name=worse")
+    await play(cluster, "default")
+    await cli.text("compare", "worse:0", "--against=1", DEFAULT)
+    for _ in range(4):
+        await play(cluster, "default")
+    await cli.text("retention", "--versions", 1, "--receipt-days", 0, "--yes", DEFAULT)
+
+    async def is_pruned():
+        return 4 not in [each.version for each in (await cluster.status()).history]
+
+    await until(is_pruned)
+    await cli.text("end-round", "--name=worse")
+    for _ in range(2):
+        number = (await cli.json("adopt", "worse:1", DEFAULT, "--yes"))["version"]
+        assert "worse for 1" in await cli.error("release", number, DEFAULT)
