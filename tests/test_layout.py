@@ -6,6 +6,9 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
+from layerfold.operator.coming_back import RULES
+from layerfold.protocol.records import Config
+
 SOURCE = Path(__file__).parents[1] / "src/layerfold"
 
 
@@ -75,6 +78,10 @@ def test_only_the_schemes_know_one_kind_of_round_from_another():
     kinds += ("aggregator.schemes.masked", "aggregator.schemes.noised", "aggregator.schemes.budgeted")
     knowing = {own for own, used in imports(3).items() if used.intersection(kinds)}
     assert knowing == {f"aggregator.schemes.{name}" for name in ("opening", "private", "noised", "budgeted")}
+
+
+def test_every_field_of_the_config_says_how_it_comes_back_after_a_loss():
+    assert sorted(name for own in RULES.values() for name in own) == sorted(Config.__struct_fields__)
 
 
 def test_every_transaction_is_built_in_one_file():

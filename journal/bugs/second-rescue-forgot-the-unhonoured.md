@@ -8,6 +8,6 @@
 
 **Fix.** For a forgotten version that no round made, a rescue asks the storage nodes for the lists under its number. A field in the manifest would have been shorter, but would not have served rescues that earlier releases made.
 
-**What is left.** If no node had yet marked the first rescue's version, which takes seconds, it counts as a try that failed. The second then lists only the receipts that its own disk knows.
+**What was left.** A first rescue that no node had marked yet: [fixed since](receipts-could-not-list-a-dropped-round.md).
 
 **Test.** `tests/operator/test_rescue.py`: `test_a_second_rescue_from_an_older_ledger_keeps_the_first_ones_list`.

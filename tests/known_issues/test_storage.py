@@ -22,17 +22,3 @@ def test_no_allowed_loss_stops_the_ledger_while_it_moves():
 async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_path, monkeypatch):
     async with only_node_with_little_room(tmp_path, monkeypatch) as rig:
         await membership.replace(rig.cluster, "s0", "s0", (await heir(rig)).url, 60)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no cluster can be restored without its first model"
-)
-async def test_the_other_models_are_backed_up_though_the_first_has_lost_every_manifest(
-    cli, start_cluster, tiny_checkpoint, tiny_settings
-):
-    cli.use(cluster := await start_cluster())
-    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
-    await cluster.aggregators[0].stop()
-    next(cluster.storage[0].data_dir.glob("blobs/v0/*-manifest*")).unlink()
-    await cli.run("backup", "safe")
-    await cli.text("restore", "safe", "--check")

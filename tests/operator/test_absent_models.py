@@ -57,7 +57,8 @@ async def test_an_older_backup_keeps_the_holds_and_the_spending_that_the_newest_
     await cli.text("backup", "safe")
 
     cli.use(new := await start_cluster(checkpoint=None))
-    assert ("NOT restored: de." in await cli.text("restore", older)) == newest_has_one
+    assert ("NOT restored: de." in (said := await cli.text("restore", older))) == newest_has_one
+    assert ("And of de:" in said) == older_has_one
     await new.ready()
     await cli.text("resume", "--without-privacy", "--name=default")
     if not earlier:
@@ -92,7 +93,8 @@ async def test_a_backup_has_all_that_storage_has_not_lost(
     await old.aggregators[0].stop()
     (old.storage[0].data_dir / "blobs" / f"v{rounds}" / name).unlink()
     assert "but 1 of the files of the first model" in await cli.error("backup", "safe", "--versions=1")
-    assert "WITHOUT the files" in await cli.text("restore", "safe", "--check")
+    assert "name an older one" in await cli.error("restore", "safe", "--check")
+    assert "WITHOUT the files" in await cli.text("restore", Backup(Path("safe")).path, "--check")
 
     cli.use(new := await start_cluster(checkpoint=None))
     assert "name an older one" in await cli.error("restore", "safe")

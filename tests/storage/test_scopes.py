@@ -183,7 +183,9 @@ async def test_a_rescue_takes_every_model_on_and_is_held_up_by_none(pair):
     assert await rescue.declare_lost(pair.storage, [node.name for node in lost], cluster.operator_key)
     listed = scopes.models(await ledger.read(records.MODELS))
     signers = {ruined: listed.signers[ruined]}
-    assert listed == records.Models({"de": pair.scope}, lost={ruined: "ruined"}, signers=signers)
+    assert listed == records.Models(
+        {"de": pair.scope}, lost={ruined: "ruined"}, relisted=(ruined,), signers=signers
+    )
     assert {scope: await pair.layers(scope) for scope in trained} == trained
     for scope in trained:
         seen = await pair.of(scope)[0].read(records.CONFIG, records.ROUND, under(records.MEMBER))

@@ -45,7 +45,14 @@ def backup(
 
     summary = with_storage(load(config), lambda ledger, blobs: back_up(ledger, blobs, folder, versions))
     show(
-        as_json, summary, f"Backed up {_describe(summary)}.", "It holds the cluster's secret keys: guard it."
+        as_json,
+        summary,
+        f"Backed up {_describe(summary)}.",
+        *(
+            f"NOT backed up: the lost model {name}. `init --from` makes it a model again."
+            for name in summary.lost_models
+        ),
+        "It holds the cluster's secret keys: guard it.",
     )
 
 
@@ -68,20 +75,20 @@ def restore(
     """
     from layerfold.operator.backup import Backup
     from layerfold.operator.restore import restore as restore_into
-    from layerfold.operator.restore import restored_settings
+    from layerfold.operator.restore import restored_makers, restored_settings
     from layerfold.protocol import tokens, weights
     from layerfold.trust import keys
 
     found = Backup(source)
     for error in found.listing.damaged.values():
         print(f"Warning: {error}", file=sys.stderr)
-    if check:
-        summary = asyncio.run(found.verify())
-        show(as_json, summary, f"The backup is whole: {_describe(summary)}.")
-        return
     lost = [name for one in (found, *found.models.values()) for name in one.index.lost_files]
     if (lacking := _lacking(found.index.left_out, lost)) and source.is_dir():
         raise LayerfoldError(f"the newest backup lacks {lacking}: name an older one, or {found.path}")
+    if check:
+        summary = asyncio.run(found.verify())
+        show(as_json, summary, f"The backup is {'sound' if lacking else 'whole'}: {_describe(summary)}.")
+        return
     settings = load(config)
     key = keys.load_key(settings.key_path)
     ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key, above=above))
@@ -92,7 +99,7 @@ def restore(
     index, old = found.index, found.index.base.ref.version
     came_back = {
         "taken_at": index.taken_at,
-        "makers": {maker: sorted(known) for maker, known in index.config.makers.items()},
+        "makers": {maker: sorted(known) for maker, known in restored_makers(found).items()},
         "manifest_key": tokens.public_hex(weights.signing_key(index.secrets)),
         "settings": restored_settings(found),
         "retention": index.config.retention,
@@ -106,36 +113,47 @@ def restore(
         f"Restored the weights of version {old} as version {ref.version}.",
         *([f"Restored too: {', '.join(index.models)}."] if index.models else []),
         *(f"NOT restored: {model}. Any privacy budget of it counts as spent." for model in absent),
-        *_came_back(index, restored_settings(found)),
+        *_came_back(index, restored_settings(found), restored_makers(found)),
+        *_shipped("This was shipped then:", index),
+        *(line for name, one in found.models.items() for line in _shipped(f"And of {name}:", one.index)),
+        "Any maker that has begun to hold its channel since then must do so again, before you release.",
         "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
         "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
         "`layerfold resume` asks what privacy the lost rounds spent. Then run `layerfold release VERSION`.",
     )
 
 
-def _came_back(index: "Index", settings: "RoundSettings") -> list[str]:
+def _came_back(index: "Index", settings: "RoundSettings", makers: dict[str, dict[str, str]]) -> list[str]:
     from layerfold.operator import shipping_report
     from layerfold.protocol import tokens, weights
 
     config = index.config
     lines = [
-        *(f"Keys of {maker}: {', '.join(sorted(known))}" for maker, known in sorted(config.makers.items())),
+        *(f"Keys of {maker}: {', '.join(sorted(known))}" for maker, known in sorted(makers.items())),
+        *(
+            f"NOT the key {key_id} of {maker}, which a newer backup shows revoked"
+            for maker, known in sorted(config.makers.items())
+            for key_id in sorted(known.keys() - makers.get(maker, ()))
+        ),
         f"The ticket key, and the manifest key {tokens.public_hex(weights.signing_key(index.secrets))}",
         f"Round settings, with goal {settings.goal:,} and quorum {settings.quorum:,}, "
         f"and masks {'on' if settings.masking else 'off'}",
         *shipping_report.retention_lines(config.retention),
     ]
-    shipped = shipping_report.lines(index.release) if index.release else ["Nothing."]
-    shipped += shipping_report.held_lines(
-        {name: one.own for name, one in index.channels.items() if one.is_held}
-    )
     return [
         f"These came back as they were at {shipping_report.utc(index.taken_at)} UTC:",
         *(f"  {line}" for line in lines),
-        "This was shipped then:",
-        *(f"  {line}" for line in shipped),
-        "Any maker that has begun to hold its channel since then must do so again, before you release.",
     ]
+
+
+def _shipped(heading: str, index: "Index") -> list[str]:
+    from layerfold.operator import shipping_report
+
+    lines = shipping_report.lines(index.release) if index.release else ["Nothing."]
+    lines += shipping_report.held_lines(
+        {name: one.own for name, one in index.channels.items() if one.is_held}
+    )
+    return [heading, *(f"  {line}" for line in lines)]
 
 
 def _lacking(models: Sequence[str], lost_files: Sequence[str]) -> str:

@@ -97,17 +97,20 @@ def resume(
             confirm(" ".join([*costs(paid), "A word for each model, with --name, may cost less."]), yes)
 
     word, paid = Word(last_version, spent, without_privacy, without_masks), resuming.Paid()
+    still: dict[str, str] = {}
     if word != Word():
         # Only an aggregator knows whether real phones can reach the cluster, and it says so as it joins.
         with_aggregators(config, lambda client: client.status(history=0), name)
-        paid = with_storage(
+        word = word._replace(knows_holders=bool(load(config).holders))
+        paid, still = with_storage(
             load(config), lambda ledger, blobs: resuming.settle(ledger, blobs, word, name, approve)
         )
     elif name is None and not every:
         with_aggregators(config, lambda client: require_one_model(client, ", or --all"))
     names = with_aggregators(config, lambda client: client.model_names()) if every else list(paid)
+    names = [one for one in names if every or one not in still]
     failures = []
-    for one in names or (name,):
+    for one in names or (() if still else (name,)):
         try:
             with_aggregators(config, functools.partial(_resume, paid.get(one or "")), one)
         except LayerfoldError as error:
@@ -118,7 +121,13 @@ def resume(
         raise LayerfoldError(
             "\n".join([f"{len(names) - len(failures)} of {len(names)} models run.", *failures])
         )
-    show(as_json, {"paused": False}, *costs(paid), f"Resumed{f' {len(names)} models' * (len(names) > 1)}.")
+    show(
+        as_json,
+        {"paused": False},
+        *costs(paid),
+        *(() if every else still.values()),
+        f"Resumed{f' {len(names)} models' * (len(names) > 1)}.",
+    )
 
 
 async def _resume(paid: "Settlement | None", client: "OperatorClient") -> None:

@@ -125,6 +125,10 @@ def init(
     source: Checkpoint | copies.Source
     if parent is not None:
         source = with_cluster(config, lambda cluster, _: copies.find(cluster, parent))
+        if source.may_have_had_masks and "masks" not in round_settings(None, pairs):
+            raise LayerfoldError(
+                "the lost model may have had masks: add --set masks.least_phones=N, or --set masks=off"
+            )
         if source.config.settings.masking and "masks" not in round_settings(None, pairs):
             given = {key: value for key, value in given.items() if (key, value) != ("masks", "off")}
         given = merged(_settings_of(source), given)

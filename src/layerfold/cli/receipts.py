@@ -46,10 +46,19 @@ def receipts(
     import msgspec
 
     from layerfold.operator.tables import table
+    from layerfold.protocol.reasons import Reason, Refusal
     from layerfold.support import files
 
     client = _client(maker, key, server, ca, config, name)
-    found = asyncio.run(client.receipts(round_number))
+    unhonoured = asyncio.run(client.unhonoured(round_number))
+    for one in unhonoured:
+        print(f"Not honoured: {one.phone}, layers {one.layers}", file=sys.stderr)
+    try:
+        found = asyncio.run(client.receipts(round_number))
+    except Refusal as refusal:  # A rescue's version has no round, but lists the one that it dropped.
+        if not (unhonoured and refusal.reason is Reason.NO_LONGER_KNOWN):
+            raise
+        found = []
     if proof:
         data = msgspec.json.encode(asyncio.run(client.proof(round_number)))
         try:
@@ -58,8 +67,6 @@ def receipts(
             raise LayerfoldError(f"cannot write {proof}: {error.strerror}") from None
     rows = [[r.phone, r.examples, " ".join(str(part.layer) for part in r.layers), r.digest] for r in found]
     show(as_json, found, *table(["Phone", "Examples", "Layers", "Digest"], rows))
-    for one in asyncio.run(client.unhonoured(round_number)):
-        print(f"Not honoured: {one.phone}, layers {one.layers}", file=sys.stderr)
 
 
 def check_receipts(

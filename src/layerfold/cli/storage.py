@@ -172,7 +172,12 @@ def declare_lost(
                 "the ledger has forgotten, so let them all look at their channels before you release. "
                 "Today's versions are kept until `layerfold retention` is set again."
             )
-            for name in scopes.models(await cluster.ledger.read(records.MODELS)).lost.values():
+            seen = await cluster.ledger.read(records.MODELS, records.CONFIG)
+            if (loss := seen.required(records.CONFIG, records.Config).loss) and loss.standstill == "broken":
+                print(
+                    "The first model has NO WHOLE VERSION, and stays paused. Resume the others with --name."
+                )
+            for name in scopes.models(seen).lost.values():
                 print(
                     f"The model {name} is LOST, and its files are kept. If a version is whole, "
                     f"`layerfold init --from {name}:latest --name {name}` goes on from it, after `resume`. "

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue, forgotten, models
 from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
+from layerfold.privacy import across_models
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation, LastBackup
@@ -56,10 +57,45 @@ class Backup:
         key, listed = self.index.secrets.first_key, self.listing.indexes.values()
         return [index for index in listed if index.secrets.first_key == key] or [self.index]
 
+    @functools.cached_property
+    def _strays(self) -> list[Index]:
+        """The last of each model that only backups which were cut short have saved."""
+        named = {model_ids.scope_of(model) for one in self.of_this_cluster() for model in one.accounts.spent}
+        for index in self.of_this_cluster():
+            named.update(index.deleted, (part.scope for part in index.models.values()))
+        listings = (
+            self.folder.of_model(scope).listing() for scope in self.folder.scopes() if scope not in named
+        )
+        found = (list(one.indexes.values())[-1] for one in listings if one.indexes)
+        return [index for index in found if index.secrets.first_key == self.index.secrets.first_key]
+
+    def last_called(self, name: str) -> Index | None:
+        """The newest backup of whichever model beside the first had that name last."""
+        if strays := [one for one in self._strays if model_ids.name_of(one.versions[-1].ref.model) == name]:
+            return max(strays, key=lambda one: one.taken_at)
+        for part in (one.models[name] for one in reversed(self.of_this_cluster()) if name in one.models):
+            if indexes := list(self.folder.of_model(part.scope).listing().indexes.values()):
+                return indexes[-1]
+        return None
+
     def absent_models(self) -> dict[str, records.Models]:
-        """By id, as in `Index.if_lost`: those that the newest backup knows, and this one lacks."""
-        own, newest = {part.scope for part in self.index.models.values()}, self.of_this_cluster()[-1]
-        return {model: one for model, one in newest.if_lost.items() if model_ids.scope_of(model) not in own}
+        """By id, as in `Index.if_lost`: those that the folder knows to be newer than this backup."""
+        own, known = (
+            {part.scope for part in self.index.models.values()},
+            dict(self.of_this_cluster()[-1].if_lost),
+        )
+        for index in self._strays:
+            model, budgets = index.versions[-1].ref.model, [index.config.settings.budget]
+            budgets.append((index.open_settings or index.config.settings).budget)
+            whole = max(across_models.all_of(*budgets), across_models.declared(None, index.config))
+            account = across_models.unknown(model, whole)
+            if all(budgets):
+                with contextlib.suppress(LayerfoldError):  # It then counts as unprotected too.
+                    manifest = self.folder.of_model(model_ids.scope_of(model)).manifest(index)
+                    account = across_models.account(manifest, whole)
+            held = tuple(maker for maker, channel in index.channels.items() if channel.is_held)
+            known[model] = replace(account, holds={model_ids.name_of(model): held} if held else {})
+        return {model: one for model, one in known.items() if model_ids.scope_of(model) not in own}
 
     def batches(self) -> list[list[str]]:
         """The files, with small ones grouped, so that each does not cost a request and a sync."""
@@ -106,8 +142,9 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                         parts[name], others = Part(scope, Path(done.index).name), [*others, done]
                 except Missing as error:
                     broken[name] = error
-            for scope in scopes.models(seen).deleted:
-                await asyncio.to_thread(_expire_by_date, folder.of_model(scope), began_at)
+            listed = scopes.models(seen)
+            gone = set(listed.deleted).union(*(index.deleted for index in listing.indexes.values()))
+            deleted = tuple(sorted(gone.difference(listed.every_scope)))
             if_lost = await models.if_lost(ledger, blobs)
             accounts = await models.accounts(ledger, blobs)  # Later, so it has a model deleted in between.
 
@@ -115,10 +152,18 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                 if parts and secrets and index.secrets.keyring != secrets.keyring:
                     raise LayerfoldError("the cluster's keys were changed during this backup: take it again")
                 return replace(
-                    index, models=parts, accounts=accounts, if_lost=if_lost, left_out=tuple(broken)
+                    index,
+                    models=parts,
+                    accounts=accounts,
+                    if_lost=if_lost,
+                    left_out=tuple(broken),
+                    deleted=deleted,
                 )
 
             first = await _back_up(ledger, blobs, folder, listing, newest, with_others)
+            unexpired = [
+                await asyncio.to_thread(_expire_by_date, folder.of_model(one), began_at) for one in deleted
+            ]
             if broken:
                 raise Missing(f"backed up every model but {', '.join(broken)}: {next(iter(broken.values()))}")
             if lost := (every := _with_others(first, others)).lost_files:
@@ -129,20 +174,28 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                 )
             with contextlib.suppress(Unavailable):  # The backup is whole without this note.
                 await ledger.write(transactions.backed_up(LastBackup(began_at, first.version)))
-            return every
+            if why := next(filter(None, unexpired), None):
+                raise LayerfoldError(
+                    f"backed up every model, but a deleted one's receipts stay: {why}. Delete it"
+                )
+            return replace(every, lost_models=tuple(listed.lost.values()))
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {path}: {error}") from None
 
 
-def _expire_by_date(folder: Folder, date_s: float) -> None:
-    """A deleted model's last retention goes on ending the receipts in its backups."""
+def _expire_by_date(folder: Folder, date_s: float) -> str | None:
+    """A deleted model's last retention goes on ending the receipts in its backups. Returns why it cannot."""
     if newest := next(reversed((listing := folder.listing()).indexes), None):
         index = read_index(newest)
         due_at = date_s - index.config.retention.receipt_days * 86_400
         versions = [
             replace(e, has_receipts=e.has_receipts and e.published_at > due_at) for e in index.versions
         ]
-        folder.expire_receipts(replace(index, versions=versions, taken_at=date_s), listing.published_at)
+        try:
+            folder.expire_receipts(replace(index, versions=versions, taken_at=date_s), listing.published_at)
+        except LayerfoldError as error:
+            return str(error)
+    return None
 
 
 def _require_own(folder: Folder, listing: Listing, secrets: records.Secrets) -> None:
@@ -185,9 +238,11 @@ async def _back_up(
             missed.update(copied.lost_files)
         elif copied.lost_files and newest:
             newest = None  # Only an older version may be whole.
-        elif not copied.versions:
+        elif not (copied.versions or copied.models):
             raise Missing(f"storage has lost {index.versions[-1].ref.manifest}, and has no earlier manifest")
         else:
+            # The other models can be restored only beside the first, however broken.
+            copied = replace(copied, versions=copied.versions or index.versions[-1:])
             done = summary(folder.write_index(copied), copied, copier.size_bytes(copied))
             await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
             return done

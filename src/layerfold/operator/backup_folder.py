@@ -67,6 +67,8 @@ class Index(Struct, frozen=True, kw_only=True):
     """What all models had spent of privacy. Only the first model's index has it."""
     if_lost: dict[str, records.Models] = {}
     """By id: what to add to those for each other model that a restore does not bring back."""
+    deleted: tuple[str, ...] = ()
+    """The scopes of the models that were deleted. A restored cluster does not know them."""
     left_out: tuple[str, ...] = ()
     """The models of which storage had lost every manifest."""
     lost_files: tuple[str, ...] = ()
@@ -87,6 +89,8 @@ class Summary(Struct, frozen=True):
     other_models: tuple[str, ...] = ()
     left_out: tuple[str, ...] = ()
     lost_files: tuple[str, ...] = ()
+    lost_models: tuple[str, ...] = ()
+    """A rescue left them with no records, so no backup has them."""
 
 
 def summary(path: Path, index: Index, size_bytes: int) -> Summary:
@@ -122,6 +126,9 @@ class Folder:
 
     def of_model(self, scope: str) -> "Folder":
         return Folder(self.path / "models" / scope)
+
+    def scopes(self) -> list[str]:
+        return sorted(path.name for path in self.path.glob("models/*"))
 
     def listing(self) -> Listing:
         found, damaged, dates = {}, {}, dict[int, float]()

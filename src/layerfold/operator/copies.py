@@ -10,17 +10,16 @@ from msgspec import UNSET, json
 from msgspec.structs import asdict, replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import catalogue, models
+from layerfold.operator import catalogue, lost_models, models
 from layerfold.privacy import accounting, across_models, record
 from layerfold.protocol import model_ids, names, records
-from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, Origin
-from layerfold.protocol.privacy import BudgetSettings, Spending
+from layerfold.protocol.privacy import Spending
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import GUEST
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, require_alike
-from layerfold.storage import Cluster, salvage, scopes
+from layerfold.storage import Cluster, scopes
 from layerfold.storage.interfaces import Blobs
 from layerfold.support.tasks import each
 
@@ -32,6 +31,8 @@ _LAYERS_AT_ONCE = 4
 class Source(NamedTuple):
     manifest: Manifest
     config: records.Config
+    may_have_had_masks: bool = False
+    """It is lost, and what is left of it does not say which."""
 
     @property
     def origin(self) -> Origin:
@@ -109,26 +110,22 @@ async def find(cluster: Cluster, text: str) -> Source:
     ledger, blobs = scopes.of(cluster.ledger, cluster.blobs, scope)
     seen = await ledger.read(records.CONFIG, records.STORAGE, records.MODELS)
     blobs.use(seen.required(records.STORAGE, records.StorageMap))
-    if scope not in scopes.models(seen).lost:
+    config, is_in_doubt = seen.decoded(records.CONFIG, records.Config), False
+    if scope not in (listed := scopes.models(seen)).lost:
         ref = await catalogue.find_version(ledger, number, which == "release")
-    elif which != "release" and (found := await salvage.published(salvage.Servers(cluster, scope), number)):
-        ref = found
+        config = seen.required(records.CONFIG, records.Config)
+    elif which != "release" and (found := await lost_models.version(cluster, listed, scope, number)):
+        ref, shown = found, await lost_models.shown(cluster, scope)
+        settings = shown.over(config.settings if config else RoundSettings())
+        config = replace(
+            config or records.Config(settings=settings), settings=settings, privacy_choice="none"
+        )
+        seats = (await cluster.ledger.read(records.CONFIG)).required(records.CONFIG, records.Config).holders
+        is_in_doubt = bool(seats or shown.had_masks) and not settings.masking
     else:
         raise LayerfoldError(f"the disks show no such version of the lost model {name}")
     manifest = decode_manifest(await blobs.get(ref.manifest))
-    config = seen.decoded(records.CONFIG, records.Config) or _config_shown_by(manifest)
-    return Source(across_models.standing(manifest, None, config), config)
-
-
-def _config_shown_by(manifest: Manifest) -> records.Config:
-    """Of a model that only the disks know. Its budget and its masks must not go off unasked."""
-    period = manifest.privacy.period if manifest.privacy else None
-    was_masked = manifest.round and manifest.round.layers[0].opened is not UNSET
-    settings = RoundSettings(
-        privacy=BudgetSettings(**asdict(period.budget)) if period else "off",
-        masks=MaskSettings() if was_masked else "off",
-    )
-    return records.Config(settings=settings, privacy_choice="none")
+    return Source(across_models.standing(manifest, None, config), config, is_in_doubt)
 
 
 async def lend(

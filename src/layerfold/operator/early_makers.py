@@ -41,7 +41,9 @@ class EarlyMakers:
 
     async def _change(self, change: Callable[[records.Config], records.Config]) -> None:
         for _ in range(_ATTEMPTS):
-            seen = await self._ledger.read(records.ROUND, records.EARLY_MAKERS)
+            seen = await self._ledger.read(records.ROUND, records.EARLY_MAKERS, records.RESTORE)
+            if records.RESTORE in seen.entries:
+                raise LayerfoldError("a restore into this cluster has begun: let it finish, or run it again")
             if records.ROUND in seen.entries:
                 raise LayerfoldError("the cluster has just been given its model: run this again")
             before = records.Config(settings=RoundSettings(), makers=_listed(seen), operators=self._operators)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.privacy.record import dearest
 from layerfold.protocol import model_ids, records, scored
-from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
 from layerfold.protocol.names import version_file
 from layerfold.protocol.scores import RoundScores
 from layerfold.protocol.weights import decode_manifest, first_version, signing_key
@@ -53,6 +53,10 @@ class Found(NamedTuple):
     """Of all the numbers that show anywhere."""
     has_newer_key: bool
     """A later version was signed with a key that the ledger does not have."""
+    later: list[Manifest]
+    """Those of rounds that opened after the ledger's last one, which know its settings better."""
+    dropped: list[Unhonoured]
+    """What earlier rescues listed, under versions that no node had marked yet."""
 
 
 async def versions(
@@ -92,22 +96,43 @@ async def versions(
         kept[-1] = replace(kept[-1], has_weights=False, has_state=False)
     # A manifest with no round and no marker is of an earlier try at this rescue.
     ours = {entry.ref.manifest for entry in kept}
+    real = [manifest for name, manifest in manifests.items() if manifest.round or name in ours]
+    tries = {one.version for one in manifests.values() if one.version > opened.number}
+    lists = [await source.receipts(number) for number in sorted(tries - {one.version for one in real})]
+    dropped = [await source.get(name) for name in sorted(await source.whole(set[str]().union(*lists)))]
     return Found(
         scored.listed(await _with_comparisons(source, kept, manifests, last.version), None),
         base.ref,
         await _checked(source, base, manifests[base.ref.manifest]),
-        dearest(manifest for name, manifest in manifests.items() if manifest.round or name in ours),
+        dearest(real),
         max([opened.number, *map(number_in, named | markers)]),
         any(entry_for(name).ref not in said for name in marked),
+        [one for one in real if _is_later(one, opened.number)],
+        [
+            one
+            for data in dropped
+            if data[:1] == b"["
+            for one in msgspec.json.decode(data, type=list[Unhonoured])
+        ],
     )
 
 
-async def last_manifest(source: Holdings, scope: str) -> Manifest | None:
-    """The newest that can be read, but for copies of other models' versions."""
-    for name in sorted(await source.whole(await source.manifests()), key=number_in, reverse=True):
-        if model_ids.scope_of((manifest := decode_manifest(await source.get(name))).model or "") == scope:
-            return manifest
-    return None
+def _is_later(manifest: Manifest, open_round: int) -> bool:
+    """A rescue's version only copies the period of an earlier one."""
+    period = manifest.privacy.period if manifest.privacy else None
+    return (manifest.version if manifest.round else period.first_version if period else 0) > open_round
+
+
+async def remains(source: Holdings, scope: str) -> tuple[dict[int, records.VersionEntry], list[Manifest]]:
+    """Of a lost model: its marked versions, and all of its own manifests, oldest first."""
+    named, markers = await source.manifests(), await source.markers()
+    readable = await source.whole(named | markers)
+    data = dict(await each(sorted(readable), lambda name: _read(source, name), at_once=8))
+    manifests = {name: decode_manifest(data[name]) for name in _after(-1, named & readable)}
+    refs = (msgspec.json.decode(data[name], type=VersionRef) for name in _after(-1, markers & readable))
+    entries = [records.VersionEntry(ref=ref, published_at=0.0) for ref in refs if ref.manifest in manifests]
+    own = [one for one in manifests.values() if model_ids.scope_of(one.model or "") == scope]
+    return {entry.ref.version: entry for entry in await _as_kept(source, entries, manifests)}, own
 
 
 async def _read(source: Holdings, name: str) -> tuple[str, bytes]:

@@ -82,8 +82,11 @@ async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
         spent = await _account(
             scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1], is_ending=True
         )
+        known = across_models.merged(listed, spent)
         shorter = replace(
-            remembering(across_models.merged(listed, spent), scopes.narrowed(seen, scope)),
+            # A lost model's records are old, and its name may have been held since.
+            known if scope in listed.lost else remembering(known, scopes.narrowed(seen, scope)),
+            relisted=tuple(other for other in listed.relisted if other != scope),
             scopes={name: other for name, other in listed.scopes.items() if other != scope},
             deleted=(*listed.deleted, scope),
             lost={other: name for other, name in listed.lost.items() if other != scope},

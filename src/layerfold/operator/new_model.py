@@ -126,9 +126,18 @@ async def add_model(
     raise Unavailable(models.CHANGING)
 
 
-def _shared_config(own: records.Config, first: records.Config) -> records.Config:
-    if first.loss and not choice.is_about_choice(first.loss):
+def _is_resumed(config: records.Config) -> bool:
+    return not config.loss or bool(config.loss.settlement) or choice.is_about_choice(config.loss)
+
+
+async def _require_resumed(ledger: Ledger) -> None:
+    """Any model will do, since all share the keys. The first may be broken, or stay paused."""
+    every = (await every_model.read(ledger, records.CONFIG)).having(records.CONFIG)
+    if not any(_is_resumed(seen.required(records.CONFIG, records.Config)) for seen in every.values()):
         raise LayerfoldError("the cluster's keys may be old ones until `layerfold resume`, so run that first")
+
+
+def _shared_config(own: records.Config, first: records.Config) -> records.Config:
     check_seated(own.settings, len(first.holders))
     own = replace(own, makers=first.makers, operators=first.operators, holders=first.holders)
     return _held_unless_chosen(replace(own, is_public=own.is_public or first.is_public))
@@ -155,6 +164,7 @@ class _Adding:
         if self._scope is None:
             seen, _ = await models.read(self._ledger, records.CONFIG)
             current_round(seen)
+            await _require_resumed(self._ledger)
             first = seen.required(records.CONFIG, records.Config)
             every_model.require_room(_shared_config(self._config, first), len(scopes.models(seen).scopes) + 2)
             self._scope = await models.add(self._ledger, self._name)
@@ -169,6 +179,7 @@ class _Adding:
             if found.salt == self._salt:
                 return self._ref
             raise ModelExists(f"this cluster already has a model {self._name}. Nothing was changed")
+        await _require_resumed(self._ledger)
         config = _shared_config(self._config, seen.required(records.CONFIG, records.Config))
         secrets = self._secrets(seen.required(records.SECRETS, records.Secrets))
         manifest = await self._stored(seen, scope, secrets)

@@ -10,20 +10,18 @@ import time
 from collections.abc import Collection, Mapping
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import UNSET, json
+from msgspec import json
 from msgspec.structs import asdict, replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import forgotten, models
+from layerfold.operator import coming_back, forgotten, lost_models, models
 from layerfold.operator.catalogue import current_round, makers_channels, shipping
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import across_models, lost_rounds, worth
-from layerfold.protocol import channels, model_ids, names, numbering, receipt_table, records, scored, tokens
+from layerfold.protocol import channels, names, numbering, receipt_table, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
-from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
-from layerfold.protocol.privacy import UNCHOSEN, BudgetSettings, Loss, Settlement
-from layerfold.protocol.settings import RoundSettings
+from layerfold.protocol.privacy import UNCHOSEN, Loss, Settlement
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
 from layerfold.storage.garbage import number_in
@@ -55,8 +53,7 @@ async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed
                 return lost_rounds.holds_the_round(config.loss if config else None)
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
             if not await _finish_another(cluster, lost, operator_key):
-                source = await salvage.Witnesses.of(cluster, lost)
-                await finish(cluster.ledger, cluster.blobs, source, seen, operator_key)
+                await _finish_the_first(cluster, lost, seen, operator_key)
         except Unavailable as error:
             if time.monotonic() > deadline_s:
                 raise Unavailable(f"{error}. See `layerfold nodes list`, and run this again") from None
@@ -93,36 +90,46 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
         try:
             await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark})
         except forgotten.NothingWhole:  # It may have been deleted since, and must not hold up the others.
-            config, listed = seen.decoded(records.CONFIG, records.Config), models.remembering(listed, seen)
-            await cluster.ledger.write(
-                transactions.models(every, await _with_lost(listed, scope, source, config))
-            )
+            after = await lost_models.given_up(ledger, seen, models.remembering(listed, seen), scope, source)
+            await cluster.ledger.write(transactions.models(every, after))
         return True
     if rescue.is_finished:
         return False
-    after, known = listed, {*listed.every_scope, *listed.deleted, *listed.lost}
-    for scope in (
-        await salvage.Witnesses.of(cluster, lost)
-    ).scopes() - known:  # added after this ledger's time
-        after = await _with_lost(after, scope, await salvage.Witnesses.of(cluster, lost, scope), None)
-    if after != listed:
+    known = {*listed.every_scope, *listed.deleted, *listed.lost}
+    if added := (await salvage.Witnesses.of(cluster, lost)).scopes() - known:  # after this ledger's time
+        ledger = scopes.ledger_of(cluster.ledger, scope := min(added))
+        source = await salvage.Witnesses.of(cluster, lost, scope)
+        after = await lost_models.given_up(ledger, await ledger.read(*_KEYS), listed, scope, source)
         await cluster.ledger.write(transactions.models(every, after))
-    return after != listed
+    return bool(added)
 
 
-async def _with_lost(
-    listed: records.Models, scope: str, source: forgotten.Holdings, config: records.Config | None
-) -> records.Models:
-    """Nobody is asked how far its lost rounds got, so its whole budget counts as spent."""
-    last = await forgotten.last_manifest(source, scope)
-    name = {its: name for name, its in listed.scopes.items()}.get(scope, scope)
-    budget = config.settings.budget if config else None
-    account = across_models.unknown(model_ids.of(name, scope), across_models.all_of(budget))
-    if last:
-        name, period = model_ids.name_of(last.model or ""), last.privacy.period if last.privacy else None
-        account = across_models.account(last, across_models.all_of(budget, period.budget if period else None))
-    others = {other: its for other, its in listed.scopes.items() if its != scope}
-    return replace(across_models.merged(listed, account), scopes=others, lost=listed.lost | {scope: name})
+async def _finish_the_first(
+    cluster: Cluster, lost: Collection[str], seen: Snapshot, operator_key: Ed25519PrivateKey
+) -> None:
+    try:
+        await finish(
+            cluster.ledger, cluster.blobs, await salvage.Witnesses.of(cluster, lost), seen, operator_key
+        )
+    except forgotten.NothingWhole:
+        listed = scopes.models(await cluster.ledger.read(records.MODELS))
+        if records.ROUND not in seen.entries or not (listed.scopes or listed.lost):
+            raise
+        opened, config = current_round(seen), seen.required(records.CONFIG, records.Config)
+        loss = coming_back.broken(config, opened.base.version, opened.settings.budget)
+        number = numbering.after_jump(
+            max(opened.number, shipping(seen).number, config.release_floor), time.time()
+        )
+        entry = records.VersionEntry(
+            ref=opened.base, published_at=time.time(), service_age_s=opened.service_age_s
+        )
+        after = coming_back.paused(config, loss, number, opened.base.version, trusted(operator_key))
+        await _jump(cluster.ledger, seen, entry, after, _end_of(seen))
+
+
+def _end_of(seen: Snapshot) -> dict[str, bytes]:
+    rescue = replace(seen.required(records.RESCUE, records.Rescue), has_nodes=True, is_finished=True)
+    return {records.RESCUE: json.encode(rescue)}
 
 
 async def finish(
@@ -137,8 +144,9 @@ async def finish(
 
     The last transaction writes `mark`, or else ends the rescue.
     """
-    rescue = replace(seen.required(records.RESCUE, records.Rescue), has_nodes=True, is_finished=True)
-    mark = mark or {records.RESCUE: json.encode(rescue)}
+    if mark and records.ROUND not in seen.entries:  # Its scope must not be given out again.
+        raise forgotten.NothingWhole("the model was still being added, and may have had rounds since")
+    mark = mark or _end_of(seen)
     if records.ROUND not in seen.entries:
         if markers := await source.markers():
             raise forgotten.NothingWhole(
@@ -153,36 +161,46 @@ async def finish(
     require_own_keys(trusted(operator_key), config.makers, secrets.keyring)
     filed = {version: scored.filed(entry, config.comparison) for version, entry in listed.items()}
     found = await forgotten.versions(source, filed, opened, secrets)
-    changes = {
-        records.version_key(version): json.encode(entry)
-        for version, entry in found.entries.items()
-        if entry != listed.get(version)
-    }
-    for batch in paging.in_batches(changes):
-        if not await ledger.write(transactions.recall(seen, batch)):
-            return
-    for version in listed.keys() - found.entries.keys():
-        if not await ledger.write(transactions.recall(seen, {}, gone=version)):
-            return
+    if not await lost_models.relist(ledger, seen, found.entries):
+        return
 
     used = max(found.highest, shipping(seen).number, config.release_floor)
     number = numbering.after_jump(used, time.time())
-    was_published = opened.number in found.entries
-    entry = await _store(blobs, seen, found.base, found.weights, found.known, number)
-    entry = entry if was_published else await _with_dropped(ledger, blobs, seen, entry)
+    shown = coming_back.Shown.by(found.later)
+    settings = shown.over(config.settings)
+    known = coming_back.with_account(found.known, settings.budget)
+    entry = await _store(blobs, seen, found.base, found.weights, known, number)
+    counted = [] if opened.number in found.entries else await _counted(ledger)
+    entry = await _with_dropped(blobs, seen, entry, found.dropped + counted)
     loss = _loss(opened, config, found.known, entry.ref)
-    secrets = secrets.came_back(opened.number, number, config.loss)
-    config = replace(
-        config,
-        settings=_last_settings(opened, config, found.known),
-        paused=True,
-        loss=replace(loss, replaced_key=_manifest_key(secrets)) if found.has_newer_key else loss,
-        operators=trusted(operator_key),
-        release_floor=number,
-        kept_through=number,
-        kit=config.kit if config.kit and await source.whole([config.kit.name]) else None,
-        revert=config.revert and config.revert.up_to(max(found.entries)),
+    loss = replace(
+        loss,
+        replaced_key=_manifest_key(secrets) if found.has_newer_key else loss.replaced_key,
+        is_repeated=loss.is_repeated or settings.budget != config.settings.budget,
+        standstill="" if shown.quorum else coming_back.standstill(config),
+        had_masks=shown.had_masks,
     )
+    config = replace(
+        coming_back.paused(config, loss, number, max(found.entries), trusted(operator_key)),
+        settings=settings,
+        kit=config.kit if config.kit and await source.whole([config.kit.name]) else None,
+    )
+    await _jump(ledger, seen, entry, config, mark)
+
+
+async def _jump(
+    ledger: Ledger,
+    seen: Snapshot,
+    entry: records.VersionEntry,
+    config: records.Config,
+    mark: Mapping[str, bytes],
+) -> None:
+    opened, number, unpaid = (
+        current_round(seen),
+        config.release_floor,
+        seen.required(records.CONFIG, records.Config).loss,
+    )
+    secrets = seen.required(records.SECRETS, records.Secrets).came_back(opened.number, number, unpaid)
     more = {
         **mark,
         records.RELEASE: json.encode(shipping(seen).withdrawn(number, time.time())),
@@ -190,24 +208,12 @@ async def finish(
         records.SECRETS: json.encode(secrets),
     }
     # The seal key may have been replaced since, and only the round that is dropped needed it.
-    after = _round_after(entry, opened, config)
+    after, config = _round_after(entry, opened, config), replace(config, kept_through=number)
     await ledger.write(transactions.jump(seen, entry, after, config, more, records.SEAL))
 
 
 def _manifest_key(secrets: records.Secrets) -> str:
     return tokens.public_hex(signing_key(secrets))
-
-
-def _last_settings(opened: records.Round, config: records.Config, known: Manifest) -> RoundSettings:
-    """A round that opened after the ledger's last one knows better of the budget and of masks."""
-    period = known.privacy.period if known.privacy and known.version > opened.number else None
-    if period and not known.round and period.first_version <= opened.number:
-        period = None  # An earlier rescue only copied it.
-    settings = config.settings
-    if period:
-        settings = replace(settings, privacy=BudgetSettings(**asdict(period.budget)))
-    was_masked = known.version > opened.number and known.round and known.round.layers[0].opened is not UNSET
-    return replace(settings, masks=MaskSettings()) if was_masked and not settings.masking else settings
 
 
 def _loss(opened: records.Round, config: records.Config, known: Manifest, new: VersionRef) -> Loss:
@@ -240,18 +246,22 @@ async def _store(
     )
 
 
-async def _with_dropped(
-    ledger: Ledger, blobs: Blobs, seen: Snapshot, entry: records.VersionEntry
-) -> records.VersionEntry:
-    """The open round's number may have been published, so the receipts that it holds can only be listed."""
-    dropped = [
+async def _counted(ledger: Ledger) -> list[Unhonoured]:
+    return [
         Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in receipt.layers])
         for commit in await paging.values_under(ledger, records.COMMIT)
         for receipt in receipt_table.decode(commit)
     ]
+
+
+async def _with_dropped(
+    blobs: Blobs, seen: Snapshot, entry: records.VersionEntry, dropped: list[Unhonoured]
+) -> records.VersionEntry:
+    """The open round's number may have been published, so the receipts that it holds can only be listed."""
     if not dropped:
         return entry
-    file = names.version_file(entry.ref.version, "receipts", data := json.encode(dropped))
+    data = json.encode(list({(one.maker, one.phone, one.digest): one for one in dropped}.values()))
+    file = names.version_file(entry.ref.version, "receipts", data)
     await blobs.put({file.name: data}, seen.required(records.STORAGE, records.StorageMap))
     return replace(entry, unhonoured=file)
 
@@ -292,9 +302,10 @@ async def settlement(
     if config.loss is None or config.loss.settlement:
         raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
     loss, latest, said = config.loss, opened.base.version, word.last_version or 0
-    if config.holders and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
+    may_have_masks = config.holders or loss.had_masks or word.knows_holders
+    if may_have_masks and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
         raise LayerfoldError(
-            "not resumed: key holders have seats, so masks may have been switched on since. Run "
+            "not resumed: there are key holders, so masks may have been switched on since. Run "
             "`layerfold settings --set masks.bits=8` first, or add --without-masks"
         )
     is_bare = bool(config.settings.masking and not opened.settings.masking)
@@ -315,7 +326,7 @@ async def settlement(
     if skips:
         base = decode_manifest(await blobs.get(opened.base.manifest))
         entry = await _store(blobs, seen, opened.base, base, base, latest)
-        entry = await _with_dropped(ledger, blobs, seen, entry)
+        entry = await _with_dropped(blobs, seen, entry, await _counted(ledger))
         after = replace(after, release_floor=max(latest, config.release_floor))
         secrets = secrets.lost(opened.number, latest, loss)
         # Phones refuse a release whose number is below one that they have seen.

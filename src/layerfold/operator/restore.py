@@ -4,19 +4,20 @@ import asyncio
 import contextlib
 import os
 import time
+from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import forgotten, models
+from layerfold.operator import coming_back, early_makers, forgotten, models
 from layerfold.operator.backup import Backup
 from layerfold.operator.backup_folder import Index
 from layerfold.operator.first_round import FirstRound, refuse_if_it_has_a_model
 from layerfold.privacy import across_models, record
 from layerfold.privacy.blinding import new_salt
-from layerfold.protocol import channels, model_ids, numbering, records, tokens, weights
+from layerfold.protocol import channels, model_ids, names, numbering, records, tokens, weights
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
@@ -74,15 +75,31 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
         settings_version=newest.config.loss.settings_version if newest.config.loss else None,
         replaced_key=_replaced_key(backup),
         is_repeated=is_unsure or newest.config.loss is not None,
+        standstill=coming_back.standstill(newest.config),
     )
     return known, loss
 
 
-def restored_settings(backup: Backup) -> RoundSettings:
-    """With the newest backup's masks and budget, and the size of round that the budget was judged for."""
-    settings, last = backup.index.config.settings, backup.of_this_cluster()[-1].config.settings
-    names = ("privacy", "goal", "quorum", "fleet", "simulated_phones") if last.budget else ("privacy",)
-    return replace(settings, **{name: getattr(last, name) for name in (*names, "masks")})
+def restored_settings(backup: Backup, first: Backup | None = None) -> RoundSettings:
+    """A budget and masks go with the name, whichever model the `first`'s backups knew by it last."""
+    own = backup.index.versions[-1].ref.model
+    settings = coming_back.with_later(
+        backup.index.config.settings, backup.of_this_cluster()[-1].config.settings
+    )
+    namesake = first.last_called(model_ids.name_of(own)) if first and first is not backup else None
+    if namesake and namesake.versions[-1].ref.model != own:
+        return coming_back.with_later(settings, namesake.config.settings, is_namesake=True)
+    return settings
+
+
+def restored_makers(first: Backup) -> dict[str, dict[str, str]]:
+    """Without the keys that the newest backup shows revoked. One that was added since may be a thief's."""
+    newest = first.of_this_cluster()[-1].config.makers
+    kept = {
+        maker: {key_id: key for key_id, key in keys.items() if key_id in newest.get(maker, ())}
+        for maker, keys in first.index.config.makers.items()
+    }
+    return {maker: keys for maker, keys in kept.items() if keys}
 
 
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
@@ -116,26 +133,59 @@ async def restore(
         require_own_keys(trusted(operator_key), each_one.index.config.makers, each_one.index.secrets.keyring)
         fresh_number(each_one, time.time(), above)
     await backup.verify()
+    await _take_over(ledger, act := _name_of_act(backup, operator_key))
+    # The first model was copied last, so its makers and holders are the newest.
+    shared = replace(
+        backup.index.config,
+        makers=restored_makers(backup),
+        holders=backup.of_this_cluster()[-1].config.holders,
+        operators=trusted(operator_key),
+    )
+    shared = early_makers.added_to(shared, await ledger.read(records.EARLY_MAKERS))
+    whole = _Restore(backup, act, shared, above, patience_s)
     # The first model goes last, so a cluster that has it has them all.
     for name, model in backup.models.items():
         own = scopes.of(ledger, blobs, await models.add(ledger, name, backup.index.models[name].scope))
-        if not await _is_restored(own[0], name, model):
-            ref = await _restore_one(*own, model, backup, operator_key, above, patience_s)
+        if not (await own[0].read(records.ROUND)).entries:  # or an earlier try has restored it
+            ref = await _restore_one(*own, model, whole)
             with contextlib.suppress(OSError):  # A backup may be read-only.
                 model.folder.note("restored", ref.version)
     accounts = (index.accounts for index in backup.of_this_cluster())
     await models.remember(ledger, *accounts, *backup.absent_models().values())
-    return await _restore_one(ledger, blobs, backup, backup, operator_key, above, patience_s)
+    return await _restore_one(ledger, blobs, backup, whole)
 
 
-async def _is_restored(ledger: Ledger, name: str, model: Backup) -> bool:
-    """By an earlier try of this restore."""
-    latest = model.index.versions[-1].ref
-    seen = await ledger.read(records.ROUND, key := records.version_key(latest.version))
-    entry = seen.decoded(key, records.VersionEntry)
-    if records.ROUND in seen.entries and not (entry and entry.ref.manifest == latest.manifest):
-        raise LayerfoldError(f"this cluster already has a model {name}, which is not that of this backup")
-    return records.ROUND in seen.entries
+class _Restore(NamedTuple):
+    """What is the same for every model."""
+
+    first: Backup
+    act: str
+    shared: records.Config
+    above: int | None
+    patience_s: float
+
+
+def _name_of_act(backup: Backup, operator_key: Ed25519PrivateKey) -> str:
+    """Of all that decides what the models come back as. With one model, another restore can start over."""
+    newest = backup.of_this_cluster()[-1]
+    rest = names.digest(json.encode([newest.sequence, newest.taken_at, tokens.public_hex(operator_key)]))
+    return f"{backup.path.name}/{rest}" if backup.models else ""
+
+
+async def _take_over(ledger: Ledger, act: str) -> int:
+    """From any earlier try. Returns the revision of the mark, beside which `init` and `makers` refuse."""
+    seen, mark = await ledger.read(records.RESTORE), f"{act} {os.urandom(16).hex()}".encode()
+    earlier = seen.entries.get(records.RESTORE)
+    if (begun := bytes(earlier.value).decode().rpartition(" ")[0] if earlier else "") not in ("", act):
+        raise LayerfoldError(
+            f"a restore of {begun.partition('/')[0]} has begun here. Run that again, with the same folder "
+            "and operator's key, or empty the nodes first"
+        )
+    await ledger.write(transactions.begin_restore(seen, mark))
+    entry = (await ledger.read(records.RESTORE)).entries.get(records.RESTORE)
+    if entry is None or entry.value != mark:
+        raise LayerfoldError("another restore or init of this cluster got ahead of this one")
+    return entry.revision
 
 
 def _channels(backup: Backup, first: Backup) -> dict[str, channels.Channel]:
@@ -150,22 +200,20 @@ def _channels(backup: Backup, first: Backup) -> dict[str, channels.Channel]:
     return found
 
 
-async def _restore_one(
-    ledger: Ledger,
-    blobs: Blobs,
-    backup: Backup,
-    first: Backup,
-    operator_key: Ed25519PrivateKey,
-    above: int | None,
-    patience_s: float,
-) -> VersionRef:
-    """The `first` model was copied last, so its makers and holders are the newest."""
-    index = backup.index
-    number, latest = fresh_number(backup, time.time(), above), index.versions[-1].ref
-    known, loss = _lost_rounds(backup)
-    base = weights.decode_manifest(backup.folder.read(index.base.ref.manifest))
-    manifest = renumbered(index.base.ref, forgotten.to_go_on_from(index.base, base), known, number)
-    ref, data = weights.sign_manifest(manifest, index.secrets)
+async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Restore) -> VersionRef:
+    index, settings = backup.index, restored_settings(backup, whole.first)
+    number, latest = fresh_number(backup, time.time(), whole.above), index.versions[-1].ref
+    ref, new_files, first_version = latest, dict[str, bytes](), 0
+    if latest.manifest in index.lost_files:
+        loss = coming_back.broken(index.config, latest.version, (index.open_settings or settings).budget)
+    else:
+        known, loss = _lost_rounds(backup)
+        known = coming_back.with_account(known, settings.budget)
+        base = weights.decode_manifest(backup.folder.read(index.base.ref.manifest))
+        manifest = renumbered(index.base.ref, forgotten.to_go_on_from(index.base, base), known, number)
+        ref, data = weights.sign_manifest(manifest, index.secrets)
+        new_files[ref.manifest], first_version = data, weights.first_version(manifest)
+        loss = replace(loss, manifest=ref.manifest)
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
         async def put(batch: list[str]) -> None:
@@ -173,47 +221,41 @@ async def _restore_one(
                 await asyncio.to_thread(lambda: {name: backup.folder.read(name) for name in batch}), storage
             )
 
-        await each(backup.batches(), put)
-        await blobs.put({ref.manifest: data}, storage)
+        await each(list(filter(None, backup.batches())), put)
+        if new_files:
+            await blobs.put(new_files, storage)
         return ref
 
     shipping = (index.release or Shipping()).withdrawn(number, time.time())
+    config = replace(
+        coming_back.paused(index.config, loss, number, latest.version, whole.shared.operators),
+        settings=settings,
+        makers=whole.shared.makers,
+        holders=whole.shared.holders,
+        declared_rho=max(across_models.declared(None, one.config) for one in backup.of_this_cluster()),
+    )
     return await FirstRound(
-        replace(
-            index.config,
-            settings=restored_settings(backup),
-            makers=first.index.config.makers,
-            holders=first.of_this_cluster()[-1].config.holders,
-            paused=True,
-            loss=replace(loss, manifest=ref.manifest),
-            revert=index.config.revert and index.config.revert.up_to(latest.version),
-            operators=trusted(operator_key),
-            release_floor=number,
-        ),
+        config,
         index.secrets.came_back(latest.version + 1, number, index.config.loss),
         write_files,
         service_age_s=index.service_age_s,
-        first_version=weights.first_version(manifest),
-        restore_revision=await _write_history(ledger, index),
+        first_version=first_version,
+        restore_revision=await _write_history(ledger, index, whole.act),
         more_records={
             records.RELEASE: json.encode(shipping),
-            records.CHANNELS: json.encode(channels.withdrawn(_channels(backup, first), time.time())),
+            records.CHANNELS: json.encode(channels.withdrawn(_channels(backup, whole.first), time.time())),
         },
-    ).open(ledger, blobs, patience_s)
+    ).open(ledger, blobs, whole.patience_s)
 
 
-async def _write_history(ledger: Ledger, index: Index) -> int:
-    """Take over from any earlier restore, write the old versions' records, and return our mark's revision."""
-    snapshot, mark = await ledger.read(records.RESTORE), os.urandom(16).hex().encode()
-    await ledger.write(transactions.begin_restore(snapshot, mark))
-    entry = (await ledger.read(records.RESTORE)).entries.get(records.RESTORE)
-    if entry is None or entry.value != mark:
-        raise LayerfoldError("another restore or init of this cluster got ahead of this one")
+async def _write_history(ledger: Ledger, index: Index, act: str) -> int:
+    """Write the old versions' records, and return our mark's revision."""
+    revision = await _take_over(ledger, act)
     puts = [(records.version_key(old.ref.version), json.encode(old)) for old in index.versions]
     puts += [
         (records.version_key(old.version, records.EVALUATION), json.encode(old)) for old in index.evaluations
     ]
     for batch in paging.in_batches(dict(puts)):
-        if await ledger.write(transactions.restore(entry.revision, batch)) is None:
+        if await ledger.write(transactions.restore(revision, batch)) is None:
             raise LayerfoldError("another restore of this cluster took over from this one")
-    return entry.revision
+    return revision

@@ -7,13 +7,23 @@ from layerfold.operator import models, rekey, rescue
 from layerfold.privacy import choice
 from layerfold.privacy.lost_rounds import Word
 from layerfold.protocol import advice, records
-from layerfold.protocol.privacy import Settlement
+from layerfold.protocol.privacy import Settlement, Standstill
 from layerfold.storage import every_model, scopes
 from layerfold.storage.interfaces import Blobs, Ledger
 
 Paid = dict[str, Settlement | None]
 """By each model's name."""
 _ATTEMPTS = 10
+_STANDSTILLS = {
+    "unchosen": "waited for a choice of privacy",
+    "broken": "has no whole version",
+    "paused": "was paused",
+}
+
+
+def _standstill(config: records.Config) -> Standstill:
+    why = config.loss.standstill if config.loss else ""
+    return "" if why == "unchosen" and (config.settings.budget or not config.is_public) else why
 
 
 def _has_budget(config: records.Config) -> bool:
@@ -36,8 +46,11 @@ def _words(word: Word, configs: dict[str, records.Config]) -> dict[str, Word]:
 
 async def settle(
     ledger: Ledger, blobs: Blobs, word: Word, name: str | None, approve: Callable[[Paid], None]
-) -> Paid:
-    """If the word will not do for one of them, or `approve` raises, nothing changes in any."""
+) -> tuple[Paid, dict[str, str]]:
+    """If the word will not do for one of them, or `approve` raises, nothing changes in any.
+
+    It also returns, by name, why a model is not to be started without being named.
+    """
     named = await models.find(ledger, name)
     for _ in range(_ATTEMPTS):
         every = await every_model.read(ledger, records.ROUND, records.CONFIG, records.SECRETS)
@@ -48,6 +61,19 @@ async def settle(
             for scope, one in configs.items()
             if name is None and one.loss and not (one.loss.settlement or choice.is_about_choice(one.loss))
         }
+        still = {
+            scope: why for scope, one in waiting.items() if len(served) > 1 and (why := _standstill(one))
+        }
+        if list(still.values()) == ["paused"] * len(served):  # The whole cluster was, as for a move.
+            still = {}
+        told = {
+            its: f"{its} {_STANDSTILLS[why]}, so it stays paused until `layerfold resume --name {its}`."
+            for scope, why in still.items()
+            for its in [every_model.name_in(served[scope])]
+        }
+        waiting = {scope: one for scope, one in waiting.items() if still.get(scope, "paused") == "paused"}
+        if told and not waiting:
+            raise LayerfoldError(" ".join(told.values()))
         paid, changes = Paid(), {}
         for scope, own in _words(word, waiting or {named: configs[named]}).items():
             its_name = every_model.name_in(served[scope])
@@ -58,11 +84,13 @@ async def settle(
             except LayerfoldError as error:
                 if len(served) == 1 or isinstance(error, Unavailable):
                     raise
-                why = advice.about(its_name, str(error))
-                raise LayerfoldError(f"nothing was resumed, because of the model {its_name}. {why}") from None
+                said = advice.about(its_name, str(error))
+                raise LayerfoldError(
+                    f"nothing was resumed, because of the model {its_name}. {said}"
+                ) from None
         if rekey.were_replaced(every):
             raise LayerfoldError(rescue.REPLACED_KEY)
         approve(paid)
         if await every_model.write(ledger, every, changes):
-            return paid
+            return paid, told
     raise Unavailable("the cluster's settings kept changing: try again")

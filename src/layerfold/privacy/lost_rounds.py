@@ -27,6 +27,8 @@ class Word(NamedTuple):
     """Or the most that the cluster had spent."""
     without_privacy: bool = False
     without_masks: bool = False
+    knows_holders: bool = False
+    """The operator's own settings list key holders, which the ledger may have forgotten."""
 
 
 def _is_enough_to_count_rounds(loss: Loss, budget: Budget | None) -> bool:

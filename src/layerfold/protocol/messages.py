@@ -327,6 +327,11 @@ class RoundRecord(Struct, frozen=True):
     """What could not be computed, and was passed over by an operator: "layer N", "scores" or "learning"."""
     recipe: Recipe | None = None
     """What the round's invitations asked for. None up to release 0.4.0."""
+    goal: int | UnsetType = UNSET
+    """This and `fleet` are the settings for which a budget was judged. A rescue takes them from here."""
+    fleet: int | UnsetType = UNSET
+    least_phones: int | UnsetType = UNSET
+    """The same for `masks.least_phones`."""
 
 
 class Manifest(Struct, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """The privacy budget, as an operator gives it and as a manifest accounts for it. See `docs/privacy.md`."""
 
 import math
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -116,6 +116,9 @@ class Settlement(Struct, frozen=True):
     """Beside `rho`: what other models of this name had spent, by their ids."""
 
 
+Standstill = Literal["", "paused", "unchosen", "broken"]
+
+
 class Loss(Struct, frozen=True, kw_only=True):
     """The ledger has gone back, so rounds may have run that it does not know of."""
 
@@ -135,6 +138,10 @@ class Loss(Struct, frozen=True, kw_only=True):
     """The ledger's manifest key, if later versions or backups show that it was replaced."""
     is_repeated: bool = False
     """An earlier loss was not paid for yet, or for another reason counting the rounds will not do."""
+    standstill: Standstill = ""
+    """Why a word that names no model does not start this one."""
+    had_masks: bool = False
+    """By a manifest, though the settings may not know."""
     settlement: Settlement | None = None
 
     @property

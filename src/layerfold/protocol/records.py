@@ -176,6 +176,8 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """Nodes sweep all of these scopes. One that is merely unknown may be newer than a rescued ledger."""
     lost: dict[str, str] = {}
     """Scope -> name, of those of which a rescue found no whole version. What is left of them stays."""
+    relisted: tuple[str, ...] = ()
+    """Those of them whose versions' entries say what is left, so that nodes can mend and refill it."""
     spent: dict[str, float] = {}
     """A model's id -> the rho of its own rounds, so that the account outlasts the model."""
     unprotected: tuple[str, ...] = ()

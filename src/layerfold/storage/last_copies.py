@@ -108,7 +108,7 @@ class LastCopies:
 
     async def _ledgers(self) -> dict[str, Ledger]:
         listed = scopes.models(await (ledger := self._cluster.ledger).read(records.MODELS))
-        return {scope: scopes.ledger_of(ledger, scope) for scope in listed.every_scope}
+        return {scope: scopes.ledger_of(ledger, scope) for scope in (*listed.every_scope, *listed.relisted)}
 
     async def _entries(self) -> dict[Version, records.VersionEntry]:
         return {

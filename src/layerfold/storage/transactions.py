@@ -33,7 +33,7 @@
 | jump | round; config; storage; the mark | a version under a new number, and its round; deletes the work |
 | models | the list of models; the rescue's mark; a deleted one's round | that list; deletes its records |
 | add | that list and mark; storage; the first model's config, secrets, seal | another's first records |
-| admit | no round; the early makers | the early makers |
+| admit | no round; no restore; the early makers | the early makers |
 | init | no round; storage; the restore's mark; the early makers | the first records; deletes those two |
 | epoch, nodes | storage | the list of storage nodes; notes the node's start |
 | start | | a note of a ledger node's start |
@@ -435,7 +435,7 @@ def add_model(first: Snapshot, scope: str, own: Mapping[str, bytes]) -> Transact
 
 
 def admit_early(seen: Seen, makers: Mapping[str, Mapping[str, str]]) -> Transaction:
-    guards = {records.ROUND: 0} | unchanged(seen, records.EARLY_MAKERS)
+    guards = {records.ROUND: 0, records.RESTORE: 0} | unchanged(seen, records.EARLY_MAKERS)
     return Transaction("admit", guards, {records.EARLY_MAKERS: encode(makers)})
 
 

@@ -119,6 +119,9 @@ def version_files(
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
             failed=tuple(failed),
             recipe=book.settings.recipe,
+            goal=book.settings.goal if book.settings.budget else msgspec.UNSET,
+            fleet=book.settings.fleet if book.settings.budget else msgspec.UNSET,
+            least_phones=masks.least_phones if (masks := book.settings.masking) else msgspec.UNSET,
         ),
     )
     if (paid := lost_rounds.paid_with(loss, book.base)) and paid.carried:

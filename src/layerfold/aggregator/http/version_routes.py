@@ -149,6 +149,10 @@ class VersionRoutes:
         audience = Audience(tuple(sorted(set(asked.makers))), asked.share)
 
         async def change(state: State, shipping: Shipping, keep: Keeper) -> Shipping:
+            if lost_rounds.holds_the_round(state.view.config.loss):
+                raise LayerfoldError(
+                    "makers cannot repeat a hold that the rescue lost until `layerfold resume`"
+                )
             known = state.view.config.makers
             if unknown := [maker for maker in audience.makers if maker not in known]:
                 raise LayerfoldError(f"there is no maker {unknown[0]!r:.80}. There are: {', '.join(known)}")

@@ -134,8 +134,9 @@ class Keeper:
     def _list(self, news: Snapshot) -> None:
         self._models, self._models_revision = scopes.models(news), news.revision_of(records.MODELS)
         self._shelves = {
-            scope: self._shelves.get(scope) or Shelf(scope, self._state, self._ledger, self._blobs)
-            for scope in self._models.every_scope
+            scope: self._shelves.get(scope)
+            or Shelf(scope, self._state, self._ledger, self._blobs, scope in self._models.lost)
+            for scope in (*self._models.every_scope, *self._models.relisted)
         }
         self._state.doubts_folders = True
 

@@ -43,7 +43,11 @@ def sweep(state: NodeState, dead: Collection[str]) -> None:
 class Shelf:
     """Its snapshots are by the model's own keys, and its files by the names that nodes know."""
 
-    def __init__(self, scope: str, state: NodeState, ledger: Ledger, blobs: BlobClient) -> None:
+    def __init__(
+        self, scope: str, state: NodeState, ledger: Ledger, blobs: BlobClient, is_lost: bool = False
+    ) -> None:
+        self._is_lost = is_lost
+        """Such a model has versions to mend, no round, and nothing to sweep."""
         self.scope, self._state, self._disk, self._blobs = scope, state, state.disk, blobs
         self.ledger, self.refill = scopes.ledger_of(ledger, scope), Refill(state, blobs)
         self.catalogue = Catalogue(state.data.path / "catalogue.sqlite", scope)
@@ -88,16 +92,20 @@ class Shelf:
 
         If sums are due, `sums` has its own, as listed before a `snapshot` that has `garbage.SUM_KEYS`.
         """
+        if self._is_lost:
+            shared = {key: entry for key, entry in snapshot.entries.items() if key in records.SHARED}
+            snapshot = snapshot._replace(entries=shared)
+        has_versions = self._is_lost or records.ROUND in snapshot.entries
         self.due_at, self._news = 0.0, news_in(snapshot)  # Until a turn has ended well, with nothing left.
         pruned_revision, progress = snapshot.revision_of(records.PRUNED), set[str]()
         if sums is not None:
             self._sums_at = 0.0
-        if records.ROUND in snapshot.entries:
+        if has_versions:
             await self._read_entries(snapshot.revision_of(records.ROUND), pruned_revision)
         if sums is not None:
             progress |= await self._match_sums(sums, snapshot, models)
             self._want_unlisted(self._stored(garbage.unlisted_kit(snapshot)))
-        if records.ROUND in snapshot.entries:
+        if has_versions:
             progress |= await self._match_versions()
         self._take_stock()
         if not self.has_work and (self._pruned_revision == pruned_revision or self.catalogue.latest < 0):
@@ -197,7 +205,7 @@ class Shelf:
             needed, held = catalogue.needed(number), self._disk.names(Folder(number, self.scope))
             self._wanted |= needed - (held - self._disk.set_aside)
             self._drop_pieces_of_whole(held)
-            needless = {name for name in held if pieces.blob_of(name) not in needed}
+            needless = {name for name in held if pieces.blob_of(name) not in needed and not self._is_lost}
             if catalogue.can_sweep(number):
                 sweep(self._state, needless)
                 if not needed:

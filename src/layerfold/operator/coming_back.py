@@ -1,0 +1,122 @@
+"""How a model's config comes back from a backup or an old disk: never less strict than any evidence. No I/O.
+
+A restore, a rescue and the copy of a lost model all go by this: `journal/what-comes-back.md`.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from msgspec import UNSET
+from msgspec.structs import asdict, replace
+
+from layerfold.privacy import accounting, choice, record
+from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.messages import Manifest, RoundRecord
+from layerfold.protocol.privacy import Budget, BudgetSettings, Loss, Standstill
+from layerfold.protocol.records import Config
+from layerfold.protocol.settings import RoundSettings
+
+RULES = {
+    "the strictest that a backup or a manifest shows": {"settings", "makers", "declared_rho"},
+    "the newest": {"holders"},
+    "set anew": {"paused", "loss", "operators", "release_floor", "kept_through"},
+    "as far as its files are left": {"revert", "kit"},
+    "as it was, since it acts only after `resume`": {"retention", "privacy_choice", "is_public"},
+    "as it was, since it names a round that never comes again": {"ended_round", "comparison"},
+}
+"""For each field of `Config`. A test fails for a field that has none."""
+
+
+def paused(config: Config, loss: Loss, number: int, latest: int, operators: Mapping[str, str]) -> Config:
+    """It goes on from version `latest`, under `number`."""
+    revert = config.revert and config.revert.up_to(latest)
+    return replace(
+        config, paused=True, loss=loss, operators=dict(operators), release_floor=number, revert=revert
+    )
+
+
+def standstill(config: Config) -> Standstill:
+    """Why it did not train even before the loss."""
+    if config.loss and not choice.is_about_choice(config.loss):
+        return "" if config.loss.standstill == "broken" else config.loss.standstill
+    if choice.is_awaited(config):
+        return "unchosen"
+    return "paused" if config.paused else "unchosen" if config.privacy_choice == "none" else ""
+
+
+def broken(config: Config, version: int, open_budget: BudgetSettings | None) -> Loss:
+    """For a first model that has no whole version. The others need its records, so it cannot be left out."""
+    return Loss(
+        version=version,
+        manifest="",
+        open_budget=open_budget,
+        next_budget=config.settings.budget,
+        repeats_numbers=True,
+        is_repeated=True,
+        standstill="broken",
+    )
+
+
+def with_account(known: Manifest, budget: Budget | None) -> Manifest:
+    """With none, every number that a jump skips would pass for a round without privacy."""
+    if known.privacy or not budget:
+        return known
+    empty = accounting.spending(0.0, budget.delta, None)
+    return replace(known, privacy=replace(empty, unprotected=record.unprotected(known)))
+
+
+def _reachable(settings: RoundSettings, quorum: int) -> RoundSettings:
+    quorum, bucket = max(settings.quorum, quorum), settings.masking.least_phones if settings.masking else 0
+    return replace(settings, quorum=quorum, goal=max(settings.goal, quorum, bucket))
+
+
+def with_later(settings: RoundSettings, last: RoundSettings, is_namesake: bool = False) -> RoundSettings:
+    """With a later backup's masks, budget and Q, and the size of round that the budget was judged for.
+
+    An operator that switched one off for another model of that name has not done so for this one.
+    """
+    names = ["privacy", "goal", "quorum", "fleet", "simulated_phones"] if last.budget else []
+    names += ["privacy"] * (not is_namesake) + ["masks"] * (bool(last.masking) or not is_namesake)
+    return _reachable(replace(settings, **{name: getattr(last, name) for name in names}), last.quorum)
+
+
+class Shown(NamedTuple):
+    """What some manifests tell of the last settings."""
+
+    budget: BudgetSettings | None
+    last: RoundRecord | None
+    quorum: int
+
+    @classmethod
+    def by(cls, manifests: Iterable[Manifest]) -> "Shown":
+        """An `adopt`, a `revert` and a `resume` can end a period under a budget that goes on."""
+        ordered = sorted(manifests, key=lambda one: -one.version)
+        rounds = [one.round for one in ordered if one.round]
+        telling = next((one for one in ordered if tells_the_budget(one)), None)
+        period = telling.privacy.period if telling and telling.privacy else None
+        # A private round that was too thin states how many phones it lacked in place of Q.
+        quorum = next((one.quorum for one in rounds if any(layer.applied for layer in one.layers)), 0)
+        budget = BudgetSettings(**asdict(period.budget)) if period else None
+        return cls(budget, next(iter(rounds), None), quorum)
+
+    @property
+    def had_masks(self) -> bool:
+        return bool(self.last and self.last.layers[0].opened is not UNSET)
+
+    def over(self, settings: RoundSettings) -> RoundSettings:
+        """Masks whose smallest bucket no manifest states are left for the operator to set."""
+        last, masks = self.last, settings.masking
+        if self.budget:
+            settings = replace(settings, privacy=self.budget)
+        if self.budget and last and last.goal:
+            settings = replace(settings, goal=last.goal, fleet=last.fleet or settings.fleet)
+        if last and (least := last.least_phones) and not (masks and masks.least_phones >= least):
+            masks = masks or MaskSettings()
+            masks = replace(masks, least_phones=least, most_phones=max(masks.most_phones, 3 * least))
+            settings = replace(settings, masks=masks)
+        return _reachable(settings, self.quorum)
+
+
+def tells_the_budget(manifest: Manifest) -> bool:
+    is_trained = manifest.round and manifest.round.phones and manifest.reverted_to is None
+    return bool((manifest.privacy and manifest.privacy.period) or (is_trained and not manifest.taken_from))

@@ -1,0 +1,84 @@
+"""A model that a rescue cannot bring back: what it has spent, and which files the nodes keep of it."""
+
+import contextlib
+from collections.abc import Mapping
+
+from msgspec import json
+from msgspec.structs import replace
+
+from layerfold.errors import Lost
+from layerfold.operator import coming_back, forgotten
+from layerfold.operator.coming_back import Shown
+from layerfold.privacy import across_models
+from layerfold.protocol import model_ids, records
+from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.weights import decode_manifest
+from layerfold.storage import Cluster, paging, salvage, scopes, transactions
+from layerfold.storage.garbage import number_in
+from layerfold.storage.interfaces import Ledger, Snapshot
+
+
+async def relist(ledger: Ledger, seen: Snapshot, entries: Mapping[int, records.VersionEntry]) -> bool:
+    """Make these the model's versions. False if `seen` is old."""
+    listed = await paging.version_entries(ledger)
+    changes = {
+        records.version_key(version): json.encode(entry)
+        for version, entry in entries.items()
+        if entry != listed.get(version)
+    }
+    steps = [transactions.recall(seen, batch) for batch in paging.in_batches(changes)]
+    for step in steps + [transactions.recall(seen, {}, gone=one) for one in listed.keys() - entries.keys()]:
+        if not await ledger.write(step):
+            return False
+    return True
+
+
+async def given_up(
+    ledger: Ledger, seen: Snapshot, listed: records.Models, scope: str, source: forgotten.Holdings
+) -> records.Models:
+    """The list with that model as lost. `ledger` and `seen` are its own.
+
+    Nobody is asked how far its lost rounds got, so its whole budget counts as spent.
+    """
+    entries, manifests = await forgotten.remains(source, scope)
+    if not await relist(ledger, seen, entries):
+        return listed
+    config = seen.decoded(records.CONFIG, records.Config)
+    whole = across_models.all_of(config.settings.budget if config else None, Shown.by(manifests).budget)
+    whole = max(whole, across_models.declared(None, config) if config else 0.0)
+    name = {its: name for name, its in listed.scopes.items()}.get(scope, scope)
+    account = across_models.unknown(model_ids.of(name, scope), whole)
+    if manifests:
+        name, account = (
+            model_ids.name_of(manifests[-1].model or ""),
+            across_models.account(manifests[-1], whole),
+        )
+    return replace(
+        across_models.merged(listed, account),
+        scopes={other: its for other, its in listed.scopes.items() if its != scope},
+        lost=listed.lost | {scope: name},
+        relisted=(*listed.relisted, scope),
+    )
+
+
+async def version(
+    cluster: Cluster, listed: records.Models, scope: str, number: int | None
+) -> VersionRef | None:
+    """The newest that is whole, or that one. Release 0.5.0 left no list of a lost model's versions."""
+    if scope not in listed.relisted:
+        return await salvage.published(salvage.Servers(cluster, scope), number)
+    entries = await paging.version_entries(scopes.ledger_of(cluster.ledger, scope))
+    whole = [its for its, entry in entries.items() if entry.has_weights and number in (None, its)]
+    return entries[max(whole)].ref if whole else None
+
+
+async def shown(cluster: Cluster, scope: str) -> Shown:
+    """By its newest manifests, whichever version is copied."""
+    source, manifests = salvage.Servers(cluster, scope), list[Manifest]()
+    for marker in sorted(await source.markers(), key=number_in, reverse=True):
+        with contextlib.suppress(Lost):  # An older one may tell as much.
+            ref = json.decode(await source.get(marker), type=VersionRef)
+            manifests.append(decode_manifest(await source.get(ref.manifest)))
+        if any(map(coming_back.tells_the_budget, manifests)) and Shown.by(manifests).quorum:
+            break
+    return Shown.by(manifests)
