@@ -9,7 +9,7 @@ Every round is verified against what they sent, and every version is scored.
 Equal runs end about 0.01 apart. To compare settings, give each run `--paired` and the same `--seed`. They
 then have the same phones and text, no churn, and servers that sample the same values for the makers' votes.
 
-`--set masks.bits=8` starts nine key holders. Nine makers need thousands of phones to fill their buckets, so
+`--set masks.bits=12` starts nine key holders. Nine makers need thousands of phones to fill their buckets, so
 `--alike N` gives all phones one maker and the top N layers. A goal of 64 then makes one full bucket a layer.
 """
 

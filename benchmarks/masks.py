@@ -1,6 +1,6 @@
 """What masks cost. `parts` times each piece on one core, and `round` closes one round on real holders.
 
-python -m benchmarks.masks parts [--bits 10]
+python -m benchmarks.masks parts [--bits 16]
 python -m benchmarks.masks round --phones 5000
 """
 
@@ -52,7 +52,7 @@ def parts(bits):
     deltas = {index: made_up_delta(rng, 1_875_000) for index in range(4)}
 
     def from_nothing():
-        operator.frames[:4] = (round.frame(TALLOW, index, b"") for index in range(4))
+        operator.frames[:4] = (round.frame(TALLOW, index) for index in range(4))
         return operator.body("acme", "p", deltas, (1, 0, 0), sender)
 
     show("phone, four layers and the envelope", from_nothing)
@@ -101,7 +101,7 @@ def parts(bits):
     show("reducer, a maker's layer of one bucket", lambda: opener.open([bucket], lambda _: total))
     show(
         "reducer, a layer's frame",
-        lambda: round.frame(TALLOW, 0, b"").unmask(plain[:512], total, np.ones(1024, "i4")),
+        lambda: round.frame(TALLOW, 0).unmask(plain[:512], total, np.ones(1024, "i4")),
     )
     wrong = {mark: {at: os.urandom(len(row)) for at, row in own.items()} for mark, own in shares.rows.items()}
     spoiled = opening.Opener(round, 0, frame, opening.Shares(wrong, frozenset(wrong)))
@@ -139,7 +139,7 @@ def cells_of(round, sent, aggregators):
 
 async def whole_round(phones, aggregators, folder):
     async with running(folder, makers=MAKERS) as nine, nine.connect() as holders:
-        round = (await nine.operator(layout=TALLOW, most_layers=4, expected=phones)).round
+        round = (await nine.operator(layout=TALLOW, most_layers=4, most_phones=74)).round
         sent, keys = envelopes(nine.parties, round, phones, MAKERS, MAKER_SHARES)
         stored = {envelope.Head(round, sealed).mark: sealed for _, _, sealed in sent}
         cells, resent, last = cells_of(round, sent, aggregators), [], None
@@ -198,7 +198,7 @@ async def whole_round(phones, aggregators, folder):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=["parts", "round"])
-    parser.add_argument("--bits", type=int, default=8)
+    parser.add_argument("--bits", type=int, default=12)
     parser.add_argument("--phones", type=int, default=5000)
     parser.add_argument("--aggregators", type=int, default=2)
     given = parser.parse_args()

@@ -46,7 +46,7 @@ async def whole_turns(version, task, folder):
             await rekey.endorse(nodes.ledger, root, Path(cluster.identity.ca).read_text(), new_keys=False)
             await kits.publish(nodes.ledger, nodes.blobs, version.kit.encode(), version.kit.plan.window)
         plain = await turn("plain")
-        await cluster.operator.change_settings({"masks": {"bits": 8}})
+        await cluster.operator.change_settings({"masks": {"bits": 12}})
         await cluster.operator.end_round(1)
         async with asyncio.timeout(300):
             while not (await cluster.operator.version()).version:

@@ -112,7 +112,7 @@ class Run:
 
     async def play(self, rounds):
         await self.add("prose", "--set=learning.rate=0.2")
-        await self.add("code", "--set=masks.bits=8", "--freeze=embed_out")
+        await self.add("code", "--set=masks.bits=12", "--freeze=embed_out")
         losses = {name: [await self.loss(name)] for name in HUB}
         await self.command("release", 0, "--name=prose")
         await self.round_of(*HUB)

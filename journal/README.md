@@ -144,6 +144,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Each maker's holder adds its own noise, and the proof](holders-noise.md)
 - [The masks' arithmetic, against its roofline](masks-arithmetic.md)
 - [Choosing a masked bucket's step before its phones are known](masks-steps.md)
+- [One length for every masked phone](masks-one-length.md)
+- [What masks cannot hide without noise](what-masks-cannot-hide.md)
 - [Masked rounds through a cluster](masked-rounds.md)
 - [Learning from buckets, and steering phones into them](masked-steering.md)
 - [A masked round that could publish with nothing applied](masked-quorum.md)

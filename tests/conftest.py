@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack
 import hypothesis
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint
@@ -62,6 +63,12 @@ def tiny_settings():
         max_maker_share=1,
         learning=LearningSettings(optimiser="mean", weights="examples"),
     )
+
+
+@pytest.fixture
+def maskable_settings(tiny_settings):
+    """Masks cannot give the mean weighted by examples."""
+    return replace(tiny_settings, learning=LearningSettings(optimiser="mean"))
 
 
 @pytest.fixture

@@ -43,11 +43,6 @@ void read_tensors(const std::string& bytes) {
     }
 }
 
-void read_gains(const std::string& gains) {
-    const Tensor* tensor = model().layers()[0][0];
-    apply_gains(std::vector<float>(2 * tensor->size(), 1).data(), {tensor, tensor}, 1, gains);
-}
-
 void read_turns(const Invited& invited, const std::string& saved) {
     int descriptor = memfd_create("turns", 0);
     auto file = file_of(saved, descriptor);
@@ -70,7 +65,6 @@ void parse(char kind, const std::string& rest) {
     if (kind == 'M') (void)Terms(rest, "acme");
     if (kind == 'P') problem_in(rest);
     if (kind == 'T') seat_of(rest);
-    if (kind == 'g') read_gains(rest);
     if (kind == 'n') Notes::decoded(blake3_hex(rest) + "\n" + rest).encoded();
     if (kind == 's') read_turns(Invited(line), after);
     if (kind == 'v')

@@ -1,5 +1,8 @@
 #include "masked_body.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <cmath>
 
 #include "blake3.h"
@@ -14,8 +17,9 @@ namespace layerfold {
 namespace {
 
 constexpr size_t SEED_BYTES = 32, HASH_BYTES = 32, SIGNATURE_BYTES = 64, SEALING_BYTES = 48, ALIGNMENT = 64,
-                 LAYER_FIGURES = 3;
-enum Slot : int32_t { SCORES = -1, WORDS = -2, COMPARED = -3, COMPARED_WORDS = -4 };
+                 LAYER_FIGURES = 3, CHECKSUM_BYTES = 8;
+constexpr int32_t SCORES = -1;
+constexpr double LOSS_CENTRE = 6, LOSS_REACH = 6;
 
 /// A packed key, if its slot is a layer, and then figures.
 using Row = std::vector<uint64_t>;
@@ -45,25 +49,26 @@ std::vector<double> score_in(const Metadata& metadata, const std::string& key) {
     return score;
 }
 
+/// One row, whose slot has a bit for each part: tokens and words, and then those of the comparison.
 SlotRows score_rows(const Metadata& metadata, const std::vector<VersionRef>& compared) {
-    SlotRows rows;
-    auto add = [&](Slot slot, const std::vector<double>& score, const std::vector<double>& less) {
+    Row row;
+    int32_t parts = 0, next = 1;
+    auto add = [&](const std::vector<double>& score, const std::vector<double>& less) {
+        int32_t part = std::exchange(next, 2 * next);
         if (score.empty() || less.empty()) return;
-        Row& row = rows[slot] = Row(7, 1);
+        Row figures(7, 1);
         for (size_t i = 0; i < 3; i++) {
             int64_t value = std::llrint((score[i] - less[i]) * 0x1p14);
-            row[1 + i] = element(value), row[4 + i] = value * value;
+            figures[1 + i] = element(value), figures[4 + i] = value * value;
         }
+        parts |= part, row.insert(row.end(), figures.begin(), figures.end());
     };
-    for (auto [kind, own, difference] :
-         {std::tuple{"score", SCORES, COMPARED}, {"words", WORDS, COMPARED_WORDS}}) {
-        add(own, score_in(metadata, kind), {0, 0, 0});
-        auto of = [&, kind = kind](const VersionRef& ref) {
-            return score_in(metadata, kind + ("." + std::to_string(ref.version)));
-        };
-        if (!compared.empty()) add(difference, of(compared.front()), of(compared.back()));
+    for (const char* kind : {"score", "words"}) add(score_in(metadata, kind), {0, 0, 0});
+    for (std::string kind : {"score.", "words."}) {
+        auto of = [&](const VersionRef& ref) { return score_in(metadata, kind + std::to_string(ref.version)); };
+        if (!compared.empty()) add(of(compared.front()), of(compared.back()));
     }
-    return rows;
+    return parts ? SlotRows{{-parts, row}} : SlotRows();
 }
 
 /// Under a budget: the row of layerfold/privacy/noised_scores.py.
@@ -88,7 +93,7 @@ SlotRows noised_score_rows(const Metadata& metadata, const Terms& terms,
         part[6] = part[1] * part[1], part[7] = known && known < SCORES_WITH_WORDS;
         for (size_t i = 0; i < PART; i++) row.push_back(element(unit * part[i] * std::sqrt(SHARES[i])));
     };
-    add(scores_of(""), {terms.budget->loss_centre, 0.5, 0.5, 0.5, 0.5}, terms.budget->loss_reach, 0.5);
+    add(scores_of(""), {LOSS_CENTRE, 0.5, 0.5, 0.5, 0.5}, LOSS_REACH, 0.5);
     auto of = [&](const VersionRef& ref) { return scores_of("." + std::to_string(ref.version)); };
     if (!compared.empty()) add(of(compared.front()), of(compared.back()), 0.5, 0.25);
     row.resize(terms.compared.empty() ? PART : 2 * PART);
@@ -104,30 +109,25 @@ int key_width(const Terms& terms) {
 
 class Masker {
   public:
-    Masker(const Model& model, const Weights& weights, const Terms& terms, const Sender& sender,
-           uint64_t examples, size_t layers)
-        : model_(model),
-          weights_(weights),
-          terms_(terms),
-          sender_(sender),
-          examples_(examples),
-          layers_(layers) {}
+    Masker(const Model& model, const Weights& weights, const Terms& terms, size_t layers)
+        : model_(model), weights_(weights), terms_(terms), layers_(layers) {}
 
-    /// Writes the layer's codes at `offset`, and moves that on.
-    Row write(File& file, uint64_t& offset, size_t layer, float correction) const {
-        const Terms::Layer& own = terms_.layers[layer];
-        std::string gains = terms_.budget ? "" : sender_.scales_of(layer);
-        require(own.scales_hash == (gains.empty() ? "" : blake3_hex(gains)), LF_NOT_MASKED,
-                "a layer's scales are not those that the terms name");
-        Floats values = delta_of(layer, correction);
+    /// Zeros would count as a bucket's cover, and hide nobody. Under a budget, their absence would tell.
+    bool is_sent(size_t layer) const {
+        if (terms_.budget) return true;
+        Floats values = delta_of(layer);
+        return lf_squares(values.data(), values.size()) > 0;
+    }
+
+    /// Writes the layer's codes at `offset`, moves that on, and adds their checksum.
+    Row write(File& file, uint64_t& offset, std::string& checksums, size_t layer) const {
+        Floats values = delta_of(layer);
         double squares = lf_squares(values.data(), values.size());
-        apply_gains(values.data(), model_.layers()[layer], lf_shrink(squares, terms_.budget ? 0 : own.clip),
-                    gains);
-        int64_t energy = std::llrint(std::min(lf_squares(values.data(), values.size()), 0x1p10) * 0x1p30);
+        lf_scale(values.data(), lf_shrink(squares, 0), values.size());
         std::string digest = terms_.budget ? std::string(HASH_BYTES, 0) : terms_.digest;
         lf_rotate(values.data(), in(derived("signs", digest, layer, values.size() / 4)), values.size());
-        Row row = mask(file, offset, layer, values);
-        Row figures{squares > 0, element(squares > 0 ? lf_log_norm(squares) : 0), element(energy)};
+        Row row = mask(file, offset, checksums, layer, values);
+        Row figures{1, element(lf_log_norm(squares)), element(lf_clipped_norm(squares, terms_.layers[layer].clip))};
         if (terms_.budget) figures = Row(LAYER_FIGURES);
         row.insert(row.end(), figures.begin(), figures.end());
         return row;
@@ -140,7 +140,7 @@ class Masker {
     }
 
     /// The rotation mixes a whole layer, so it cannot go in pieces.
-    Floats delta_of(size_t layer, float correction) const {
+    Floats delta_of(size_t layer) const {
         uint64_t count = 0, done = 0;
         for (const Tensor* tensor : model_.layers()[layer]) count += tensor->size();
         require(count == terms_.layers[layer].values && count && count <= MOST_VALUES, LF_NOT_MASKED,
@@ -150,32 +150,29 @@ class Masker {
             weights_.read_delta(*tensor, values.data() + std::exchange(done, done + tensor->size()), 0,
                                 tensor->size());
         bool is_finite = true;
-        for (size_t i = 0; i < count; i++) is_finite &= std::abs(values[i] *= correction) < 0x1p60f;
+        for (size_t i = 0; i < count; i++) is_finite &= std::abs(values[i]) < 0x1p60f;
         if (terms_.budget && !is_finite) std::fill_n(values.data(), count, 0);
         require(is_finite || terms_.budget, LF_DIVERGED,
                 "the change to layer " + std::to_string(layer) + " is not finite");
         return values;
     }
 
-    /// In 65,536ths of the most that a phone can weigh.
-    uint64_t weight_of(const Terms::Layer& own) const {
-        uint64_t most = terms_.most_examples,
-                 counted =
-                     std::min(std::min(examples_, most) * own.factors[sender_.device_class], most * 256);
-        return std::max<uint64_t>(1, counted * 256 / most);
-    }
+    /// In parts of the modulus.
+    double step() const { return std::ldexp(double(LF_MODULUS), -int(terms_.bits)); }
 
-    /// The length of a clip, in parts of the modulus. Under a budget, as in layerfold/masks/noise.py.
+    /// A delta's length, in those too. Under a budget, as in layerfold/masks/noise.py.
     double factor_of(const Terms::Layer& own, size_t values) const {
-        if (!terms_.budget)
-            return weight_of(own) / own.step * std::ldexp(double(LF_MODULUS), -int(terms_.bits));
+        if (!terms_.budget) return terms_.usual_steps() * std::sqrt(values) * step();
         double most = terms_.budget->schedule.length / own.grain / std::sqrt(layers_);
         return std::max(most * (1 - 0x1p-16) - std::sqrt(values) / 2, 0x1p-19);
     }
 
     /// Gives the fresh key, packed.
-    Row mask(File& file, uint64_t& offset, size_t layer, const Floats& values) const {
-        float factor = factor_of(terms_.layers[layer], values.size());
+    Row mask(File& file, uint64_t& offset, std::string& checksums, size_t layer, const Floats& values) const {
+        float factor = factor_of(terms_.layers[layer], values.size()),
+              limit = terms_.budget ? 0x1p30 : terms_.most_steps() * step();
+        XXH3_state_t checksum{};
+        XXH3_64bits_reset(&checksum);
         Keystream secret(random_bytes(SEED_BYTES)),
             shared(derived("public", terms_.digest, layer, SEED_BYTES));
         auto draws = [](Keystream& stream, size_t count) {
@@ -189,12 +186,14 @@ class Masker {
         for (size_t at = 0; at < values.size(); at += LF_TILE) {
             size_t count = std::min<size_t>(LF_TILE, values.size() - at),
                    size_bytes = count / 8 * terms_.bits;
-            lf_round(plain.data(), &values[at], factor, count);
+            lf_round(plain.data(), &values[at], factor, limit, count);
             lf_draw_public(polynomials.data(), in(draws(shared, LF_TILE)), LF_TILE);
             lf_mask(ring.get(), codes.data(), plain.data(), polynomials.data(), in(draws(secret, count)),
                     count, terms_.bits);
             file.write(codes.data(), size_bytes, std::exchange(offset, offset + size_bytes));
+            XXH3_64bits_update(&checksum, codes.data(), size_bytes);
         }
+        checksums += packed(XXH3_64bits_digest(&checksum));
         Row row(lf_key_words(key_width(terms_)));
         lf_pack_key(row.data(), key.data(), key_width(terms_));
         return row;
@@ -203,8 +202,6 @@ class Masker {
     const Model& model_;
     const Weights& weights_;
     const Terms& terms_;
-    const Sender& sender_;
-    uint64_t examples_;
     size_t layers_;
 };
 
@@ -234,9 +231,9 @@ std::vector<std::string> shares_of(const SlotRows& rows, const std::string& cont
 
 std::string start_of(const SlotRows& rows, const Terms& terms, const Sender& sender, uint32_t examples) {
     const std::string& voucher = sender.masking.voucher;
+    constexpr uint8_t USES_KIT = 1;
     std::string start =
-        "LFM1" + terms.digest +
-        packed(uint8_t(sender.device_class), examples, uint16_t(rows.size()), uint16_t(voucher.size()));
+        "LFM1" + terms.digest + packed(USES_KIT, examples, uint16_t(rows.size()), uint16_t(voucher.size()));
     for (const auto& [slot, row] : rows) start += packed(slot);
     return start + voucher;
 }
@@ -263,38 +260,22 @@ std::string envelope_of(const std::string& start, const SlotRows& rows, const Te
 
 }  // namespace
 
-void apply_gains(float* values, const std::vector<const Tensor*>& tensors, float shrink,
-                 const std::string& gains) {
-    size_t used_bytes = 0;
-    for (const Tensor* tensor : tensors) {
-        if (!tensor->size()) continue;
-        size_t rows = tensor->shape.size() > 1 ? tensor->shape[0] : 1, columns = tensor->size() / rows;
-        std::vector<float> lines(rows + columns, 1), row(columns);
-        for (size_t i = 0; !gains.empty() && i < lines.size(); i++, used_bytes += 2) {
-            lines[i] = used_bytes + 2 <= gains.size() ? read_bfloat16(in(gains) + used_bytes) : 0;
-            if (!(0x1p-12f <= lines[i] && lines[i] <= 0x1p12f))
-                throw Failure(LF_UNUSABLE, "a layer's scales are too few, or out of range");
-        }
-        for (size_t i = 0; i < rows; i++, values += columns) {
-            std::copy_n(values, columns, row.begin());
-            lf_scale(values, row.data(), shrink, &lines[i], 1, &lines[rows], columns);
-        }
-    }
-    require(used_bytes == gains.size(), LF_UNUSABLE, "a layer has too many scales");
-}
-
 void write_masked_body(File& file, const Model& model, const Weights& weights, const Scales& scales,
                        const Metadata& metadata, const Terms& terms, const Sender& sender) {
     uint32_t examples = std::stoul(metadata.at("examples"));
     SlotRows rows = terms.budget ? noised_score_rows(metadata, terms, sender.compared)
                                  : score_rows(metadata, sender.compared);
-    for (auto [layer, correction] : scales)
-        rows[layer].resize(lf_key_words(key_width(terms)) + LAYER_FIGURES);
-    std::string start = start_of(rows, terms, sender, examples);
-    uint64_t offset = round_up(envelope_bytes(start, rows, terms.holders.size()), ALIGNMENT);
-    Masker masker(model, weights, terms, sender, examples, scales.size());
-    for (auto [layer, correction] : scales) rows[layer] = masker.write(file, offset, layer, correction);
-    std::string envelope = envelope_of(start, rows, terms, sender.masking.key);
+    Masker masker(model, weights, terms, scales.size());
+    std::vector<size_t> layers;
+    for (const auto& each : scales)
+        if (masker.is_sent(each.first)) layers.push_back(each.first);
+    require(!layers.empty(), LF_NO_TEXT, "the text changed no layer, and a masked round takes no zeros");
+    for (size_t layer : layers) rows[layer].resize(lf_key_words(key_width(terms)) + LAYER_FIGURES);
+    std::string start = start_of(rows, terms, sender, examples), checksums;
+    uint64_t offset = round_up(
+        envelope_bytes(start, rows, terms.holders.size()) + CHECKSUM_BYTES * layers.size(), ALIGNMENT);
+    for (size_t layer : layers) rows[layer] = masker.write(file, offset, checksums, layer);
+    std::string envelope = envelope_of(start, rows, terms, sender.masking.key) + checksums;
     file.write(envelope.data(), envelope.size(), 0);
 }
 

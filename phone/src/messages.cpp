@@ -102,8 +102,6 @@ Manifest::Manifest(const std::string& text, const std::string& wanted)
         for (size_t i = 0; i < specs.size(); i++) {
             if (!optional(files[i], wanted.c_str()).is_null()) precision = wanted;
             layers.push_back({file_of(files[i], wanted), specs_of(specs[i].at("tensors"))});
-            if (!optional(files[i], "scales").is_null())
-                layers[i].scales = FileRef::of(files[i].at("scales"));
         }
         if (!optional(json, "frozen").is_null())
             frozen = Part{FileRef::of(json.at("frozen")), specs_of(layout.at("frozen"))};

@@ -56,7 +56,6 @@ struct Manifest {
     struct Part {
         FileRef file;
         std::vector<Spec> tensors;
-        std::optional<FileRef> scales{};  ///< For masked rounds.
     };
     uint64_t version;
     std::string model;

@@ -170,19 +170,11 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     TrainingHooks hooks{comparison(invited), {}};
 
     enter("training");
-    auto scales_of = [&](size_t layer) {
-        const auto& file = manifest.layers[layer].scales;
-        cancellation_.check();
-        if (!file) return std::string();
-        fetch(phone_.servers, folder, invited.source, *file, true);
-        return folder.text_of(file->name);
-    };
     if (invited.is_private()) hooks.before_reading = [&] { begin_reading(invited, terms); };
     if (terms && !invited.is_private()) hooks.used = UsedText(folder_ + "/used", body_key(invited, *terms));
     if (terms)
         hooks.write = [&](auto&... trained) {
-            write_masked_body(trained..., *terms,
-                              {*masking_, own.profile.device_class, invited.compared, scales_of});
+            write_masked_body(trained..., *terms, {*masking_, invited.compared});
         };
     if (terms) task.spare_memory_bytes -= std::min<uint64_t>(task.spare_memory_bytes, masking_bytes(*terms));
     task.kit = invited.kit->name.c_str(), task.body_path = body_path.c_str();

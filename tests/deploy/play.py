@@ -76,7 +76,7 @@ async def main(folder):
     for name in pins:
         public = (folder / f"certs/holders/{name}.example/identity.key.pub").read_bytes()
         operate(f"holders add {name} https://{name}.example:7500 /dev/stdin", public)
-    operate("settings --set masks.bits=8")
+    operate("settings --set masks.bits=12")
     operate("end-round 1")
     await weights(1)
     rounds = await asyncio.gather(*map(take_turn, range(3)))

@@ -61,14 +61,18 @@ def test_any_floats_give_a_finite_vector_within_the_clip(seed):
     assert squares == pytest.approx(kept @ kept, rel=1e-12, abs=0)
     if squares:
         assert abs(_native.log_norm(squares) - 128 * np.log2(squares)) <= 2
-    ones = np.ones(rows, "f4"), np.ones(columns, "f4")
-    _native.scale(out[: len(values)], values, _native.shrink(squares, clip), *ones)
+    if clip:
+        assert _native.clipped_norm(squares, clip) == pytest.approx(
+            2**40 * min(1, squares**0.5 / clip), rel=4e-6, abs=1
+        )
+    out[: len(values)] = values
+    _native.scale(out, _native.shrink(squares, clip))
     assert np.linalg.norm(out.astype(float)) <= 1
     assert np.allclose(out[: len(values)], kept / (max(squares**0.5, clip) or 1), rtol=2e-6, atol=1e-17)
 
     factor, plain = np.float32(2.0 ** rng.uniform(-20, 60)), np.empty(len(values), "i4")
-    _native.rounded(plain, values, factor)
-    assert np.array_equal(plain, np.rint(np.clip(kept.astype("f4") * factor, -(2**30), 2**30)))
+    _native.rounded(plain, values, factor, limit := 2.0 ** rng.choice([10, 30]))
+    assert np.array_equal(plain, np.rint(np.clip(kept.astype("f4") * factor, -limit, limit)))
 
 
 @pytest.mark.parametrize("seed", range(RUNS))
@@ -89,9 +93,8 @@ def test_interpolation_and_sums_match_the_twin(seed):
 def test_buffers_that_do_not_fit_are_refused(seed):
     rng = np.random.default_rng(seed)
     calls = {
-        _native.scale: [48, 48, 1.0, 12, 16],
         _native.rotate: [16_384, 1024, True],
-        _native.rounded: [40, 40, 1.0],
+        _native.rounded: [40, 40, 1.0, 1.0],
         _native.draw_public: [40, 80],
         _native.draw_key: [4096, 8192],
         _native.mask: [640, 2048, 65_536, 4096, 4096, (10,)],
@@ -107,6 +110,8 @@ def test_buffers_that_do_not_fit_are_refused(seed):
         given[at] = np.zeros(max(0, shape[at] + rng.choice([-64, -4, -1, 1, 4, 512])), "u1")
         with pytest.raises(ValueError, match="do not fit"):
             call(*given)
+    with pytest.raises(ValueError, match="do not fit"):
+        _native.scale(bytearray(47), 1.0)
     with pytest.raises(ValueError, match="do not fit"):
         _native.fold(bytearray(64 * 7 * 17), bytes(64 * 7 * 17), int(rng.choice([-1, 0, 7, 17])))
 

@@ -25,11 +25,11 @@ from layerfold.storage.client.talk import Grpc, Request
 from layerfold.support import config
 from layerfold.support.heard import NotHttp
 from tests.kit.holders import Committee
-from tests.kit.masked import LAYOUT, Operator, Parties, budget_of
+from tests.kit.masked import LAYOUT, Operator, Parties, budget
 from tests.kit.mutations import mangled, mutate, mutated
 
 RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 40))
-PARTIES, BUDGET = Parties(holders=2, makers=["acme"]), budget_of(["acme"])
+PARTIES, BUDGET = Parties(holders=2, makers=["acme"]), budget()
 SENDER, LAYER = PARTIES.sender("acme", "p"), LAYOUT.layers[0]
 ETCDS_REPLY = b"\x0a\x02\x18\x07\x10\x01\x1a\x10\x0a\x0e\x0a\x02\x18\x07\x12\x08\x0a\x01k\x18\x05\x2a\x01v"
 FRAMES = [(4, 0, 0, b"\0\4\0\0\1\0"), (6, 0, 0, bytes(8)), (8, 0, 1, b"\0\0\1\0"), (1, 4, 1, b"")]
@@ -84,7 +84,7 @@ PARSERS = {
     ),
     "refusal": (read_problem, (), PROBLEM),
     "terms": (Round, LayerfoldError, PARTIES.round(budget=BUDGET).data),
-    "scales": (read_gains, LayerfoldError, scales.encode(LAYER, np.ones(scales.line_count(LAYER)))),
+    "scales": (read_gains, LayerfoldError, b"\x80\x3f" * scales.line_count(LAYER)),
     "voucher": (
         lambda data: vouchers.verify(data, PARTIES.makers, "one", 0),
         Refusal,
@@ -131,7 +131,7 @@ async def exchanges(holder, parties):
     """Each route, with a sound request and its answer."""
     offers, found = [holder.greet().offer], {}
     operator = Operator(parties, parties.round(offers)).play("h0", 10)
-    masked, plan, noised = operator.round, operator.plan(), parties.round(offers, budget=budget_of(["h0"]))
+    masked, plan, noised = operator.round, operator.plan(), parties.round(offers, budget=budget())
 
     async def ask(route, kind, round, **fields):
         request = kind(terms_digest=round.digest, terms=round.data, **fields)

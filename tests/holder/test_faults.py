@@ -1,11 +1,9 @@
 """Nine real holders, killed, frozen, emptied and put back old."""
 
 import asyncio
-import os
 import signal
 import time
 
-import numpy as np
 import pytest
 import pytest_asyncio
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -15,7 +13,7 @@ from layerfold.holder import client, messages
 from layerfold.holder.client import SecondPlan
 from layerfold.masks import opening
 from layerfold.masks.committee import Vote
-from layerfold.masks.terms import SCORES
+from layerfold.masks.terms import SCORES, TOKENS
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Refusal
 from layerfold.trust import keys
@@ -71,7 +69,11 @@ async def test_two_models_rounds_open_side_by_side_and_a_repeat_gives_the_same_s
         plan = first.plan()
         votes = await holders.certify(first.round, plan.digest, LONG_S)
         shares = await holders.shares(first.round, plan, SCORES, votes, first.fetch)
-        assert opening.open_scores(first.round, plan.buckets[SCORES][0], shares).sums == (50, 0, 25)
+        assert opening.open_scores(first.round, SCORES, plan.buckets[SCORES][0], shares)[TOKENS].sums == (
+            50,
+            0,
+            25,
+        )
 
 
 async def test_two_may_be_down_and_with_three_the_round_waits_and_loses_nothing(nine):
@@ -138,9 +140,7 @@ async def test_envelopes_that_cannot_be_read_yet_make_the_round_wait(nine):
 
 async def test_a_hostile_phones_bucket_is_dropped_with_two_holders_down(nine):
     operator = await played(nine)
-    operator.count(
-        "bolt", "hostile", operator.body("bolt", "hostile", {0: np.ones(7100)})[:-8192] + os.urandom(8192)
-    )
+    operator.count("bolt", "hostile", operator.garbage("bolt", "hostile"))
     for name in "h0", "h1":
         nine.processes[name].signal(signal.SIGSTOP)
     try:

@@ -12,18 +12,18 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.shelf import Shelf
-from layerfold.masks import arithmetic, body, envelope, plan, sizes, vouchers
+from layerfold.masks import arithmetic, body, envelope, plan, vouchers
 from layerfold.masks.committee import Offer
 from layerfold.masks.opening import Opener, Shares
 from layerfold.masks.terms import (
-    SCORES,
+    TOKENS,
     WHOLE_FACTOR,
     BudgetTerms,
     LayerTerms,
+    Portion,
     Round,
     Schedule,
     Terms,
-    hash_of_scales,
 )
 from layerfold.protocol import tokens
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -36,7 +36,6 @@ LAYOUT = Layout(
     )
 )
 EVEN = (WHOLE_FACTOR,) * 8
-USUAL = sizes.Size(norm=1.0, stretch=1.0, coherence=0.1)
 
 
 def made_up_delta(rng, size, norm=1.0, coherence=0.1):
@@ -45,11 +44,11 @@ def made_up_delta(rng, size, norm=1.0, coherence=0.1):
     return delta * np.float32(norm / np.linalg.norm(delta))
 
 
-def budget_of(makers):
+def budget():
     schedule = Schedule(
         0, 12, 0, sum(arithmetic.padded(layer.size) for layer in LAYOUT.layers), 900, 2**30, 8
     )
-    return BudgetTerms(8, 1e-7, schedule, 1, dict.fromkeys(makers, (5, 2)))
+    return BudgetTerms(8, 1e-7, schedule, 1)
 
 
 class Parties:
@@ -75,29 +74,17 @@ class Parties:
             for (name, key), box in zip(self.identities.items(), self.box_keys, strict=True)
         ]
 
-    def sender(self, maker, phone, examples=1, **voucher):
+    def sender(self, maker, phone, examples=1, uses_kit=False, **voucher):
         key = Ed25519PrivateKey.generate()
         vouched = vouchers.sign(self.maker_keys[maker], maker, phone, key.public_key(), **voucher)
-        return envelope.Sender(vouched, key, examples=examples)
+        return envelope.Sender(vouched, key, examples, uses_kit)
 
-    def round(self, offers=None, layout=LAYOUT, clip=3.0, size=USUAL, expected=12, gains=None, **changes):
-        """`size` is one for all, or a function of the maker and the layer."""
+    def round(self, offers=None, layout=LAYOUT, clip=3.0, **changes):
         fields = {"cluster": "one", "model": "keys", "round": 7, "salt": os.urandom(8).hex(), "base": "v6"}
-        fields |= {"recipe": Recipe(rate=1.0), "bits": 8, "least_phones": 10, "most_phones": 256}
+        fields |= {"recipe": Recipe(rate=1.0), "bits": 11, "least_phones": 10, "most_phones": 30}
         fields |= {"most_layers": 2, "most_examples": 1} | changes
-        limits = sizes.Limits(*(fields[name] for name in sizes.Limits._fields[:4]), fields["recipe"].rate)
-        gains = gains or [b""] * len(layout.layers)
-        layers = [
-            LayerTerms(layer.size, clip, hash_of_scales(own))
-            for layer, own in zip(layout.layers, gains, strict=True)
-        ]
-        makers = {
-            maker: tuple(
-                sizes.portion(limits, layer, EVEN, size(maker, at) if callable(size) else size, [], expected)
-                for at, layer in enumerate(layers)
-            )
-            for maker in self.maker_keys
-        }
+        layers = [LayerTerms(layer.size, clip) for layer in layout.layers]
+        makers = dict.fromkeys(self.maker_keys, (Portion(EVEN),) * len(layers))
         return Round.of(
             Terms(holders=tuple(offers or self.offers()), layers=tuple(layers), makers=makers, **fields)
         )
@@ -113,20 +100,25 @@ class Sent(NamedTuple):
 class Operator:
     """Counts one round on a few aggregators."""
 
-    def __init__(self, parties, round, layout=LAYOUT, gains=None, aggregators=2):
+    def __init__(self, parties, round, layout=LAYOUT, aggregators=2):
         self.parties, self.round, self.layout, self._aggregators = parties, round, layout, aggregators
-        gains = gains or [b""] * len(layout.layers)
-        self.frames = [round.frame(layout, index, own) for index, own in enumerate(gains)]
+        self.frames = [round.frame(layout, index) for index in range(len(layout.layers))]
         self.rng, self.sent = np.random.default_rng(0), {}
         self.cells, self.sums, self._folded = defaultdict(list), {}, defaultdict(int)
 
     def body(self, maker, phone, deltas, score=None, sender=None):
         sender = sender or self.parties.sender(maker, phone)
         contents = {
-            index: body.of_delta(self.round, maker, sender, index, self.frames[index], delta)
+            index: body.of_delta(self.round, maker, index, self.frames[index], delta)
             for index, delta in deltas.items()
         }
-        return body.encode(self.round, sender, contents | ({SCORES: body.of_score(score)} if score else {}))
+        return body.encode(self.round, sender, contents | body.of_report({TOKENS: score} if score else {}))
+
+    def garbage(self, maker, phone):
+        """A hostile phone's layer 0, which has the right checksum."""
+        content = body.of_delta(self.round, maker, 0, self.frames[0], np.ones(self.frames[0].values))
+        plain = self.rng.integers(arithmetic.MODULUS, size=len(content.plain), dtype="i4")
+        return body.encode(self.round, self.parties.sender(maker, phone), {0: content._replace(plain=plain)})
 
     def count(self, maker, phone, data, deltas=None):
         round, owner = self.round, len(self.sent) % self._aggregators
@@ -201,15 +193,21 @@ class Operator:
             for maker in {bucket.maker for bucket in buckets}
         }
 
+    def due(self, index, opened):
+        """One maker's total as the manual states it: each delta at its bucket's mean norm and weight."""
+        clip, total = self.round.terms.layers[index].clip, 0
+        for one in opened.buckets:
+            deltas = [self.sent[mark].deltas[index] for mark in envelope.split_marks(one.bucket.roll.marks)]
+            norms = np.linalg.norm(deltas := np.array(deltas, float), axis=1, keepdims=True)
+            total += (
+                np.minimum(norms, clip).mean() * np.mean(one.bucket.weights) * (deltas / norms).sum(axis=0)
+            )
+        return total
+
     def error(self, index, opened):
-        """Of one maker's total, squared, over that of the true sum of all its phones' clipped deltas."""
-        clip, true = self.round.terms.layers[index].clip, 0
-        for mark in envelope.split_marks(b"".join(one.bucket.roll.marks for one in opened.buckets)):
-            if (sent := self.sent[mark]).phone != envelope.NOISE:
-                delta, head = sent.deltas[index].astype(float), sent.upload.head
-                weight = self.round.weight(sent.maker, index, head.device_class, head.examples)
-                true += weight * delta * min(1, clip / np.linalg.norm(delta))
-        return np.sum((opened.total - true) ** 2) / np.sum(true**2)
+        """Squared, over that total's own length."""
+        due = self.due(index, opened)
+        return np.sum((opened.total - due) ** 2) / np.sum(due**2)
 
 
 def native_sources():

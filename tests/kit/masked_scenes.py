@@ -12,7 +12,7 @@ async def fill(world, phones=4, name="p", layers=(0, 1), **how):
 
 async def check_in(server, phone, maker="acme", masks=True):
     await server.process.start(server.core.tracker.fresh())
-    asked = server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=masks))
+    asked = server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=masks, terms_format=2))
     return await server.process.start(asked)
 
 

@@ -8,6 +8,7 @@ import functools
 import inspect
 import os
 import time
+from collections import defaultdict
 from unittest import mock
 
 import msgspec
@@ -33,8 +34,8 @@ from tests.kit import masks_twin, seeded_boxes
 from tests.simulation import world as plain
 from tests.simulation.storm import STORM_S, Storm
 
-MASKS = MaskSettings(least_phones=3, most_phones=9)
-CODE_BYTES = 4096
+MASKS = MaskSettings(bits=9, least_phones=3, most_phones=9)
+CODE_BYTES = 4096 // 8 * MASKS.bits
 ROUTES = dict(hear=messages.Hear, vote=messages.AskVote, release=messages.Release, finish=messages.Request)
 ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes)
 
@@ -75,8 +76,8 @@ class MaskedWorld(plain.World):
     async def start(self, *given, holders=5, seated=(), **changes):
         self.holders = {name: Holder(name) for name in [*seated, *(f"h{at}" for at in range(holders))]}
         self.pins = {name: (tokens.public_hex(one.identity),) for name, one in self.holders.items()}
-        self.rounds, self.bodies, self.opened, self._gains = {}, {}, {}, {}
-        self.may_drop = {"too_small", "lopsided"}
+        self.rounds, self.bodies, self.opened = {}, {}, {}
+        self.may_drop = {"too_small"}
         # Tokens here are all signed by one key, and no two makers' vouchers may be.
         self.keys = {
             maker: Ed25519PrivateKey.from_private_bytes(blake3(maker.encode()).digest())
@@ -140,7 +141,7 @@ class MaskedWorld(plain.World):
     ):
         """For a round without terms, it is a late one for the last that had them."""
         number = max(one for one in self.rounds if one <= (number or self.history.round.number))
-        round, base = self.rounds[number], self.history.manifests[number - 1]
+        round = self.rounds[number]
         made = {layer: 1 + self._values.normal(0, 0.7, 4).astype(np.float32) for layer in layers}
         deltas = deltas or {layer: 0.01 * delta / np.linalg.norm(delta) for layer, delta in made.items()}
         ticket = tickets.Ticket(number, maker, phone, plain.KEY_ID, plain.PROFILE)
@@ -149,14 +150,26 @@ class MaskedWorld(plain.World):
         if round.terms.budget:
             ticket = replace(ticket, layers=tuple(sorted(deltas)))
             invitation = replace(invitation, private_layers=ticket.layers)
-        gains = {at: self.storage.find(one.scales.name) for at, one in enumerate(base.layers) if one.scales}
-        gains = self._gains.setdefault(number, gains)  # Retention may have taken them since.
-        gains = {} if round.terms.budget else gains
-        given = invitation, round, self.layout, gains, deltas, examples, report or {BASE: Score(2, 0, 0)}
+        given = invitation, round, self.layout, deltas, examples, report or {BASE: Score(2, 0, 0)}
         body = Masking(self.pins, plain.KEY, voucher).encode(*given)
         update = plain.Update(ticket, body, names.digest(body))
         self.history.sent[number, phone, update.digest], self.bodies[update.digest] = deltas, body
         return update
+
+    def _mean(self, round, layer, kept):
+        """Each delta counts at its bucket's mean norm and mean weight."""
+        buckets, total = defaultdict(list), 0
+        for receipt, one, delta in kept:
+            buckets[self.opened[round.digest, layer, receipt.maker, receipt.phone]].append(
+                (one.weight, delta)
+            )
+        for own in buckets.values():
+            weights, deltas = map(np.array, zip(*own, strict=True))
+            norms = np.linalg.norm(deltas, axis=1, keepdims=True)
+            total += (
+                weights.mean() * norms.clip(0, round.terms.layers[layer].clip).mean() * sum(deltas / norms)
+            )
+        return total / sum(one.weight for _, one, _ in kept)
 
     def check_version(self, manifest, before, counted, weights_of, ended, reverted_to, **_):
         """In place of the twin. Every counted layer is in the total, or in a bucket that the record names."""
@@ -179,15 +192,17 @@ class MaskedWorld(plain.World):
                 for sent in [sorted(self.history.sent[r.round, r.phone, r.digest])]
                 for at in [sent.index(index)]
             ]
-            total = masks_twin.packed(sum(masks_twin.unpacked(each[:CODE_BYTES], 8) for each in codes), 8)
+            total = masks_twin.packed(
+                sum(masks_twin.unpacked(each[:CODE_BYTES], MASKS.bits) for each in codes), MASKS.bits
+            )
             assert (outcome.opened, outcome.total_hash) == (len(kept), blake3(total).hexdigest())
             if record.optimiser == "mean":
-                mean = np.average([delta for *_, delta in kept], 0, [one.weight for _, one, _ in kept])
+                mean = self._mean(self.rounds[manifest.version], index, kept)
                 moved = (weights_of(manifest, index) - weights_of(before, index)) / outcome.rate
                 lengths = np.linalg.norm(moved), np.linalg.norm(mean)
-                # Makers' credits turn it a little, and a bucket that agrees more than foreseen is clipped.
+                # Makers' credits turn it a little.
                 assert moved @ mean > 0.97 * lengths[0] * lengths[1], (moved, mean)
-                assert 0.5 < lengths[0] / lengths[1] < 1.1, (moved, mean)
+                assert 0.9 < lengths[0] / lengths[1] < 1.1, (moved, mean)
 
 
 @contextlib.contextmanager

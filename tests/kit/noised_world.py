@@ -78,7 +78,7 @@ class NoisedWorld(masked_world.MaskedWorld):
     def _in_the_weights(self, secret, layer):
         """A draw, as the round that it was drawn for opens it."""
         frame = next(
-            one.frame(self.layout, layer, b"")
+            one.frame(self.layout, layer)
             for one in self.rounds.values()
             if one.digest == self._drawn_for[secret]
         )
@@ -86,12 +86,12 @@ class NoisedWorld(masked_world.MaskedWorld):
 
     def _wrapped(self, round, layer, maker, sent):
         """What the modulus takes off a bucket. About one value in 10^7 is beyond its range."""
-        frame, grain = round.frame(self.layout, layer, b""), round.terms.makers[maker][layer].grain
+        frame, grain = round.frame(self.layout, layer), round.terms.makers[maker][layer].grain
         secret, taken = self.opened_noise(round.terms.round, layer, maker)
         back = drawn(taken, layer) * round.terms.budget.schedule.decay / 1024 if taken else 0
         whole = (drawn(secret, layer) - back) / grain
         for deltas in sent:
-            whole += body.of_delta(round, maker, None, layer, frame, deltas[layer], len(deltas)).plain
+            whole += body.of_delta(round, maker, layer, frame, deltas[layer], len(deltas)).plain
         wraps = np.rint(whole / MODULUS)
         assert np.abs(wraps).sum() <= 1 and (np.abs(whole[wraps != 0]) > 4.5 * whole.std()).all()
         return frame.restore((wraps * grain * MODULUS).astype(np.float32))

@@ -30,7 +30,7 @@ static void hash_in(const void *data, size_t count) {
     for (const uint8_t *byte = data; count--;) hash = (hash ^ *byte++) * 1099511628211u;
 }
 
-static float delta[ROWS * COLUMNS], scaled[COUNT], opened[COUNT], gains[COLUMNS];
+static float delta[ROWS * COLUMNS], scaled[COUNT], opened[COUNT];
 static int32_t a[2 * LF_TILE], plain[COUNT], key[LF_DEGREE];
 static uint8_t random_bytes[LF_DRAW_BYTES * 2 * LF_TILE], signs[COUNT / 4], codes[2 * COUNT], total[2 * COUNT];
 static uint64_t rows[5][WORDS], share[WORDS];
@@ -41,17 +41,18 @@ int main(int count, char **arguments) {
     draw(signs, sizeof signs), draw(random_bytes, sizeof random_bytes), draw(plain, sizeof plain);
     lf_draw_public(a, random_bytes, 2 * LF_TILE);
     for (int i = 0; i < ROWS * COLUMNS; i++) delta[i] = (float)plain[i] * 0x1p-40f;
-    for (int i = 0; i < COLUMNS; i++) gains[i] = 0.5f + (float)i / 128;
     const uint32_t odd_floats[] = {0x7fc00000, 0xff800000, 1, 0};
     memcpy(delta, odd_floats, sizeof odd_floats);
     SECRET(delta);
 
     double squares = lf_squares(delta, ROWS * COLUMNS);
     int32_t log_norm = lf_log_norm(squares);
-    lf_scale(scaled, delta, lf_shrink(squares, 0.1f), gains, ROWS, gains, COLUMNS);
+    int64_t clipped = lf_clipped_norm(squares, 0.1f);
+    memcpy(scaled, delta, sizeof delta);
+    lf_scale(scaled, lf_shrink(squares, 0), COUNT);
     lf_rotate(scaled, signs, COUNT);
-    lf_round(plain, scaled, 0x1p26f, COUNT);
-    SHOW(log_norm); SHOW(scaled); SHOW(plain);
+    lf_round(plain, scaled, 0x1p26f, 0x1p20f, COUNT);
+    SHOW(log_norm); SHOW(clipped); SHOW(scaled); SHOW(plain);
 
     for (int bits = LF_LEAST_BITS; bits <= LF_MOST_BITS; bits++) {
         draw(random_bytes, sizeof random_bytes), draw(total, sizeof total);

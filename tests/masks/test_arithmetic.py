@@ -8,7 +8,7 @@ import pytest
 from blake3 import blake3
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks import _native, arithmetic, scales, sharing
+from layerfold.masks import _native, arithmetic, figures, scales, sharing
 from layerfold.masks.arithmetic import Frame, Stream
 from tests.kit import masks_twin as twin
 from tests.kit.masked import LAYOUT, made_up_delta, native_sources
@@ -25,14 +25,13 @@ def masked(frame, plain, seed=None):
 def vector(bits):
     """`vectors.json` says how its inputs are made."""
     delta = np.frombuffer(blake3(b"delta").digest(HIGH.size), "i1").astype("f4") / 1024
-    gains = np.resize(np.array([0x3F80, 0x4000, 0x3F40], "<u2"), scales.line_count(HIGH)).tobytes()
-    frame = Frame(bytes(range(32)), 1, HIGH, gains, bits)
-    prepared = frame.prepare(delta, 4.0, 1000.0)
-    codes, key = masked(frame, prepared.plain, bytes(32))
-    row = np.concatenate([sharing.Packing(256).pack(key), sharing.elements([1, prepared.log_norm, -5])])
+    frame = Frame(bytes(range(32)), 1, HIGH, b"", bits)
+    codes, key = masked(frame, plain := frame.prepare(delta, 1000.0, 20.0), bytes(32))
+    stated = sharing.elements(figures.of_layer(_native.squares(delta), 16.0))
+    row = np.concatenate([sharing.Packing(256).pack(key), stated])
     shares = sharing.split([row], {at: bytes([at]) * 32 for at in (7, 8, 0, 1)}, 9)
-    found = {"plain": prepared.plain, "key": key, "codes": codes, "shares": b"".join(shares)}
-    return {name: blake3(bytes(each)).hexdigest(16) for name, each in found.items()}, prepared.plain, codes
+    found = {"plain": plain, "key": key, "codes": codes, "shares": b"".join(shares)}
+    return {name: blake3(bytes(each)).hexdigest(16) for name, each in found.items()}, plain, codes
 
 
 @pytest.mark.parametrize("bits", [8, 10, 13])
@@ -78,7 +77,7 @@ def test_one_huge_value_is_spread_over_the_layer():
 @pytest.mark.parametrize("bits", range(8, 17))
 def test_a_sum_opens_with_only_the_cuts_error(bits):
     frame, rng, total = Frame(bytes(32), 0, HIGH, b"", bits), np.random.default_rng(0), None
-    plains = [frame.prepare(made_up_delta(rng, HIGH.size), 1.0, 2.0**bits).plain for _ in range(20)]
+    plains = [frame.prepare(made_up_delta(rng, HIGH.size), 2.0**bits) for _ in range(20)]
     sent = [masked(frame, plain, bytes([at + 1]) * 32) for at, plain in enumerate(plains)]
     total, opened = bytearray(len(sent[0][0])), np.empty(len(plains[0]), "f4")
     for codes, _ in sent:
@@ -118,18 +117,6 @@ def test_any_five_shares_give_the_row_and_any_four_fit_every_row():
         assert twin.interpolate(known, 0) == row.tolist()
         known.popitem()
         assert not set(twin.interpolate(known, 0)) & set(row.tolist())
-
-
-def test_scales_even_a_lopsided_total_out_and_keep_its_length():
-    rng = np.random.default_rng(0)
-    sizes = np.outer(10 ** rng.uniform(-1, 0, 70), 10 ** rng.uniform(-1, 0, 100)).ravel()
-    first, second = np.append(sizes, [30] * 100).astype("f4") * rng.standard_normal((2, LOW.size), "f4")
-    gains = scales.encode(LOW, scales.observe(LOW, None, first, 1))
-    frame = Frame(bytes(32), 0, LOW, gains, 16)
-    assert frame.prepare(second, 0, 1.0).energy == pytest.approx(1, rel=0.25)
-    (_, rows, columns), (_, size, _) = scales.decode(LOW, gains)
-    scaled = sizes * np.outer(rows, columns).ravel()
-    assert scaled.max() / scaled.min() < 4 and 30 * size[0] == pytest.approx(np.median(scaled), rel=0.3)
 
 
 @pytest.mark.parametrize("gain", [b"\0\0", b"\xc0\x7f", b"\x80\xbf", b"\0\x50", b"\x80\x3f\x80"])

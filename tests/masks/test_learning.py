@@ -1,4 +1,4 @@
-"""What a masked round learns from buckets: where to steer each maker's phones, and the next gains."""
+"""What a masked round learns from buckets: where to steer each maker's phones, and their scores."""
 
 import dataclasses
 
@@ -8,13 +8,13 @@ import pytest
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
-from layerfold.masks import opening, scales
-from layerfold.masks.terms import SCORES
+from layerfold.masks import opening
+from layerfold.masks.terms import COMPARED, SCORES
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
-from tests.kit.masked import LAYOUT, Operator, Parties
+from tests.kit.masked import Operator, Parties
 
 
 def dropped_share(masks, goal=1000):
@@ -42,28 +42,9 @@ def test_prices_bring_a_thin_rounds_phones_together():
     assert dropped_share(MaskSettings()) < dropped_share("off") / 2
 
 
-def test_gains_alone_remember_as_well_as_the_energies_would():
-    layer, rng, energies, gains = LAYOUT.layers[0], np.random.default_rng(0), None, b""
-    spread = np.append(np.outer(rng.lognormal(0, 2, 70), rng.lognormal(0, 1, 100)), np.full(100, 0.1))
-    for number in range(1, 60):
-        total = (spread * rng.standard_normal(layer.size)).astype(np.float32)
-        energies, gains = (
-            scales.observe(layer, energies, total, number),
-            scales.advance(layer, gains, total, number),
-        )
-    for kept, exact in zip(
-        *(scales.decode(layer, each) for each in (gains, scales.encode(layer, energies))), strict=True
-    ):
-        assert np.outer(kept.rows, kept.columns) == pytest.approx(
-            np.outer(exact.rows, exact.columns), rel=0.1
-        )
-
-
 @pytest.mark.parametrize("score", [(-5, 0, 0), (2, -0.5, 0), (2, 0, -1)])
 def test_a_negative_score_is_shown_only_as_a_difference(score):
     operator = Operator(parties := Parties(3), parties.round()).play("acme", 10, score=score)
     [bucket] = operator.plan().buckets[SCORES]
-    assert opening.open_scores(operator.round, bucket, operator.shares(SCORES)) is None
-    assert (
-        opening.open_scores(operator.round, bucket, operator.shares(SCORES), is_difference=True).phones == 10
-    )
+    assert opening.open_scores(operator.round, SCORES, bucket, shares := operator.shares(SCORES)) == {}
+    assert opening.open_scores(operator.round, -COMPARED, bucket, shares)[COMPARED].phones == 10

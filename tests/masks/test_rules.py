@@ -14,14 +14,15 @@ from layerfold.errors import LayerfoldError
 from layerfold.holder.shelf import Shelf, Shelves, require_apart
 from layerfold.masks import body, committee, envelope, plan, vouchers
 from layerfold.masks.committee import Thresholds, Vote
-from layerfold.masks.terms import COMPARED, SCORES, NotMasked, Round
+from layerfold.masks.terms import COMPARED, TOKENS, WORDS, NotMasked, Round
 from layerfold.protocol import tokens
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.recipe import Recipe
 from tests.kit.masked import LAYOUT, Operator, Parties
 
 PARTIES = Parties()
-ROUND = PARTIES.round(expected=30)
+ROUND = PARTIES.round(most_phones=43)
 ONES = {0: np.ones(LAYOUT.layers[0].size, "f4")}
 
 
@@ -60,6 +61,9 @@ def test_a_phone_refuses_terms_that_would_let_the_operator_read_it():
         ("has 8 holders", changed(holders=real[1:])),
         ("buckets of 3", changed(least_phones=3)),
         ("another version", changed(base="a dead model")),
+        ("format 1", changed(format=1)),
+        ("too few for buckets", changed(most_phones=88)),
+        ("rate is under", changed(recipe=Recipe(rate=1e-19))),
     ]:
         with pytest.raises(NotMasked, match=words):
             round.require_safe(PARTIES.pins, "v6", time.time())
@@ -69,7 +73,7 @@ def test_a_phone_refuses_terms_that_would_let_the_operator_read_it():
         ROUND.frame(LAYOUT, 0, b"\x80\x3f" * 271)
 
 
-@pytest.mark.parametrize("data", [b"", b"[]", b"\xff", b'{"format": 2}', b'{"format": 1}', b"[" * 100_000])
+@pytest.mark.parametrize("data", [b"", b"[]", b"\xff", b'{"format": 3}', b'{"format": 1}', b"[" * 100_000])
 def test_unreadable_terms_are_named(data):
     with pytest.raises(LayerfoldError, match="terms"):
         Round(data)
@@ -77,7 +81,8 @@ def test_unreadable_terms_are_named(data):
 
 def test_a_server_refuses_all_that_it_can_tell():
     operator, stranger = Operator(PARTIES, ROUND), Ed25519PrivateKey.generate()
-    own, content = PARTIES.sender("acme", "p"), body.of_score(None)
+    own, content = PARTIES.sender("acme", "p"), body.of_report({TOKENS: (1, 0, 0)})
+    layer = {0: body.of_delta(ROUND, "acme", 0, operator.frames[0], ONES[0])}
     good = operator.body("acme", "p", ONES)
 
     def sent_by(sender):
@@ -94,12 +99,14 @@ def test_a_server_refuses_all_that_it_can_tell():
         (Reason.BAD_FORMAT, b""),
         (Reason.BAD_FORMAT, good[:300]),
         (Reason.BAD_FORMAT, good[:5000] + bytes(8) + good[5008:]),
-        (Reason.BAD_FORMAT, sent_by(own)[:36] + b"\x08" + good[37:]),
+        (Reason.BAD_FORMAT, sent_by(own)[:36] + b"\x02" + good[37:]),
         (Reason.BAD_LAYOUT, good[:-1]),
         (Reason.BAD_LAYOUT, good + b"\0"),
-        (Reason.BAD_LAYOUT, body.encode(ROUND, own, {SCORES: content})),
+        (Reason.BAD_LAYOUT, body.encode(ROUND, own, content)),
         (Reason.BAD_LAYOUT, with_slots(2)),
-        (Reason.BAD_LAYOUT, with_slots(COMPARED, 0)),
+        (Reason.BAD_LAYOUT, with_slots(-COMPARED, 0)),
+        (Reason.BAD_LAYOUT, body.encode(ROUND, own, content | body.of_report({WORDS: (0, 0, 0)}) | layer)),
+        (Reason.BAD_FORMAT, good[:-64] + bytes(64)),
         (Reason.BAD_EXAMPLES, sent_by(own._replace(examples=0))),
         (Reason.STALE, Operator(PARTIES, changed(salt="other")).body("acme", "p", ONES)),
         (Reason.BAD_TOKEN, sent_by(own._replace(key=stranger))),
@@ -144,10 +151,10 @@ def test_a_hostile_phone_cannot_pass_anothers_boxes_off_as_its_own():
 
 
 def test_a_holder_adds_only_buckets_that_hide_each_phone():
-    round = PARTIES.round(most_examples=100)
+    round = PARTIES.round()
     operator = Operator(PARTIES, round).play("acme", 11).play("bolt", 9).play("acme", 1, layers=[1])
     operator.count(
-        "acme", "heavy", operator.body("acme", "heavy", ONES, sender=PARTIES.sender("acme", "heavy", 6))
+        "acme", "kit", operator.body("acme", "kit", ONES, sender=PARTIES.sender("acme", "kit", uses_kit=True))
     )
     marks = {sent.phone: mark for mark, sent in operator.sent.items()}
     shelf, honest = operator.shelf(0), [f"p{at}" for at in range(11)]
@@ -159,7 +166,7 @@ def test_a_holder_adds_only_buckets_that_hide_each_phone():
 
     assert released(honest) and released(honest[:10])
     assert not released(honest[:9])
-    assert not released([*honest, "heavy"])
+    assert not released([*honest, "kit"]), "a kit could have silenced all but one"
     assert not released(["p0", *(f"p{at}" for at in range(11, 20))], "bolt")
     assert not released([*honest[:9], "p20"]), "it did not train this layer"
     assert not released(["p0"] * 10, names=honest[:10])
@@ -207,19 +214,20 @@ def test_a_plan_has_each_cell_once_in_any_order_and_drops_only_what_it_must(coun
     buckets = made.buckets[0]
     assert sorted(name for bucket in buckets for name in bucket.cells) == sorted(cell.name for cell in cells)
     assert sum(bucket.size for bucket in buckets) == sum(counts)
-    assert all(bucket.size <= plan.cell_phones(ROUND.terms, "acme", 0) + 20 for bucket in buckets)
+    assert all(bucket.size <= plan.cell_phones(ROUND.terms, "acme", 0) + 10 for bucket in buckets)
     assert any(bucket.flaw for bucket in buckets) == (sum(counts) < 10)
 
 
-def test_a_heavy_phone_is_hidden_among_more_and_a_phone_listed_twice_is_an_error():
+def test_format_1_still_hides_a_heavy_phone_among_more_and_a_phone_listed_twice_is_an_error():
     def cell(name, *weights):
         return plan.Cell(
             0, "acme", name, [plan.Member(f"{name}{k}", bytes(16), w) for k, w in enumerate(weights)]
         )
 
     heavy, light = cell("a", 12, *[1] * 16), cell("b", *[1] * 17)
-    assert [bucket.flaw for bucket in plan.Plan(ROUND, [heavy]).buckets[0]] == ["lopsided"]
-    assert [bucket.flaw for bucket in plan.Plan(ROUND, [heavy, light]).buckets[0]] == [None]
+    assert [bucket.flaw for bucket in plan.Plan(changed(format=1), [heavy]).buckets[0]] == ["lopsided"]
+    assert [bucket.flaw for bucket in plan.Plan(changed(format=1), [heavy, light]).buckets[0]] == [None]
+    assert [bucket.flaw for bucket in plan.Plan(ROUND, [heavy]).buckets[0]] == [None]
     with pytest.raises(LayerfoldError, match="twice"):
         plan.Plan(ROUND, [light, light._replace(name="c")])
 

@@ -53,23 +53,23 @@ async def train(makers, cluster):
     invitation = (await asyncio.gather(*turns))[0]
     await cluster.operator.end_round(invitation.round)
     moved = await weights(cluster, invitation.round) - await weights(cluster, invitation.round - 1)
-    # A first round's rounding has a length of 0.00036, give or take 8%. One phone's part has 0.002.
-    assert np.linalg.norm(moved - DELTAS[:10].mean(axis=0)) < 0.0008
+    # The rounding has a length of 0.00005, give or take 8%. One phone's part has 0.002.
+    assert np.linalg.norm(moved - DELTAS[:10].mean(axis=0)) < 0.0004
     return invitation
 
 
 async def test_an_operator_turns_masks_on_and_an_app_sends_nothing_without_them(
-    cli, start_cluster, tiny_settings
+    cli, start_cluster, maskable_settings
 ):
-    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=100), holders=3))
+    cli.use(cluster := await start_cluster(replace(maskable_settings, goal=100), holders=3))
     Path("saved.toml").write_text(await cli.text("settings"))
     for name in cluster.seats:
         await cli.text("holders", "remove", name)
-    assert "holders add" in await cli.error("settings", "--set", "masks.bits=8")
+    assert "holders add" in await cli.error("settings", "--set", "masks.bits=12")
     for name, seat in cluster.seats.items():
         await cli.text("holders", "add", name, seat.url, *seat.keys)
     assert "no holder may act as another" in await cli.error("holders", "add", "twin", seat.url, *seat.keys)
-    await cli.text("settings", "--set", "masks.bits=8")
+    await cli.text("settings", "--set", "masks.bits=12")
     assert "would switch masks off" in await cli.error("settings", "--settings", "saved.toml")
     assert "From round 2, masks are on" in (text := await cli.text("status")) and seat.url in text
     with pytest.raises(NotMasked, match="round 1 has no masks"):
@@ -107,8 +107,8 @@ async def test_an_operator_turns_masks_on_and_an_app_sends_nothing_without_them(
     assert receipts.check(proof, [receipt], ring).dropped == ["alone"]
 
 
-async def test_slips_in_setting_up_masks_are_named(cli, start_cluster, tiny_settings, tiny_checkpoint):
-    cli.use(cluster := await start_cluster(holders=1))
+async def test_slips_in_setting_up_masks_are_named(cli, start_cluster, maskable_settings, tiny_checkpoint):
+    cli.use(cluster := await start_cluster(maskable_settings, holders=1))
     ((name, seat),) = cluster.seats.items()
     bare = seat.url.partition("//")[2]
     assert "https://HOST:PORT" in await cli.error("holders", "add", name, bare, *seat.keys)
@@ -122,14 +122,16 @@ async def test_slips_in_setting_up_masks_are_named(cli, start_cluster, tiny_sett
     assert keys.load_public_key("identity.key.pub") in said
 
     save_file(tiny_checkpoint.tensors, "tiny.safetensors")
-    await cli.text("settings", "--set", "masks.bits=8", "--set", "goal=100")
+    await cli.text("settings", "--set", "masks.bits=12", "--set", "goal=100")
     await cli.text("retention", "--versions", 100)
     said = await cli.text("init", "tiny.safetensors", "--name=de")
-    assert "masks.bits=8 --name de`" in said and "--versions N --name de`" in said
+    assert "masks.bits=12 --name de`" in said and "--versions N --name de`" in said
 
 
-async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, tiny_settings):
-    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=100, masks=MaskSettings()), holders=3))
+async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, maskable_settings):
+    cli.use(
+        cluster := await start_cluster(replace(maskable_settings, goal=100, masks=MaskSettings()), holders=3)
+    )
     await train(cluster, cluster)
     await cli.text("backup", "safe")
     await take_turn(phone(cluster, "unlucky"), DELTAS[11])
@@ -151,10 +153,12 @@ async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, tiny_set
 
 
 @pytest.mark.parametrize("is_wanted", [True, False])
-async def test_a_restore_from_before_the_switch_to_masks_asks(cli, start_cluster, tiny_settings, is_wanted):
-    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=100), holders=3))
+async def test_a_restore_from_before_the_switch_to_masks_asks(
+    cli, start_cluster, maskable_settings, is_wanted
+):
+    cli.use(cluster := await start_cluster(replace(maskable_settings, goal=100), holders=3))
     await cli.text("backup", "safe")
-    assert "layerfold backup" in await cli.text("settings", "--set", "masks.bits=8") + await cli.text(
+    assert "layerfold backup" in await cli.text("settings", "--set", "masks.bits=12") + await cli.text(
         "status"
     )
     await cluster.aggregators[0].kill()
@@ -164,7 +168,7 @@ async def test_a_restore_from_before_the_switch_to_masks_asks(cli, start_cluster
     assert "--without-masks" in await cli.error("resume", "--without-privacy")
     assert (await restored.status()).paused
     if is_wanted:
-        await cli.text("settings", "--set", "masks.bits=8")
+        await cli.text("settings", "--set", "masks.bits=12")
     await cli.text("resume", "--without-privacy", *["--without-masks"] * (not is_wanted))
     status = await restored.status()
     assert (status.paused, bool(status.round.settings.masking)) == (False, is_wanted)

@@ -118,7 +118,7 @@ async def test_each_body_that_one_plan_could_open_is_a_turn(start_cluster, tiny_
         await (encode("p", 1) if other == "layers" else encode("renamed", 0))
 
 
-@pytest.mark.parametrize("change", ["masks.bits=8", "quorum=700"])
+@pytest.mark.parametrize("change", ["masks.bits=12", "quorum=700"])
 async def test_no_setting_gets_a_useless_budget_past_the_guard(cli, start_cluster, tiny_settings, change):
     settings = replace(tiny_settings, goal=1000, fleet=220_000, privacy=BudgetSettings(epsilon=8))
     cli.use(await start_cluster(settings, holders=3, aggregator_settings={"proxy_ends_tls": True}))

@@ -12,9 +12,10 @@ from layerfold.sim import shapes
 
 
 async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers_that_were_taken(
-    cli, start_cluster
+    cli, start_cluster, maskable_settings
 ):
     cluster = await start_cluster(
+        maskable_settings,
         checkpoint=shapes.filled(shapes.of_sizes([800_000] * 8), 0),
         makers=[f"maker-{number}" for number in range(16)],
         aggregators=2,
@@ -34,7 +35,7 @@ async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers
     operator = OperatorClient([large.url], cluster.operator_token, patience_s=60)
     with pytest.raises(Refusal, match=f"{small.name} has 1"):
         await operator.change_settings({"masks": {"bits": 16}, "goal": 1000})
-    await operator.change_settings({"masks": {"bits": 8}, "goal": 1000})
+    await operator.change_settings({"masks": {"bits": 8, "least_phones": 3, "most_phones": 9}, "goal": 1000})
     with pytest.raises(Refusal, match="memory_gb"):
         for number in range(24):
             await operator.add_key(f"new-{number}", tokens.public_hex(Ed25519PrivateKey.generate()))

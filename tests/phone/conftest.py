@@ -1,3 +1,4 @@
+import asyncio
 import importlib.util
 
 import pytest
@@ -25,9 +26,14 @@ def phone_in(start_cluster, tiny_settings, host, tmp_path, tmp_path_factory):
 
     async def start(settings=(), **options):
         changes = {"goal": 1, "quorum": 1, "recipe": apps.EXACT, **dict(settings)}
-        cluster = await start_cluster(replace(tiny_settings, **changes), apps.model().checkpoint, **options)
+        chosen, cluster = replace(tiny_settings, **changes), await start_cluster(checkpoint=None, **options)
+        late = cluster.aggregators if chosen.masking else []  # so that the first round's terms name the kit
+        await asyncio.gather(*(node.kill() for node in late))
+        await cluster.init(apps.model().checkpoint, chosen)
         await apps.endorse(cluster)
         await apps.publish_kit(cluster, apps.model().kit)
+        await asyncio.gather(*(node.start() for node in late))
+        await cluster.ready()
         return cluster, await apps.App.of(cluster, tmp_path, classes)
 
     classes = apps.java_classes(tmp_path_factory.getbasetemp()) if host == "java" else None

@@ -13,13 +13,11 @@ import pytest
 
 from benchmarks.phone_task import BUILD, Task, run
 from layerfold.kit.graphs import OPERATORS
-from layerfold.masks import scales
 from layerfold.models import tensor_files
 from layerfold.protocol import tensors
-from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import Profile, SignedKit
 from layerfold.protocol.privacy import Bound
-from tests.kit.masked import Parties, budget_of
+from tests.kit.masked import Parties, budget
 from tests.kit.mutations import mutated
 from tests.kit.native import needs_library
 from tests.kit.phones import LAYERS, text
@@ -118,7 +116,7 @@ def answers():
         for name, route in routes.items()
     }
     found["Masked terms"] = (parties := Parties(holders=2, makers=["acme"])).round().data
-    found["Masked terms with a budget"] = parties.round(budget=budget_of(["acme"])).data
+    found["Masked terms with a budget"] = parties.round(budget=budget()).data
     found["voucher"] = found["Masked terms"] + b"\n" + parties.sender("acme", "p").voucher.encode()
     with tarfile.open(FIXTURES / OF_SEVERAL_MODELS[-1]) as stored:
         found["notes"] = stored.extractfile("./native/notes").read().partition(b"\n")[2]
@@ -134,7 +132,7 @@ ANSWERS = answers()
 
 
 @pytest.mark.skipif(not (BUILD / "fuzz-parsers").exists(), reason="only the sanitized build has the fuzzer")
-@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors", "gains", *ANSWERS])
+@pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors", *ANSWERS])
 def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
     kinds = {"F64": "f8", "F32": "f4", "F16": "f2", "U8": "u1", "I32": "i4"}
     first = {
@@ -147,7 +145,6 @@ def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
             )
         ),
         "plan": msgspec.json.encode(version.kit.plan),
-        "gains": b"\x80\x3f" * 2 * scales.line_count(Layer("first", version.layout.layers[0].tensors[:1])),
         "onnx": version.kit.graphs["backward/0"],
         "tensors": tensor_files.encode({name: np.ones((2, 26), kind) for name, kind in kinds.items()}),
     }

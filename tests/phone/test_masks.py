@@ -12,25 +12,21 @@ from aiohttp import web
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import asdict, replace
 
-from layerfold.masks.opening import CLIPPED
-from layerfold.masks.sizes import FIRST_COHERENCE
 from layerfold.masks.terms import Round
 from layerfold.protocol import names, tokens, weights
 from layerfold.protocol.masking import MaskSettings
 from tests.client.front_end import front_end
-from tests.kit.apps import EXACT, TEXTS, App, by_both_hosts, loss_of, model
+from tests.kit.apps import EXACT, TEXTS, App, by_both_hosts, loss_of, model, publish_kit
 from tests.kit.native import needs_library
 from tests.trust.callers import model_of
 
 pytestmark = needs_library
 BATCHES = [[text[:13]] for text in TEXTS[:2]]
-FIRST_CUT = CLIPPED * (0.1 + 0.9 * FIRST_COHERENCE) ** 0.5
-"""Of a bucket of ten phones that all agree, before a round has shown that they do."""
 MASKED = {"goal": 100, "masks": MaskSettings(), "recipe": replace(EXACT, importance=False)}
 
 
 async def test_ten_masked_phones_move_the_model_as_the_trainer_would(phone_in, tmp_path):
-    """The second round has scales and a clip, and the third a comparison."""
+    """The second round has a clip, and the third a comparison."""
     (cluster, _), trainer, losses = await phone_in(MASKED, holders=3), model().trainer, []
     for number in (1, 2, 3):
         before = await model_of(cluster, number - 1)
@@ -48,22 +44,45 @@ async def test_ten_masked_phones_move_the_model_as_the_trainer_would(phone_in, t
                 weights.join(after.manifest.layout.layers[index], each.tensors) for each in (after, before)
             )
             outcome = after.manifest.round.layers[index]
-            wanted *= FIRST_CUT if number == 1 else 1
-            assert outcome.opened == 10 and after.manifest.layers[index].scales
-            # Rounding to 8 bits adds a fifth to so small a bucket, but at random, and so not along the step.
+            assert outcome.opened == 10
+            # Rounding adds a fiftieth to so small a bucket, but at random, and so not along the step.
             assert np.vdot(new - old, wanted) / np.vdot(wanted, wanted) == pytest.approx(1, abs=0.01)
-            assert np.linalg.norm(new - old - wanted) < 0.25 * np.linalg.norm(wanted)
+            assert np.linalg.norm(new - old - wanted) < 0.04 * np.linalg.norm(wanted)
     told = [each.makers["maker-0"].loss.mean for each in (await cluster.status()).scores]
     assert told == pytest.approx(losses, abs=1e-3)
     compared = (await cluster.status()).comparison.makers["maker-0"]
     assert compared.loss.mean == pytest.approx(losses[1] - losses[0], abs=1e-3)
 
 
+async def test_neither_a_later_kit_nor_an_invitations_precision_reaches_a_phone(phone_in):
+    (cluster, phone), fetched = await phone_in(MASKED, holders=3), []
+    await cluster.operator.end_round(1)
+    await model_of(cluster, 1)
+    await cluster.operator.compare(1, against=0, precision="float32")
+    await cluster.operator.end_round(2)
+    halved = (await model_of(cluster, 2)).manifest.layers[0].bfloat16.name
+    assert (await phone.turn()).status == "ok"
+    await publish_kit(cluster, b"no kit at all")
+
+    async def change(request, forward):
+        fetched.append(request.path)
+        answer = await forward()
+        if request.method == "POST" and (told := json.loads(answer.body)).get("terms"):
+            told["compare"]["precision"] = "bfloat16"
+            answer.body = json.dumps(told).encode()
+        return answer
+
+    async with front_end(cluster.urls[0], change) as url:
+        done = await (await phone.another("second")).turn(urls=[url])
+    assert (done.status, done.receipt["round"]) == ("ok", 3), done
+    assert not [path for path in fetched if halved in path or "bfloat16" in path]
+
+
 @by_both_hosts
 async def test_it_sends_only_under_masks_by_its_own_holders(phone_in, tmp_path):
     cluster, phone = await phone_in({"goal": 100}, holders=3)
     assert ((done := await phone.turn()).status, "has no masks" in done.message) == ("not_masked", True)
-    await cluster.operator.change_settings({"masks": {"bits": 8}})
+    await cluster.operator.change_settings({"masks": {"bits": 12}, "learning": {"weights": "device"}})
     await cluster.operator.end_round(1)
     assert not (await model_of(cluster, 1)).manifest.round.phones
     pins, key = [(name, *seat.keys) for name, seat in cluster.seats.items()], Ed25519PrivateKey.generate()
@@ -110,6 +129,10 @@ async def test_it_refuses_terms_that_an_operator_has_changed(phone_in):
         "another cluster": lambda terms: replace(terms, cluster="other"),
         "or round": lambda terms: replace(terms, base="other"),
         "no part": lambda terms: replace(terms, makers={}),
+        "format is not 2": lambda terms: replace(terms, format=1),
+        "another kit": lambda terms: replace(terms, kit="other"),
+        "too few bits": lambda terms: replace(terms, most_phones=175),
+        "rate is so small": lambda terms: replace(terms, recipe=replace(terms.recipe, rate=1e-19)),
     }
 
     async def change(request, forward):

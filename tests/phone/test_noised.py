@@ -73,10 +73,10 @@ async def test_it_sends_what_the_python_client_would_and_counts_its_own_turns(ph
         round = Round(await cluster.operator.file(f"v{number}-terms.{sent[-1][4:36].hex()}"))
         rows = rows_in(round, upload := body.parse(round, sent[-1]), cluster)
         for index, delta in deltas.items():
-            frame = round.frame(first.manifest.layout, index, b"")
+            frame = round.frame(first.manifest.layout, index)
             plain = np.empty(arithmetic.padded(frame.values), np.float32)
             frame.unmask(plain, upload.codes[index], round.packing.unpack(rows[index], 1))
-            wanted = body.of_delta(round, "maker-0", None, index, frame, delta, 2).plain.astype(float)
+            wanted = body.of_delta(round, "maker-0", index, frame, delta, 2).plain.astype(float)
             assert np.std(plain - wanted) < 40 < np.std(wanted) / 10  # The cut alone has 37.5.
             assert plain @ wanted / (wanted @ wanted) == pytest.approx(1, abs=0.003)
             assert not rows[index][round.packing.words :].any()

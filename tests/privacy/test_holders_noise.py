@@ -31,7 +31,7 @@ EIGHT = Budget(epsilon=8, rounds=30)
 
 def round_at(place, budget=EIGHT, layout=LAYOUT, version=1, phones=40, **changes):
     schedule = noise.schedule(accounting.plan(budget, None, layout, version), layout)
-    stated = terms.BudgetTerms(budget.epsilon, budget.delta, schedule, place, {"h0": (6, 6), "h1": (6, 6)})
+    stated = terms.BudgetTerms(budget.epsilon, budget.delta, schedule, place)
     return terms.Round.of(noise.under(PARTIES.round(layout=layout, bits=12, **changes).terms, stated, phones))
 
 
@@ -51,7 +51,7 @@ class Noised(Operator):
         super().__init__(PARTIES, round)
         self.draw = draw = draw_of(draws, round)
         close(draws, round)
-        upload = body.Upload(envelope.Head(round, draw.envelope), draw.envelope, {})
+        upload = body.Upload(envelope.Head(round, draw.envelope), draw.envelope, {}, b"")
         self.sent[draw.mark] = Sent("h0", envelope.NOISE, {}, upload)
 
     def plan(self):
@@ -204,7 +204,7 @@ def test_words_for_one_noise_do_not_pass_another_with_the_same_mark(monkeypatch)
 def test_a_phone_that_sends_far_more_than_its_bucket_could_has_it_dropped():
     operator = Noised(round_at(0, phones=4000), Draws("h0")).play("h0", 12, layers=[1])
     sender = PARTIES.sender("h0", "hostile")
-    content = body.of_delta(operator.round, "h0", sender, 1, operator.frames[1], np.ones(19_200), 1)
+    content = body.of_delta(operator.round, "h0", 1, operator.frames[1], np.ones(19_200), 1)
     operator.count(
         "h0", "hostile", body.encode(operator.round, sender, {1: content._replace(plain=400 * content.plain)})
     )
@@ -220,9 +220,7 @@ def test_the_integers_that_a_phone_masks_are_within_the_schedules_length(phones,
         squares = 0
         for index in layers:
             frame = round.frame(LAYOUT, index, b"")
-            plain = body.of_delta(
-                round, "h0", None, index, frame, scale * shape(frame.values), len(layers)
-            ).plain
+            plain = body.of_delta(round, "h0", index, frame, scale * shape(frame.values), len(layers)).plain
             squares += int((plain.astype(np.int64) ** 2).sum()) * round.terms.makers["h0"][index].grain ** 2
         assert squares <= (most := round.terms.budget.schedule.length**2)
         assert squares > 0.99 * most or phones > 10 or scale != 1 or shape is shapes[-1]

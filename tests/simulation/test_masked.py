@@ -1,37 +1,41 @@
 """Masked rounds through real aggregators and holders. The world checks each version against the bodies."""
 
 import asyncio
+import functools
+from unittest import mock
 
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.reports.status import Reporter
+from layerfold.masks import arithmetic, envelope
 from layerfold.protocol import names, records
 from layerfold.protocol.learning_settings import LearningSettings
-from layerfold.protocol.messages import ComeBack, Compare
+from layerfold.protocol.messages import CheckIn, ComeBack, Compare
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
 from layerfold.protocol.weights import decode_layer
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
 from tests.kit.masked_scenes import check_in, fates, fill, stop
 from tests.kit.masked_world import MASKS, MaskedStorm, masked_rounds, simulated
-from tests.simulation.world import Update, World, counted, simulate, why_late
+from tests.simulation.world import PROFILE, World, counted, simulate, token, why_late
 
 
-def altered(world, update, body):
-    made = Update(update.ticket, body, names.digest(body))
-    phone = update.ticket.round, update.ticket.phone
-    world.history.sent[*phone, made.digest] = world.history.sent[*phone, update.digest]
-    world.bodies[made.digest] = body
-    return made
+def hostile(world, **how):
+    values = np.random.default_rng(0).integers(2**23, size=4096, dtype="i4")
+    with mock.patch.object(arithmetic.Frame, "prepare", lambda *_: values):
+        return world.update("hostile", (0, 1), **how)
 
 
 @simulated
 async def test_a_version_moves_by_the_mean_of_what_phones_masked(world):
     await world.start(servers=5, goal=20, aggregator={"bookkeepers": 1})
     deltas = np.random.default_rng(0).normal(0.002, 0.005, (20, 4)).astype(np.float32)
+    deltas *= 0.01 / np.linalg.norm(deltas, axis=1, keepdims=True)
     for version in 1, 2, 3:
         await world.terms()
         for at, delta in enumerate(deltas):
@@ -42,7 +46,6 @@ async def test_a_version_moves_by_the_mean_of_what_phones_masked(world):
         decode_layer(world.layout.layers[0], world.storage.find(one.float32.name)) for one in (old, new)
     )
     assert new_values - old_values == pytest.approx(deltas.mean(axis=0), abs=2e-5)
-    assert old.scales.name.endswith(world.rounds[3].terms.layers[0].scales)
 
 
 @simulated
@@ -69,8 +72,7 @@ async def test_small_and_spoiled_buckets_are_named_and_only_opened_phones_count_
     world.may_drop.add("too_long")
     small = await fill(world, 2, "b", maker="bolt")
     await fill(world, 3, "c", maker="core")
-    hostile = world.update("hostile", (0, 1), maker="core")
-    await counted(world.servers[0], altered(world, hostile, hostile.body[:-8192] + bytes(8192)))
+    await counted(world.servers[0], hostile(world, maker="core"))
     await fill(world, 4, "a")
     await fill(world, 4, "d", [0], maker="dune")
     manifest, dropped = await world.published(1), [("bolt", "too_small", 2), ("core", "too_long", 4)]
@@ -107,65 +109,122 @@ async def test_a_round_stays_open_while_no_bucket_could_be_opened(world):
 
 
 @simulated
-async def test_a_round_stays_open_while_one_phone_outweighs_its_bucket(world):
-    await world.start(quorum=4)
-    await fill(world)
-    await world.published(1)
-    await fill(world, 1, "heavy", examples=32)
-    await fill(world, 7)
-    await asyncio.sleep(30)
-    assert 2 not in world.history.manifests
-    await fill(world, 1, "last")
-    assert fates(await world.published(2)) == (True, 9, [])
-
-
-@simulated
-async def test_a_lopsided_bucket_is_dropped_and_named_if_the_others_have_the_quorum(world):
+async def test_a_phone_with_far_more_examples_costs_its_bucket_nothing(world):
     await world.start()
     await fill(world)
     await world.published(1)
     await fill(world, 1, "heavy", examples=32)
-    await fill(world, 7)
-    assert fates(await world.published(2)) == (True, 3, [("acme", "lopsided", 5)])
+    await fill(world, 3)
+    assert fates(await world.published(2)) == (True, 4, [])
 
 
 @simulated
-async def test_a_lopsided_bucket_of_an_even_maker_does_not_count_for_the_quorum(world):
-    await world.start(servers=1, goal=12, quorum=12)
-    await fill(world, 12)
-    await world.published(1)
-    await fill(world, 1, "heavy", examples=32)
-    await fill(world, 11)
+async def test_phones_with_a_kit_and_without_never_share_a_bucket(world):
+    await world.start(servers=1, quorum=4)
+    await fill(world, 2)
+    with mock.patch.object(envelope, "Sender", functools.partial(envelope.Sender, uses_kit=True)):
+        await fill(world, 3, "kit")
     await asyncio.sleep(30)
-    assert "(the best has 6)" in await why_late(world.servers[0])
-    await fill(world, 3, "last")
-    assert fates(await world.published(2)) == (True, 15, [])
+    assert "(the best has 3)" in await why_late(world.servers[0])
+    await fill(world, 1, "last")
+    assert fates(await world.published(1)) == (True, 6, [])
+    assert {roll.phones for roll in world.opened.values()} == {
+        ("kit0", "kit1", "kit2"),
+        ("last0", "p0", "p1"),
+    }
+
+
+@pytest.mark.parametrize("phones", [0, 1])
+@simulated
+async def test_a_new_kit_waits_for_the_next_round_and_ends_an_empty_one(world, phones):
+    [server] = await world.start(servers=1)
+    await fill(world, phones, "first")
+    kit = records.Kit(names.version_file(1, "kit", b"kit").name, 3, 128)
+    world.storage.put({kit.name: b"kit"})
+    world.configure(kit=kit)
+    await asyncio.sleep(5)
+    if phones:
+        assert (await check_in(server, "early")).kit is None
+        await fill(world, 3)
+    await world.published(1)
+    await world.terms()
+    assert (await check_in(server, "late")).kit.name == world.rounds[2].terms.kit == kit.name
+
+
+@simulated
+async def test_an_app_of_the_last_release_is_told_why_it_is_turned_away(world):
+    [server] = await world.start(servers=1)
+    await server.process.start(server.core.tracker.fresh())
+    with pytest.raises(Refusal, match="too old for masked rounds"):
+        server.core.desk.check_in(token("old", "acme"), CheckIn(PROFILE, masks=True))
+
+
+@simulated
+async def test_a_holder_of_the_last_release_is_not_ready(world):
+    [server] = await world.start(servers=1)
+    greet = world.holders["h0"].core.greet
+    world.holders["h0"].core.greet = lambda: replace(greet(), terms_format=1)
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    assert [one.name for one in status.holders if "upgrade" in one.trouble] == ["h0"]
+
+
+@simulated
+async def test_bits_rise_to_what_the_buckets_need_and_status_gives_those(world):
+    [server] = await world.start(servers=1, masks=replace(MASKS, most_phones=74))
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    assert (status.round.settings.masks.bits, status.round.mask_bits, world.rounds[1].terms.bits) == (
+        9,
+        12,
+        12,
+    )
+
+
+@simulated
+async def test_dropped_buckets_leave_the_limit_on_a_makers_share_in_force(world):
+    await world.start(goal=7, makers=("acme", "bolt", "core"), max_maker_share=0.5)
+    for maker, phones in ("bolt", 2), ("core", 2), ("acme", 3):
+        await fill(world, phones, maker, maker=maker)
+    assert (await world.published(1)).round.layers[0].rate == pytest.approx(0.5, rel=0.001)
+
+
+@simulated
+async def test_faint_phones_do_not_pull_the_clip_under_the_others_norms(world):
+    await world.start(servers=1, goal=5, learning=LearningSettings(optimiser="mean"))
+    await fill(world)
+    await fill(world, 1, "faint", deltas={0: np.full(4, 1e-9, "f4")})
+    await world.published(1)
+    await world.terms()
+    assert world.rounds[2].terms.layers[0].clip == pytest.approx(3 * 0.008, rel=0.05)
 
 
 @simulated
 async def test_a_round_opens_again_if_a_phone_that_its_close_counts_leaves_no_layer_at_quorum(world):
-    first, second = await world.start()
-    await fill(world)
-    await world.published(1)
-    await fill(world, 3)
-    tally = second.core._tally
-    add = tally.add
+    real_add = Quorums.add
 
-    async def add_in_the_close(*given, **named):
-        await world.until(lambda: world.history.round.phase == "closing")
-        await add(*given, **named)
+    def falls_at_five(quorums, commit):
+        return [0 if phones == 5 else phones for phones in real_add(quorums, commit)]
 
-    tally.add = add_in_the_close
-    heavy = asyncio.ensure_future(counted(second, world.update("heavy", (0, 1), examples=32)))
-    await asyncio.sleep(0.1)
-    await counted(first, world.update("fourth", (0, 1)))
-    await heavy
-    tally.add = add
-    await asyncio.sleep(30)
-    assert world.history.landed["reopen"] == 1 and "stays open" in await why_late(first)
-    assert (await check_in(second, "last0")).terms
-    await fill(world, 2, "last", examples=16)
-    assert fates(await world.published(2)) == (True, 7, [])
+    with mock.patch.object(Quorums, "add", falls_at_five):
+        first, second = await world.start()
+        await fill(world, 3)
+        tally = second.core._tally
+        add = tally.add
+
+        async def add_in_the_close(*given, **named):
+            await world.until(lambda: world.history.round.phase == "closing")
+            await add(*given, **named)
+
+        tally.add = add_in_the_close
+        fifth = asyncio.ensure_future(counted(second, world.update("fifth", (0, 1))))
+        await asyncio.sleep(0.1)
+        await counted(first, world.update("fourth", (0, 1)))
+        await fifth
+        tally.add = add
+        await asyncio.sleep(30)
+        assert world.history.landed["reopen"] == 1 and "stays open" in await why_late(first)
+        assert (await check_in(second, "last0")).terms
+        await fill(world, 2, "last")
+        assert fates(await world.published(1)) == (True, 7, [])
 
 
 @simulated
@@ -173,8 +232,7 @@ async def test_status_says_so_if_garbage_leaves_no_layer_at_quorum(world):
     [server] = await world.start(servers=1)
     world.may_drop.add("too_long")
     await fill(world, 3)
-    hostile = world.update("hostile", (0, 1))
-    await counted(server, altered(world, hostile, hostile.body[:-8192] + bytes(8192)))
+    await counted(server, hostile(world))
     assert (await world.published(1)).layers == world.history.manifests[0].layers
     status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 1))
     assert any("8 too_long" in one and "no weight changed" in one for one in status.warnings)

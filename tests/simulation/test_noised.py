@@ -3,6 +3,7 @@
 import asyncio
 
 import msgspec
+import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -35,7 +36,7 @@ async def played(world, **how):
 async def check_in(server, phone, maker="acme"):
     await server.process.start(server.core.tracker.fresh())
     return await server.process.start(
-        server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=True))
+        server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=True, terms_format=2))
     )
 
 
@@ -265,7 +266,7 @@ async def test_masks_go_off_and_on_within_a_period_and_no_noise_crosses_over(wor
 
 
 @simulated
-async def test_a_budget_comes_after_masked_rounds_that_left_scales_and_a_maker_without_a_seat_sits_out(world):
+async def test_a_budget_comes_after_masked_rounds_and_a_maker_without_a_seat_sits_out(world):
     [server] = await world.start(servers=1, privacy="off", masks=MASKS)
     seats = {name: seat for name, seat in world.config.holders.items() if name != "bolt"}
     await counted(server, world.update("first", (1, 2)))
@@ -274,7 +275,7 @@ async def test_a_budget_comes_after_masked_rounds_that_left_scales_and_a_maker_w
     )
     for at in range(3):
         await counted(server, world.update(f"p{at}", (1, 2)))
-    assert (await world.published(1)).layers[2].scales
+    assert (await world.published(1)).round.layers[2].applied
     await fill(world)
     assert fates(await world.published(2)) == (True, 4, [])
     assert isinstance(await check_in(server, "b", "bolt"), ComeBack)
@@ -290,13 +291,37 @@ async def test_scores_and_comparisons_have_their_makers_noise(world):
     )
     await world.published(1)
     report = {BASE: Score(4, 0.25, 0.5, 0.125, 0.25), 0: Score(4, 0, 0), 1: Score(3.75, 0, 0)}
-    compare = Compare((refs[1], refs[0]), "float32")
+    compare = Compare((replace(refs[0], version=1), refs[0]), "float32")
     file = (await played(world, phones=30, report=report, compare=compare)).round.scores
     found = msgspec.json.decode(world.storage.find(file.name), type=RoundScores)
     own, compared = found.base.makers["acme"], found.compared.makers["acme"]
     for estimate, truth in (own.loss, 4), (own.top3, 0.5), (own.words.top1, 0.125), (compared.loss, -0.25):
         assert abs(estimate.mean - truth) < 2 * estimate.margin
     assert abs(own.loss.mean - 4) > 0.001 and own.loss.margin < 1 and list(found.base.makers) == ["acme"]
+
+
+@simulated
+async def test_the_terms_do_not_follow_any_makers_loss(world):
+    await world.start(goal=30)
+    assert (await played(world, phones=30, report={BASE: Score(4, 0.25, 0.5)})).round.scores
+    await world.terms()
+    first, second = (world.rounds[number].terms.budget for number in (1, 2))
+    assert replace(second, place=first.place) == first
+
+
+@simulated
+async def test_one_maker_may_fill_a_round_that_several_were_expected_in_and_its_sum_has_room(world):
+    makers = "acme", "bolt", "core", "dune"
+    await world.start(servers=1, goal=120, makers=makers, max_maker_share=0.25, phone_s=0)
+    for maker in makers:
+        await fill(world, 3, maker)
+    world.configure(ended_round=1)
+    await world.published(1)
+    await world.until(lambda: len(world.noises()) == 4)
+    updates = [world.update(f"p{at}", deltas={2: np.ones(4, "f4")}) for at in range(120)]
+    await asyncio.gather(*(counted(world.servers[0], one) for one in updates))
+    assert world.servers[0].core.tracker.state.book.scheme.most_of_a_maker == 150
+    assert (await world.published(2)).round.layers[2].opened == 120
 
 
 class NoisedEndingStorm(NoisedStorm, EndingStorm):

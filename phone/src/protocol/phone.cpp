@@ -40,6 +40,7 @@ Json Phone::message_for(const Profile& profile, const std::vector<Offer>& offers
                     {"seen_version", offers.empty() ? seen.of("").version : 0},
                     {"masks", app_.masking.has_value()},
                     {"last_turn", nullptr}};
+    if (app_.masking) message["terms_format"] = TERMS_FORMAT;
     if (const TurnReport& last = kept_.last_turn; !last.outcome.empty())
         message["last_turn"] = {{"outcome", last.outcome}, {"stage", last.stage}, {"app", last.app}};
     for (const auto& [name, own_profile] : offers) {

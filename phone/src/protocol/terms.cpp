@@ -8,8 +8,8 @@
 namespace layerfold {
 namespace {
 
-constexpr size_t MOST_HOLDERS = 15, MOST_IDENTITIES = 4, DEVICE_CLASSES = 8;
-constexpr double OLDEST_OFFER_S = 7 * 86'400, PADDED_TO = 4096;
+constexpr size_t MOST_HOLDERS = 15, MOST_IDENTITIES = 4;
+constexpr double OLDEST_OFFER_S = 7 * 86'400, PADDED_TO = 4096, LEAST_STEPS = 2, LEAST_RATE = 1e-8;
 
 void insist(bool holds, const std::string& otherwise) { require(holds, LF_NOT_MASKED, otherwise); }
 
@@ -27,36 +27,20 @@ Terms::Offer offer_of(const Json& json) {
 }
 
 Terms::Layer layer_of(const Json& json, const Json& portion) {
-    Terms::Layer layer{serial(json.at("values")),
-                       real(json.at("clip"), 1e-12, 1e12),
-                       optional_text(json, "scales"),
-                       {},
-                       real(portion.at("step"), 0x1p-12, 0x1p26),
-                       0};
-    for (const Json& each : list(portion.at("factors"), DEVICE_CLASSES))
-        layer.factors.push_back(whole(each, 1, 4096));
-    expect(layer.factors.size() == DEVICE_CLASSES, "a portion needs a factor for each device class");
-    if (portion.value("fills", false)) layer.clip = 0;
+    Terms::Layer layer{serial(json.at("values")), real(json.at("clip"), 1e-12, 1e12)};
     if (portion.contains("usual_norm")) layer.usual_norm = real(portion.at("usual_norm"), 0, DBL_MAX);
     if (portion.contains("grain")) layer.grain = real(portion.at("grain"), 1, 0x1p40);
     return layer;
 }
 
-Terms::Budget budget_of(const Json& json, const std::string& maker, const std::vector<Terms::Layer>& layers) {
+Terms::Budget budget_of(const Json& json, const std::vector<Terms::Layer>& layers) {
     auto schedule = Terms::Schedule::of(json.at("schedule"));
     double values = 0;
-    for (uint64_t i = schedule.first_layer; i < layers.size(); i++) {
-        expect(layers[i].scales_hash.empty(), "a budget allows no scales");
+    for (uint64_t i = schedule.first_layer; i < layers.size(); i++)
         values += std::ceil(layers[i].values / PADDED_TO) * PADDED_TO;
-    }
     expect(values == schedule.values, "the budget's schedule is not for these layers");
-    const Json& losses = json.at("losses").at(maker);
-    return {real(json.at("epsilon"), 0, DBL_MAX),
-            real(json.at("delta"), 0, 1),
-            schedule,
-            whole(json.at("place"), 0, schedule.rounds - 1),
-            real(losses.at(0), -1e6, 1e6),
-            real(losses.at(1), 1, 100)};
+    return {real(json.at("epsilon"), 0, DBL_MAX), real(json.at("delta"), 0, 1), schedule,
+            whole(json.at("place"), 0, schedule.rounds - 1)};
 }
 
 bool is_pinned(const Terms::Offer& offer, const Masking& masking) {
@@ -91,11 +75,12 @@ Json Terms::Schedule::json() const {
 
 Terms::Terms(const std::string& text, const std::string& maker) : digest(from_hex(blake3_hex(text))) {
     read_json(text, "the terms", LF_NOT_MASKED, [&](const Json& json) {
-        expect(json.at("format") == 1, "their format is not 1, so the app may need an update");
+        expect(json.at("format") == TERMS_FORMAT, "their format is not 2, so the app may need an update");
         expect(json.at("makers").contains(maker), "they have no part for this phone's maker");
         cluster = json.at("cluster"), base = json.at("base"), round = serial(json.at("round")),
         recipe = Recipe::of(json.at("recipe"));
         for (const Json& each : optional(json, "compared")) compared.push_back(each);
+        kit = json.at("kit"), compared_precision = json.at("compared_precision");
         std::set<std::string> seated;
         for (const Json& each : list(json.at("holders"), MOST_HOLDERS))
             expect(seated.insert(holders.emplace_back(offer_of(each)).holder).second,
@@ -103,14 +88,13 @@ Terms::Terms(const std::string& text, const std::string& maker) : digest(from_he
         bits = whole(json.at("bits"), 8, 16), most_layers = whole(json.at("most_layers"), 1, 1000);
         most_phones = whole(json.at("most_phones"), 3, 250'000),
         least_phones = whole(json.at("least_phones"), 3, most_phones);
-        most_examples = whole(json.at("most_examples"), 1, 1 << 20);
         const auto &common = list(json.at("layers"), MOST_LAYERS),
                    &own = list(json.at("makers").at(maker), MOST_LAYERS);
         expect(!holders.empty() && own.size() == common.size(),
                "they need a holder, and a portion for each layer");
         for (size_t i = 0; i < own.size(); i++) layers.push_back(layer_of(common[i], own[i]));
         if (const Json& stated = optional(json, "budget"); !stated.is_null())
-            budget = budget_of(stated, maker, layers);
+            budget = budget_of(stated, layers);
     });
 }
 
@@ -128,6 +112,9 @@ void Terms::require_safe(const Masking& masking, const Invited& invited, const s
     insist(base == invited.base.manifest && round == invited.round && cluster == own_cluster &&
                layers.size() == invited.prices.size(),
            "the terms are for another cluster or round than the invitation");
+    insist(kit == (invited.kit ? invited.kit->name : ""), "the terms name another kit than the invitation");
+    insist(budget || usual_steps() >= LEAST_STEPS, "the terms have too few bits for their buckets");
+    insist(recipe.rate >= LEAST_RATE, "the recipe's rate is so small that deltas could round to zeros");
     const auto& asked = invited.private_layers;
     insist(budget ? invited.budget && invited.budget->epsilon == budget->epsilon &&
                         invited.budget->delta == budget->delta && !asked.empty() &&
@@ -154,6 +141,7 @@ void Terms::require_own_voucher(const Masking& masking, const Seat& seat) const 
 void Terms::bind(Invitation& invitation) const {
     static_cast<Recipe&>(invitation) = recipe, invitation.max_layers = most_layers;
     for (size_t i = 0; i < layers.size(); i++) invitation.usual_norms[i] = layers[i].usual_norm;
+    invitation.compared_precision = is_precision(compared_precision) ? compared_precision : "float32";
     auto names = [](const std::string& manifest, const VersionRef& ref) { return manifest == ref.manifest; };
     if (!std::equal(compared.begin(), compared.end(), invitation.compared.begin(), invitation.compared.end(),
                     names))

@@ -1,11 +1,13 @@
 // Which terms of a masked round a phone accepts. Its twins are layerfold/masks/terms.py and
 // client/masking.py.
 #pragma once
+#include <cmath>
+
 #include "answers.h"
 
 namespace layerfold {
 
-constexpr uint64_t LONGEST_TERMS_BYTES = 4 << 20;
+constexpr uint64_t TERMS_FORMAT = 2, LONGEST_TERMS_BYTES = 4 << 20;
 constexpr size_t LONGEST_VOUCHER_BYTES = 2048;
 
 /// `lf_masks`, checked.
@@ -25,10 +27,7 @@ struct Terms {
     };
     struct Layer {
         uint64_t values;
-        double clip;  ///< 0 brings every delta to length 1.
-        std::string scales_hash;
-        std::vector<uint64_t> factors;
-        double step, usual_norm, grain = 1;
+        double clip, usual_norm = 0, grain = 1;
     };
     struct Schedule {
         uint64_t first_version, rounds, first_layer, values, length, score_grain;
@@ -41,17 +40,19 @@ struct Terms {
         double epsilon, delta;
         Schedule schedule;
         uint64_t place;
-        double loss_centre, loss_reach;
     };
-    std::string digest, cluster, base;
+    std::string digest, cluster, base, kit, compared_precision;
     uint64_t round;
     Recipe recipe;
     std::vector<std::string> compared;
     std::vector<Offer> holders;
     size_t bits, least_phones, most_phones, most_layers;
-    uint64_t most_examples;
     std::vector<Layer> layers;
     std::optional<Budget> budget;
+
+    /// Without a budget, of each rotated value, as in layerfold/masks/lengths.py.
+    double most_steps() const { return std::ldexp(15.0 / 32, bits) / most_phones - 1; }
+    double usual_steps() const { return most_steps() / 5; }
 
     /// This and the next two throw LF_NOT_MASKED.
     Terms(const std::string& text, const std::string& maker);

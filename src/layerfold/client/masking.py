@@ -86,12 +86,11 @@ class Masking:
         invitation: Invitation,
         round: Round,
         layout: Layout,
-        gains: Mapping[int, Bytes],
         deltas: Mapping[int, Floats],
         examples: int,
         report: Mapping[int, Score | None],
     ) -> bytes:
-        """`gains` has the layers' files of scales. Every call gives other bytes, so keep them for a retry."""
+        """Every call gives other bytes, so keep them for a retry."""
         ticket, layers = _ticket(invitation), range(len(layout.layers))
         if len(layers) != len(round.terms.layers):
             raise NotMasked("the terms are for another model")
@@ -103,15 +102,17 @@ class Masking:
             raise LayerfoldError(f"expected layers from 0 to {len(layers) - 1}, got {list(deltas)}")
         if not 1 <= examples <= MAX_EXAMPLES:
             raise LayerfoldError(f"examples must be from 1 to {MAX_EXAMPLES}, got {examples}")
-        sender = envelope.Sender(self.voucher.strip(), self.key, ticket.profile.device_class, examples)
+        sender = envelope.Sender(self.voucher.strip(), self.key, examples)
+        invitation = bound(invitation, round)
         contents = (
-            score_slot(round, ticket.maker, invitation, report) if asked else _score_slots(invitation, report)
+            score_slot(round, ticket.maker, invitation, report) if asked else _report(invitation, report)
         )
         for index in map(int, deltas):
-            frame = round.frame(layout, index, gains.get(index, b""))
-            contents[index] = body.of_delta(
-                round, ticket.maker, sender, index, frame, deltas[index], len(deltas)
-            )
+            frame = round.frame(layout, index)
+            if content := body.of_delta(round, ticket.maker, index, frame, deltas[index], len(deltas)):
+                contents[index] = content
+        if max(contents, default=-1) < 0:
+            raise LayerfoldError("every delta is all zeros, and a masked round takes no such layer")
         return body.encode(round, sender, contents)
 
 
@@ -142,13 +143,14 @@ def bound(invitation: Invitation, round: Round) -> Invitation:
     """With what the terms say of training. By the invitation's own, an operator could silence some phones."""
     agreed, compare = round.terms, invitation.compare
     usual = tuple(portion.usual_norm for portion in agreed.makers[_ticket(invitation).maker])
-    is_agreed = compare and tuple(ref.manifest for ref in compare.versions) == agreed.compared
+    if compare and tuple(ref.manifest for ref in compare.versions) != agreed.compared:
+        compare = None
     return replace(
         invitation,
         recipe=agreed.recipe,
         max_layers=agreed.most_layers,
         usual_norms=usual if any(usual) else (),
-        compare=compare if is_agreed else None,
+        compare=compare and replace(compare, precision=agreed.compared_precision),
     )
 
 
@@ -168,7 +170,7 @@ def score_slot(
     return {terms.SCORES: body.Content(row.tolist())}
 
 
-def _score_slots(invitation: Invitation, report: Mapping[int, Score | None]) -> dict[int, body.Content]:
+def _report(invitation: Invitation, report: Mapping[int, Score | None]) -> dict[int, body.Content]:
     def rows(version: int) -> list[tuple[float, ...]]:
         """For tokens, and then for words, as far as it has them."""
         if not (given := report.get(version)):
@@ -176,9 +178,9 @@ def _score_slots(invitation: Invitation, report: Mapping[int, Score | None]) -> 
         score = scores.bounded(given)
         return [score.tokens, *([(0.0, *score.words)] if score.words else [])]
 
-    found = dict(zip((terms.SCORES, terms.WORDS), rows(scores.BASE), strict=False))
+    found = dict(zip((terms.TOKENS, terms.WORDS), rows(scores.BASE), strict=False))
     if invitation.compare:
-        slots, both = (terms.COMPARED, terms.COMPARED_WORDS), invitation.compare.versions
-        for slot, new, old in zip(slots, rows(both[0].version), rows(both[-1].version), strict=False):
-            found[slot] = tuple(a - b for a, b in zip(new, old, strict=True))
-    return {slot: body.of_score(row) for slot, row in found.items()}
+        parts, both = (terms.COMPARED, terms.COMPARED_WORDS), invitation.compare.versions
+        for part, new, old in zip(parts, rows(both[0].version), rows(both[-1].version), strict=False):
+            found[part] = tuple(a - b for a, b in zip(new, old, strict=True))
+    return body.of_report(found)

@@ -115,7 +115,9 @@ class Trainer(Generic[Batch]):
                 return self._train_privately(batches[: recipe.steps], layers)
             terms = invitation.prices, invitation.max_layers, rng or np.random.default_rng()
             steps = batches[: recipe.steps]
-            return self.choose_and_train(steps, profile, *terms, usual_norms=invitation.usual_norms)
+            return self.choose_and_train(
+                steps, profile, *terms, usual_norms=invitation.usual_norms, corrects=not invitation.terms
+            )
 
     def choose_and_train(
         self,
@@ -126,11 +128,13 @@ class Trainer(Generic[Batch]):
         rng: np.random.Generator,
         importance: bool = True,
         usual_norms: Sequence[float] = (),
+        corrects: bool = True,
     ) -> Deltas:
         """Probe the first batch, choose layers that `profile` affords, and take one step a batch.
 
         `importance` prefers the layers whose gradient stands out from the invitation's `usual_norms`, and
         scales their deltas to make up for it. Without both, the probe only rules out those that have none.
+        A masked round needs `corrects` off, since prices would then let the operator scale one phone's delta.
         """
         if not batches:
             raise LayerfoldError("there is no batch to train on: too little text, or too little that is new")
@@ -156,7 +160,7 @@ class Trainer(Generic[Batch]):
                 odds = choice.importance(norms, usual)
                 scales = choice.corrections(profile, prices, odds, max_layers, np.random.default_rng(seed))
                 for index, delta in deltas.items():
-                    delta *= scales[index]
+                    delta *= scales[index] if corrects else 1
                 return deltas
         raise LayerfoldError(f"the loss depends on no layer from {profile.reach} up")
 

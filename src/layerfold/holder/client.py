@@ -16,7 +16,7 @@ from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.plan import Plan, Roll
 from layerfold.masks.terms import Round
-from layerfold.protocol.masking import Seat
+from layerfold.protocol.masking import TERMS_FORMAT, Seat
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import logs, tls
@@ -132,6 +132,8 @@ class Holders:
                 links[name].note("its offer is not signed by a key that is listed for it")
             elif greeting.clusters and cluster not in greeting.clusters:
                 links[name].note(f"its `clusters` do not have {cluster}")
+            elif greeting.terms_format < TERMS_FORMAT:
+                links[name].note("it runs an earlier release, and its maker must upgrade it")
             elif least_phones and greeting.least_phones > least_phones:
                 links[name].note(f"it needs masks.least_phones to be {greeting.least_phones} at least")
             else:

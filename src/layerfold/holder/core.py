@@ -20,6 +20,7 @@ from layerfold.holder.voter import Voter
 from layerfold.masks import committee, plan, vouchers
 from layerfold.masks.terms import Round
 from layerfold.protocol import tokens
+from layerfold.protocol.masking import TERMS_FORMAT
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import logs
 from layerfold.support.threads import Pool
@@ -94,7 +95,9 @@ class Holder:
         settings, identities, makers = self.trust
         offer = committee.Offer(self._name, _public_hex(self._keys[-1]), self._voter.life, int(time.time()))
         pinned = {maker: tuple(own) for maker, own in makers.items()}
-        return messages.Greeting(offer.signed(identities), settings.clusters, pinned, settings.least_phones)
+        return messages.Greeting(
+            offer.signed(identities), settings.clusters, pinned, settings.least_phones, TERMS_FORMAT
+        )
 
     def _accept(self, round: Round) -> None:
         terms, settings = round.terms, self.trust.settings

@@ -21,6 +21,8 @@ class Greeting(Struct, frozen=True):
     maker_keys: dict[str, tuple[str, ...]]
     """The ids of those that it pins."""
     least_phones: int
+    terms_format: int = 1
+    """The latest that it reads."""
 
 
 class Certificate(Struct, frozen=True):

@@ -23,8 +23,8 @@ _ROUNDS_A_MODEL = 3
 _UNUSED_S = 60.0
 """A round that has been quiet so long may be paused or deleted, and so never finish."""
 
-_Entry = tuple[tuple[str, str | None], str, int, int, bytes]
-"""The maker with its key's id, the phone, its weight, the row's place, and its share or seed or nothing."""
+_Entry = tuple[tuple[str, str | None], str, bool, int, int, bytes]
+"""The maker with its key's id, the phone, its use of a kit, its weight, the row's place, and any share."""
 
 
 class Shelf:
@@ -57,7 +57,7 @@ class Shelf:
             end = at + sharing.WORD_BYTES * round.row_words(slot)
             row, at = shares if len(shares) == sharing.SEED_BYTES else shares[at:end], end
             weight = round.weight(maker, slot, head.device_class, head.examples)
-            self._slots[slot][head.mark] = signer, phone, weight, place, row
+            self._slots[slot][head.mark] = signer, phone, head.uses_kit, weight, place, row
         self._heard[head.mark] = word
         self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
         return word
@@ -80,11 +80,11 @@ class Shelf:
     def _share(
         self, slot: int, roll: plan.Roll, entries: list[_Entry], makers: vouchers.MakerKeys
     ) -> bytes | None:
-        signers, phones, weights, places, rows = zip(*entries, strict=True)
+        signers, phones, kinds, weights, places, rows = zip(*entries, strict=True)
         pinned = {(roll.maker, key_id) for key_id in (None, *makers.get(roll.maker, ()))}  # None signs noise.
         if not pinned.issuperset(signers) or phones != roll.phones or not all(rows):
             return None
-        if plan.flaw_of(self.round.terms, slot, phones, weights):
+        if len(set(kinds)) > 1 or plan.flaw_of(self.round.terms, slot, phones, weights):
             return None
         words = self.round.row_words(slot)
         whole = [

@@ -100,10 +100,7 @@ class Policy:
 
     @property
     def most_examples(self) -> int:
-        """This, `factors` and `credit` are the parts of `weight`. A masked phone applies the first two.
-
-        Any `weights` get this bound, since a bucket's step must suit its heaviest phones and its usual ones.
-        """
+        """This, `factors` and `credit` are the parts of `weight`. A masked round's terms have two."""
         return math.ceil(self._max_examples)
 
     def factors(self, maker: str, layer: int) -> list[float]:

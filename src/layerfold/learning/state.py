@@ -12,19 +12,6 @@ from layerfold.protocol.pace import Pace
 LEARNING_FORMAT = 3
 
 
-class Bucketing(Struct, frozen=True, array_like=True):
-    """What a masked round needs to know of one maker on one layer, to size its step."""
-
-    size: tuple[float, float, float] | None = None
-    """A `sizes.Size`."""
-    share: float = 0.0
-    """Its phones in the last round, over the goal."""
-    trainers: list[tuple[int, int]] = []
-    """The device class and the examples of a few of those."""
-    rounds: int = 0
-    """How many have opened a bucket of it."""
-
-
 class LearningState(Struct, frozen=True, kw_only=True):
     format: int = LEARNING_FORMAT
     rounds: int = 0
@@ -46,8 +33,6 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """The `paces` of other optimisers, for when one is taken up again."""
     evenness: dict[int, float] = {}
     """By layer: `grid.evenness` of the last mean that it stepped with."""
-    buckets: dict[str, list[Bucketing]] = {}
-    """By maker and layer, after a masked round."""
 
 
 def initial_state(layout: Layout) -> LearningState:

@@ -59,13 +59,17 @@ static PyObject *log_norm(PyObject *module, PyObject *args) {
     return PyArg_ParseTuple(args, "d", &sum) ? PyLong_FromLong(lf_log_norm(sum)) : NULL;
 }
 
+static PyObject *clipped_norm(PyObject *module, PyObject *args) {
+    double sum;
+    float clip;
+    return PyArg_ParseTuple(args, "df", &sum, &clip) ? PyLong_FromLongLong(lf_clipped_norm(sum, clip)) : NULL;
+}
+
 static PyObject *scale(PyObject *module, PyObject *args) {
     float factor;
-    PARSE("w*y*fy*y*", &c.out, &c.first, &factor, &c.second, &c.third);
-    size_t rows = c.second.len / 4, columns = c.third.len / 4;
-    RUN_IF(holds(&c.second, rows, 4) && holds(&c.third, columns, 4) && holds(&c.out, rows * columns, 4) &&
-               holds(&c.first, rows * columns, 4),
-           lf_scale(c.out.buf, c.first.buf, factor, c.second.buf, rows, c.third.buf, columns));
+    PARSE("w*f", &c.out, &factor);
+    size_t count = c.out.len / 4;
+    RUN_IF(holds(&c.out, count, 4), lf_scale(c.out.buf, factor, count));
     Py_RETURN_NONE;
 }
 
@@ -79,10 +83,11 @@ static PyObject *rotate(PyObject *module, PyObject *args) {
 }
 
 static PyObject *rounded(PyObject *module, PyObject *args) {
-    float factor;
-    PARSE("w*y*f", &c.out, &c.first, &factor);
+    float factor, limit;
+    PARSE("w*y*ff", &c.out, &c.first, &factor, &limit);
     size_t count = c.out.len / 4;
-    RUN_IF(holds(&c.out, count, 4) && holds(&c.first, count, 4), lf_round(c.out.buf, c.first.buf, factor, count));
+    RUN_IF(holds(&c.out, count, 4) && holds(&c.first, count, 4),
+           lf_round(c.out.buf, c.first.buf, factor, limit, count));
     Py_RETURN_NONE;
 }
 
@@ -166,7 +171,7 @@ static PyObject *add_rows(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     METHOD(squares),     METHOD(shrink),      METHOD(log_norm), METHOD(scale),  METHOD(rotate), METHOD(rounded),
     METHOD(draw_public), METHOD(draw_key),    METHOD(mask),     METHOD(unmask), METHOD(fold),   METHOD(pack_key),
-    METHOD(add_rows),    METHOD(interpolate), {NULL, NULL, 0, NULL},
+    METHOD(add_rows),    METHOD(interpolate), METHOD(clipped_norm), {NULL, NULL, 0, NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 

@@ -3,7 +3,6 @@
 import functools
 import math
 import os
-from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
@@ -92,15 +91,6 @@ def mask_part(terms_digest: bytes, index: int, bits: int, seed: bytes, first: in
     return bytes(codes)
 
 
-class Prepared(NamedTuple):
-    plain: Ints
-    """In parts of the modulus."""
-    log_norm: int | None
-    """256 log2 of the delta's norm before its clip. None for zeros."""
-    energy: float
-    """Its squared length after the clip and the scales, in clips."""
-
-
 class Frame:
     """What is public of one layer under one set of terms. Keep it: it takes 4 bytes a value, and 1 ns."""
 
@@ -109,7 +99,9 @@ class Frame:
     ) -> None:
         """A steady one rotates alike under all terms, so that one round can take back another's noise."""
         self.values, self.bits = layer.size, bits
-        self._gains = scales.decode(layer, gains)
+        self.step = MODULUS / 2.0**bits
+        """In parts of the modulus."""
+        self._gains = scales.decode(layer, gains) if gains else []
         self._place = terms_digest, index
         self._signs = _derived(bytes(32) if is_steady else terms_digest, index, "signs").digest(
             padded(layer.size) // 4
@@ -119,16 +111,14 @@ class Frame:
     def _public(self) -> Ints:
         return _public(*self._place, 0, self.values)
 
-    def prepare(self, delta: Floats, clip: float, steps_a_clip: float) -> Prepared:
-        """A `clip` of 0 brings every delta to length 1."""
-        squares = _native.squares(delta)
-        shrink, scaled = _native.shrink(squares, clip), np.zeros(padded(self.values), np.float32)
-        for span, rows, columns in self._gains:
-            _native.scale(scaled[span], delta[span], shrink, rows, columns)
-        energy, plain = _native.squares(scaled), np.empty(len(scaled), np.int32)
+    def prepare(self, delta: Floats, length_steps: float, most_steps: float = math.inf) -> Ints:
+        """The delta at that length, rotated, in parts of the modulus. Zeros stay zeros."""
+        scaled, plain = np.zeros(padded(self.values), np.float32), np.empty(padded(self.values), np.int32)
+        scaled[: self.values] = delta
+        _native.scale(scaled, _native.shrink(_native.squares(delta), 0))
         _native.rotate(scaled, self._signs, False)
-        _native.rounded(plain, scaled, steps_a_clip * (MODULUS / 2**self.bits))
-        return Prepared(plain, _native.log_norm(squares) if squares else None, energy)
+        _native.rounded(plain, scaled, length_steps * self.step, min(most_steps * self.step, 2.0**30))
+        return plain
 
     def mask(self, codes: memoryview, plain: Ints, seed: bytes | None = None) -> Ints:
         """Fills `codes`, and returns the fresh key. Give a `seed` only to check a fixed vector."""
@@ -144,7 +134,7 @@ class Frame:
         public = self._public[: -(-len(plain) // TILE) * TILE]
         codes = memoryview(total)[: len(plain) // 8 * self.bits]
         squares = _native.unmask(plain, codes, public, key, self.bits)
-        return squares / len(plain) * ((1 << self.bits) / MODULUS) ** 2
+        return squares / len(plain) / self.step**2
 
     def restore(self, plain: Floats) -> Floats:
         """Undoes the rotation and the scales, in place."""

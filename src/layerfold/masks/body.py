@@ -1,19 +1,35 @@
-"""The body of a masked upload: the envelope, zeros up to a multiple of 64 bytes, and each layer's codes."""
+"""The body of a masked upload.
 
-from collections.abc import Mapping, Sequence
+It has the envelope, a checksum of each layer's codes, zeros up to a multiple of 64 bytes, and those codes.
+Any bytes pass for codes, so without the checksums one damaged body would spoil its bucket.
+"""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks import committee, envelope, figures, noise, sharing, vouchers
+from layerfold.masks import (
+    _native,
+    arithmetic,
+    committee,
+    envelope,
+    figures,
+    lengths,
+    noise,
+    sharing,
+    vouchers,
+)
 from layerfold.masks.arithmetic import Frame, Ints
 from layerfold.masks.terms import LAYER_FIGURES, Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import Floats
 
-_ALIGNMENT = 64
+_ALIGNMENT, _CHECKSUM_BYTES = 64, 8
 
 
 class Content(NamedTuple):
@@ -27,15 +43,12 @@ class Content(NamedTuple):
 
 
 def of_delta(
-    round: Round,
-    maker: str,
-    sender: envelope.Sender,
-    index: int,
-    frame: Frame,
-    delta: Floats,
-    layers: int = 0,
-) -> Content:
-    """With a budget, the update's `layers` share one length, and what is not finite counts as zeros."""
+    round: Round, maker: str, index: int, frame: Frame, delta: Floats, layers: int = 0
+) -> Content | None:
+    """None for zeros, which would count as a bucket's cover and hide nobody.
+
+    With a budget they are sent, as is what is not finite, and the update's `layers` share one length.
+    """
     terms, delta = round.terms, np.ascontiguousarray(delta, np.float32)
     if maker not in terms.makers:
         raise LayerfoldError(f"the maker {maker} has no part in this round's terms")
@@ -47,15 +60,20 @@ def of_delta(
         delta = np.zeros_like(delta)
     if terms.budget:
         steps = noise.steps_a_layer(round, maker, index, layers or terms.most_layers)
-        return Content([0] * LAYER_FIGURES, frame, frame.prepare(delta, 0, steps).plain)
-    portion = terms.makers[maker][index]
-    weight = round.weight(maker, index, sender.device_class, sender.examples)
-    prepared = frame.prepare(delta, 0 if portion.fills else terms.layers[index].clip, weight / portion.step)
-    return Content(figures.of_layer(prepared), frame, prepared.plain)
+        return Content([0] * LAYER_FIGURES, frame, frame.prepare(delta, steps))
+    if not (squares := _native.squares(delta)):
+        return None
+    length_steps = lengths.usual_steps(terms.bits, terms.most_phones) * math.sqrt(
+        arithmetic.padded(frame.values)
+    )
+    plain = frame.prepare(delta, length_steps, lengths.most_steps(terms.bits, terms.most_phones))
+    return Content(figures.of_layer(squares, terms.layers[index].clip), frame, plain)
 
 
-def of_score(score: Sequence[float] | None) -> Content:
-    return Content(figures.of_score(score))
+def of_report(parts: Mapping[int, Sequence[float]]) -> dict[int, Content]:
+    """Its slot, unless it has no part."""
+    row = [figure for _, score in sorted(parts.items()) for figure in figures.of_score(score)]
+    return {-sum(parts): Content(row)} if parts else {}
 
 
 def encode(round: Round, sender: envelope.Sender, contents: Mapping[int, Content]) -> bytes:
@@ -67,11 +85,17 @@ def encode(round: Round, sender: envelope.Sender, contents: Mapping[int, Content
             codes.append(memoryview(bytearray(round.code_bytes(slot))))
             key = content.frame.mask(codes[-1], content.plain, content.seed)
             rows[slot] = np.concatenate([round.packing.pack(key), rows[slot]])
-    return b"".join([padded(envelope.seal(round, sender, rows)), *codes])
+    return b"".join([start(envelope.seal(round, sender, rows), map(checksum, codes)), *codes])
 
 
-def padded(sealed: bytes) -> bytes:
-    return sealed + bytes(-len(sealed) % _ALIGNMENT)
+def checksum(codes: Bytes) -> bytes:
+    return xxh3_64_intdigest(codes).to_bytes(_CHECKSUM_BYTES, "little")
+
+
+def start(sealed: bytes, checksums: Iterable[bytes]) -> bytes:
+    """All that comes before the codes."""
+    joined = b"".join([sealed, *checksums])
+    return joined + bytes(-len(joined) % _ALIGNMENT)
 
 
 class Upload(NamedTuple):
@@ -80,24 +104,29 @@ class Upload(NamedTuple):
     head: envelope.Head
     envelope: memoryview
     codes: dict[int, memoryview]
+    checksums: memoryview
+    """Format 1 had none."""
 
 
 def most_bytes(round: Round) -> int:
     sizes = sorted(map(round.code_bytes, range(len(round.terms.layers))), reverse=True)
-    return envelope.most_bytes(round) + _ALIGNMENT + sum(sizes[: round.terms.most_layers])
+    layers_bytes = sum(size + _CHECKSUM_BYTES for size in sizes[: round.terms.most_layers])
+    return envelope.most_bytes(round) + _ALIGNMENT + layers_bytes
 
 
 def parse(round: Round, body: Bytes) -> Upload:
     """Enough for a body that was checked before, as in a log."""
     view = memoryview(body)
     head, codes = envelope.Head(round, view), {}
-    at = head.envelope_bytes + -head.envelope_bytes % _ALIGNMENT
+    checked = sum(slot >= 0 for slot in head.slots) if round.terms.format > 1 else 0
+    end = head.envelope_bytes + _CHECKSUM_BYTES * checked
+    at = end + -end % _ALIGNMENT
     for slot in head.slots:
         if slot >= 0:
             codes[slot] = view[at : (at := at + round.code_bytes(slot))]
     if len(view) != at:
         raise Refusal(Reason.BAD_LAYOUT, f"the body has {len(view)} bytes, and its slots take {at}")
-    return Upload(head, view[: head.envelope_bytes], codes)
+    return Upload(head, view[: head.envelope_bytes], codes, view[head.envelope_bytes : end])
 
 
 def check(
@@ -106,4 +135,6 @@ def check(
     """All that a server can tell before a receipt. `maker` and `phone` are the ticket's."""
     upload = parse(round, body)
     upload.head.require_from(maker, phone, upload.envelope, makers, holders)
+    if upload.checksums and upload.checksums != b"".join(map(checksum, upload.codes.values())):
+        raise Refusal(Reason.BAD_FORMAT, "a layer's codes do not have their checksum, so the body is damaged")
     return upload

@@ -1,6 +1,6 @@
 """A phone's signed word of what it sent, with a sealed box of shares for each holder. Little-endian:
 
-    "LFM1", the terms' hash, u8 device class, u32 examples, u16 slots, u16 bytes of the voucher
+    "LFM1", the terms' hash, u8 1 if it trained with a kit, u32 examples, u16 slots, u16 bytes of the voucher
     i32 for each slot, rising
     the voucher
     the BLAKE3 hash of each box                 The *head* ends here. Its hash begins with the *mark*.
@@ -26,7 +26,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from layerfold.masks import committee, sharing, vouchers, witnesses
-from layerfold.masks.terms import COMPARED_WORDS, DEVICE_CLASSES, Round
+from layerfold.masks.terms import DEVICE_CLASSES, PARTS, Round
 from layerfold.protocol import tokens
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
@@ -45,8 +45,8 @@ _HASH_BYTES, _SIGNATURE_BYTES, _SEALING_BYTES = 32, 64, 48
 class Sender(NamedTuple):
     voucher: str
     key: Ed25519PrivateKey
-    device_class: int = 0
     examples: int = 1
+    uses_kit: bool = False
 
 
 def _noise_statement(round: Round, maker: str, public: str) -> bytes:
@@ -87,7 +87,7 @@ def _seeded(round: Round, context: bytes) -> list[int]:
 
 def seal(round: Round, sender: Sender, rows: Mapping[int, sharing.Words]) -> bytes:
     slots, voucher = sorted(rows), sender.voucher.encode()
-    start = _START.pack(MAGIC, round.digest, sender.device_class, sender.examples, len(slots), len(voucher))
+    start = _START.pack(MAGIC, round.digest, sender.uses_kit, sender.examples, len(slots), len(voucher))
     start += struct.pack(f"<{len(slots)}i", *slots) + voucher
     context = blake3(start).digest()
     seeds = {position: os.urandom(sharing.SEED_BYTES) for position in _seeded(round, context)}
@@ -103,7 +103,7 @@ def seal(round: Round, sender: Sender, rows: Mapping[int, sharing.Words]) -> byt
 
 
 def most_bytes(round: Round) -> int:
-    slots = round.terms.most_layers - COMPARED_WORDS
+    slots = round.terms.most_layers + len(PARTS)
     box = _HASH_BYTES + _SEALING_BYTES + sharing.WORD_BYTES * slots * round.row_words(0)
     return _START.size + 4 * slots + vouchers.MOST_BYTES + _SIGNATURE_BYTES + round.thresholds.holders * box
 
@@ -115,8 +115,11 @@ class Head:
         self._round = round
         if len(data) < _START.size or data[:4] != MAGIC:
             raise Refusal(Reason.BAD_FORMAT, "this round is masked, and the body begins with no envelope")
-        _, terms, device_class, examples, count, voucher_bytes = _START.unpack_from(data)
-        self.device_class: int = device_class
+        _, terms, kind, examples, count, voucher_bytes = _START.unpack_from(data)
+        self.device_class: int = kind if round.terms.format == 1 else 0
+        """Format 1 had it in the kit's place."""
+        self.uses_kit = round.terms.is_even and bool(kind)
+        """A kit steers only such phones, so they are no cover for the others. Noise covers all."""
         self.examples: int = examples
         if terms != round.digest:
             raise Refusal(Reason.STALE, "the envelope was made for other terms than this round's")
@@ -126,11 +129,9 @@ class Head:
         if (
             len(data) < self.signed_bytes
             or voucher_bytes > vouchers.MOST_BYTES
-            or device_class >= DEVICE_CLASSES
+            or kind >= (DEVICE_CLASSES if round.terms.format == 1 else 2)
         ):
-            raise Refusal(
-                Reason.BAD_FORMAT, "the envelope is cut short, or its voucher or class is too large"
-            )
+            raise Refusal(Reason.BAD_FORMAT, "the envelope is cut short, or its voucher or kind is too large")
         if not 1 <= examples <= (1 if round.terms.budget else MAX_EXAMPLES):
             raise Refusal(Reason.BAD_EXAMPLES, f"this round takes no envelope with {examples} examples")
         self.slots: tuple[int, ...] = struct.unpack_from(f"<{count}i", data, _START.size)
@@ -140,6 +141,10 @@ class Head:
         self._voucher = self._head[voucher_at : self._hashes_at]
         self.is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
         self._check_slots()
+        self.report = sum(part for slot in self.slots if slot < 0 for part in round.parts(slot))
+        """Its bits."""
+        if [slot for slot in self.slots if slot < 0] != round.report_slots(self.report):
+            raise Refusal(Reason.BAD_LAYOUT, "the envelope has more than one report")
         self._context = blake3(self._head[: self._hashes_at]).digest()
         self.digest = blake3(self._head).digest()
         self.mark = self.digest[:MARK_BYTES]

@@ -3,25 +3,26 @@
 A phone can put any number there. A sum that no honest phones could give is read as None.
 """
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from layerfold.masks.arithmetic import Prepared
+from layerfold.masks import _native
 from layerfold.protocol.scores import MAX_LOSS
 
-_ENERGY_UNIT, _MOST_ENERGY = 2**30, 2**10
+_CLIP_UNIT = 2**40
 _LOG_UNIT, _MOST_OCTAVES = 256, 80
 _SCORE_UNIT = 2**14
 _MOST_SCORES = (MAX_LOSS, 1.0, 1.0)
 
 
 class Norms(NamedTuple):
-    phones: int
-    """Those whose delta was not all zeros."""
+    """Of a bucket's deltas."""
+
     norm: float
-    """The geometric mean of their norms, before the clip."""
-    energy: float
-    """The mean squared length of what all of the bucket sent, in clips."""
+    """The geometric mean, before the clip."""
+    clipped: float
+    """The mean after the clip, in clips."""
 
 
 class Scores(NamedTuple):
@@ -32,24 +33,36 @@ class Scores(NamedTuple):
     squares: tuple[float, ...]
 
 
-def of_layer(prepared: Prepared) -> list[int]:
-    energy = round(min(prepared.energy, _MOST_ENERGY) * _ENERGY_UNIT)
-    return [prepared.log_norm is not None, prepared.log_norm or 0, energy]
+def of_layer(squares: float, clip: float) -> list[int]:
+    """Of a delta whose squares add up to that, which is more than 0."""
+    return [1, _native.log_norm(squares), _native.clipped_norm(squares, clip)]
 
 
-def of_score(score: Sequence[float] | None) -> list[int]:
+def of_score(score: Sequence[float]) -> list[int]:
     """A bounded loss, top-1 and top-3, or the differences of two such. Whole words have a loss of 0."""
-    values = [round(value * _SCORE_UNIT) for value in score or (0, 0, 0)]
-    return [score is not None, *values, *(value * value for value in values)]
+    values = [round(value * _SCORE_UNIT) for value in score]
+    return [1, *values, *(value * value for value in values)]
 
 
 def norms(sums: Sequence[int], phones: int) -> Norms | None:
-    count, logs, energy = sums
-    if not (0 <= count <= phones and abs(logs) <= count * _MOST_OCTAVES * _LOG_UNIT):
+    count, logs, clipped = sums
+    if (
+        count != phones
+        or abs(logs) > count * _MOST_OCTAVES * _LOG_UNIT
+        or not 0 <= clipped <= count * _CLIP_UNIT
+    ):
         return None
-    if not 0 <= energy <= count * _MOST_ENERGY * _ENERGY_UNIT:
-        return None
-    return Norms(count, 2 ** (logs / count / _LOG_UNIT) if count else 0.0, energy / phones / _ENERGY_UNIT)
+    return Norms(2 ** (logs / count / _LOG_UNIT), clipped / count / _CLIP_UNIT)
+
+
+def together(buckets: Sequence[Scores]) -> Scores:
+    sums, squares = (
+        zip(*(one.sums for one in buckets), strict=True),
+        zip(*(one.squares for one in buckets), strict=True),
+    )
+    return Scores(
+        sum(one.phones for one in buckets), tuple(map(math.fsum, sums)), tuple(map(math.fsum, squares))
+    )
 
 
 def scores(sums: Sequence[int], phones: int) -> Scores | None:

@@ -31,6 +31,8 @@ _FLOAT32_ROOM = 1 - 2.0**-16
 _LEAST_FACTOR = 2.0**-19
 """Every value then rounds to 0."""
 _CHANCE_DEVIATIONS = 10
+_LOSSES = 6.0, 6.0
+"""The centre and the reach."""
 _EVEN = (WHOLE_FACTOR,) * DEVICE_CLASSES
 
 
@@ -66,19 +68,16 @@ def grain(plan: Schedule, values: int, bits: int, phones: float) -> int:
 
 
 def bits(plan: Schedule, layers: int, most_phones: float, usual_phones: float) -> int:
-    """The fewest at which the cut's error is no more than the part of the noise that is never taken back.
-
-    Each aggregator works this out for itself, so it uses only operations that every processor rounds alike.
-    """
+    """The fewest at which the cut's error is no more than the part of the noise that is never taken back."""
     kept, variance = 1 - plan.decay / DECAY_ONE, _variance(plan, plan.values // layers, most_phones)
     least = 2 * arithmetic.ROOM * math.sqrt(variance * usual_phones / 12) / kept
     return min(math.floor(least).bit_length(), arithmetic.MOST_BITS)
 
 
 def under(terms: Terms, budget: BudgetTerms, phones: float) -> Terms:
-    """Without the clips, weights, scales and norms that rounds with no budget learn from phones."""
+    """Without the clips, weights and norms that rounds with no budget learn from phones."""
     portions = tuple(
-        Portion(_EVEN, MOST_PHONES, 1, 0, 0, grain=grain(budget.schedule, layer.values, terms.bits, phones))
+        Portion(_EVEN, grain=grain(budget.schedule, layer.values, terms.bits, phones))
         for layer in terms.layers
     )
     return replace(
@@ -92,8 +91,9 @@ def under(terms: Terms, budget: BudgetTerms, phones: float) -> Terms:
 
 
 def score_range(round: Round, maker: str) -> noised_scores.Range:
+    """It follows no maker's loss, since any phone can read the terms."""
     assert round.terms.budget
-    return noised_scores.around(*round.terms.budget.losses[maker])
+    return noised_scores.around(*round.terms.budget.losses.get(maker, _LOSSES))
 
 
 def steps_a_layer(round: Round, maker: str, index: int, layers: int) -> float:

@@ -7,22 +7,17 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from layerfold.errors import Unavailable
-from layerfold.masks import _native, arithmetic, figures, noise, sharing
+from layerfold.masks import arithmetic, figures, lengths, noise, sharing
 from layerfold.masks.arithmetic import ROOM, Frame, Ints
 from layerfold.masks.plan import Bucket, Flaw
-from layerfold.masks.terms import Portion, Round
+from layerfold.masks.terms import COMPARED, SCORE_FIGURES, Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.weights import Floats
 
-SPOILED = 2.4
-"""Over the planned deviation. Garbage has 2.9, and so has all that is opened with a wrong key."""
-CLIPPED = 1.5
-"""Over the length that is expected of the bucket's own phones."""
-FAINT = 0.1
-"""Of the cut's variance. Muon would make a whole step of a sum that is only that."""
+_SPOILED = 1.25
+"""Over the deviation that a budget's grain allows for. Garbage has 2.9, as has all that a wrong key opens."""
 
-Fate = Literal["opened", "clipped", "too_long", "too_faint", "no_key", "lost"] | Flaw
-APPLIED: tuple[Fate, ...] = ("opened", "clipped")
+Fate = Literal["opened", "too_long", "no_key", "lost"] | Flaw
 _SHUT: tuple[Fate, ...] = ("no_key", "too_long")
 
 
@@ -49,26 +44,23 @@ class Shut(Unavailable):
 class Judged(NamedTuple):
     bucket: Bucket
     fate: Fate
-    energy: float = 0.0
-    """The squared length of its sum without the cut's error, in weights times clips."""
     norms: figures.Norms | None = None
     dissenters: frozenset[int] = frozenset()
     """Positions whose shares were wrong: the holder's fault, or that of a phone in the bucket."""
+    is_borne_out: bool = True
+    """The figures size the sum, so they must not depend on who answered."""
 
 
 class Opened(NamedTuple):
     """One maker's part of one layer."""
 
     total: Floats | None
-    """The sum of weight times clipped delta, over the buckets that are applied. None if there are none."""
+    """Over the opened buckets: each delta, at its bucket's mean clipped norm and mean weight."""
     weight: int
     phones: int
     buckets: list[Judged]
-
-
-def expected_energy(portion: Portion, aligned: float, apart: float) -> float:
-    """`aligned` is the square of the sum of some phones' weights, and `apart` the sum of their squares."""
-    return portion.length**2 * (apart + portion.coherence * (aligned - apart))
+    rounding: float = 0.0
+    """The variance that it adds to each value of the total."""
 
 
 def _ranked(shares: Mapping[int, bytes], needed: int) -> Iterator[sharing.Candidate]:
@@ -101,12 +93,14 @@ def open_figures(round: Round, bucket: Bucket, shares: Shares) -> list[int] | No
     return None
 
 
-def open_scores(
-    round: Round, bucket: Bucket, shares: Shares, is_difference: bool = False
-) -> figures.Scores | None:
-    sums = open_figures(round, bucket, shares)
-    found = figures.scores(sums, bucket.size) if sums else None
-    return found if found and (is_difference or min(found.sums) >= 0) else None
+def open_scores(round: Round, slot: int, bucket: Bucket, shares: Shares) -> dict[int, figures.Scores]:
+    """By part, for those that honest phones could have given."""
+    sums, parts = open_figures(round, bucket, shares), {}
+    for at, part in enumerate(round.parts(slot)):
+        found = sums and figures.scores(sums[at * SCORE_FIGURES :][:SCORE_FIGURES], bucket.size)
+        if found and (part >= COMPARED or min(found.sums) >= 0):
+            parts[part] = found
+    return parts
 
 
 class Opener:
@@ -115,33 +109,26 @@ class Opener:
     def __init__(self, round: Round, index: int, frame: Frame, shares: Shares) -> None:
         self._round, self._index, self._frame, self._shares = round, index, frame, shares
         self._plain = np.empty(arithmetic.padded(frame.values), np.float32)
-        self._spoiled = (SPOILED * 2 ** (frame.bits - 1) / ROOM) ** 2
 
     def open(self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]) -> Opened:
         """`buckets` are one maker's. `total_of` folds a bucket's cells, or gives None if one is lost.
 
         Raises `Shut` rather than drop a bucket that more answers might open.
         """
-        terms, judged = self._round.terms, []
-        portion, clip = terms.makers[buckets[0].maker][self._index], terms.layers[self._index].clip
-        total, weight, phones = np.zeros_like(self._plain), 0, 0
+        total, weight, phones, rounding, judged = np.zeros_like(self._plain), 0, 0, 0.0, []
         for bucket in buckets:
-            judged.append(one := self._judge(bucket, total_of, portion))
-            if one.fate in APPLIED:
-                size = min(1.0, one.norms.norm / clip) if portion.fills and one.norms else 1.0
-                if (factor := size * self._kept(bucket, portion, one.energy)) != 1:
-                    self._plain *= np.float32(factor)
+            judged.append(one := self._judge(bucket, total_of))
+            if one.fate == "opened":
+                assert one.norms
+                worth = self._step_worth(bucket, one.norms)
+                self._plain *= np.float32(worth / self._frame.step)
                 total += self._plain
-                weight, phones = weight + sum(bucket.weights), phones + len(bucket.weights)
-        _require_settled(self._shares, (one.bucket for one in judged if self._is_in_doubt(one, portion)))
-        if not phones:
-            return Opened(None, 0, 0, judged)
-        total = self._frame.restore(total)
-        unit = portion.step * 2**terms.bits / arithmetic.MODULUS
-        # No honest total is longer than this, whatever its maker has led the steps to expect.
-        most = weight / math.sqrt(_native.squares(total) or 1.0)
-        total *= np.float32(clip * min(unit, most))
-        return Opened(total, weight, phones, judged)
+                weight, phones = weight + sum(bucket.weights), phones + bucket.size
+                rounding += worth**2 * arithmetic.cut_variance(bucket.size, self._frame.bits)
+        _require_settled(
+            self._shares, (one.bucket for one in judged if one.fate in _SHUT or not one.is_borne_out)
+        )
+        return Opened(self._frame.restore(total) if phones else None, weight, phones, judged, rounding)
 
     def open_noised(
         self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]
@@ -150,24 +137,40 @@ class Opener:
         total, judged = np.zeros_like(self._plain), []
         for bucket in buckets:
             portion = self._round.terms.makers[bucket.maker][self._index]
-            judged.append(one := self._judge(bucket, total_of, portion))
-            if one.fate in APPLIED:
+            judged.append(one := self._judge(bucket, total_of))
+            if one.fate == "opened":
                 self._plain *= np.float32(portion.grain / noise.DEVIATION)
                 total += self._plain
         _require_settled(self._shares, (one.bucket for one in judged if one.fate in _SHUT))
         return self._frame.restore(total), judged
 
-    def _is_in_doubt(self, one: Judged, portion: Portion) -> bool:
-        """Where phones fill, the figures size the total, so they must not depend on who answered either."""
-        return one.fate in _SHUT or (portion.fills and one.fate in APPLIED and one.norms is None)
+    def _step_worth(self, bucket: Bucket, norms: figures.Norms) -> float:
+        """What a step of its sum adds to the total."""
+        terms = self._round.terms
+        length_steps = lengths.usual_steps(terms.bits, terms.most_phones) * math.sqrt(len(self._plain))
+        return (
+            sum(bucket.weights) / bucket.size * norms.clipped * terms.layers[self._index].clip / length_steps
+        )
 
-    def _kept(self, bucket: Bucket, portion: Portion, energy: float) -> float:
-        weights = bucket.weights
-        expected = expected_energy(portion, sum(weights) ** 2, sum(each * each for each in weights))
-        return min(1.0, CLIPPED * math.sqrt(expected / energy))
+    def _norms(self, sums: list[int], phones: int) -> figures.Norms | None:
+        return figures.norms(sums, phones)
 
-    def _judge(self, bucket: Bucket, total_of: Callable[[Bucket], Bytes | None], portion: Portion) -> Judged:
-        """Leaves the bucket's sum in `_plain` if it is applied."""
+    def _is_honest(self, bucket: Bucket, plain: Floats, variance: float) -> bool:
+        """Whether honest phones could give these values, which may be only the first."""
+        terms, is_whole = self._round.terms, len(plain) == len(self._plain)
+        if terms.budget:
+            most = noise.most_variance(self._round, bucket.maker, self._index, len(bucket.weights))
+            return variance <= min(
+                (_SPOILED * 2.0 ** (terms.bits - 1) / ROOM) ** 2, most if is_whole else math.inf
+            )
+        peak_steps = float(max(plain.max(), -plain.min())) / self._frame.step
+        end_to_end = bucket.size * lengths.usual_steps(terms.bits, terms.most_phones)
+        end_to_end += 2 * math.sqrt(arithmetic.cut_variance(bucket.size, terms.bits))
+        is_short = not is_whole or variance <= end_to_end**2
+        return is_short and peak_steps <= lengths.peak_steps(terms.bits, terms.most_phones, bucket.size)
+
+    def _judge(self, bucket: Bucket, total_of: Callable[[Bucket], Bytes | None]) -> Judged:
+        """Leaves the bucket's sum in `_plain` if it is opened."""
         if bucket.flaw or (codes := total_of(bucket)) is None:
             return Judged(bucket, bucket.flaw or "lost")
         round, phones, shares = self._round, bucket.size, self._shares.of(bucket)
@@ -175,27 +178,19 @@ class Opener:
         for candidate in _ranked(shares, round.thresholds.shares):
             if (key := round.packing.unpack(candidate.row, phones)) is None or key.tobytes() in tried:
                 continue
-            tried.add(key.tobytes())
-            norms = None
-            if not round.terms.budget and _is_borne_out(candidate, shares, round.thresholds.shares):
-                norms = figures.norms(sharing.signed(candidate.row[round.packing.words :]).tolist(), phones)
-            if (variance := self._unmask(codes, key)) is None:
-                shut = Judged(bucket, "too_long", norms=norms) if shut.fate == "no_key" else shut
+            shut, dissenters = Judged(bucket, "too_long"), frozenset(shares) - candidate.backers
+            sums = sharing.signed(candidate.row[round.packing.words :]).tolist()
+            if not ((norms := self._norms(sums, phones)) or round.terms.budget):
                 continue
-            if round.terms.budget:  # Never clipped, since the next round takes back the whole noise.
-                most = noise.most_variance(round, bucket.maker, self._index, len(bucket.weights))
-                return Judged(bucket, "opened" if variance <= most else "too_long")
-            cut = arithmetic.cut_variance(phones, self._frame.bits)
-            energy = max(0.0, variance - cut) * len(self._plain) * portion.step**2
-            fate: Fate = "too_faint"
-            if variance > (1 + FAINT) * cut:
-                fate = "clipped" if self._kept(bucket, portion, energy) < 1 else "opened"
-            return Judged(bucket, fate, energy, norms, frozenset(shares) - candidate.backers)
+            tried.add(key.tobytes())
+            if self._unmask(bucket, codes, key):
+                is_borne_out = _is_borne_out(candidate, shares, round.thresholds.shares)
+                return Judged(bucket, "opened", norms, dissenters, is_borne_out)
         return shut
 
-    def _unmask(self, codes: Bytes, key: Ints) -> float | None:
+    def _unmask(self, bucket: Bucket, codes: Bytes, key: Ints) -> bool:
         """A wrong key shows in the first tile, so trying one costs little."""
-        for plain in self._plain[: arithmetic.TILE], self._plain:
-            if (variance := self._frame.unmask(plain, codes, key)) > self._spoiled:
-                return None
-        return variance
+        return all(
+            self._is_honest(bucket, plain, self._frame.unmask(plain, codes, key))
+            for plain in (self._plain[: arithmetic.TILE], self._plain)
+        )

@@ -17,8 +17,8 @@ from layerfold.errors import LayerfoldError
 from layerfold.masks.envelope import MARK_BYTES, NOISE
 from layerfold.masks.terms import Round, Terms
 
-EVEN_PHONES = 3
-"""A bucket must weigh so many times its heaviest phone."""
+_EVEN_PHONES = 3
+"""Under terms of format 1, a bucket must weigh so many times its heaviest phone."""
 Flaw = Literal["too_small", "too_large", "lopsided", "no_noise", "no_key"]
 SET_ASIDE = -1
 """The side of the cells whose key the holders have dropped."""
@@ -28,13 +28,14 @@ class Member(NamedTuple):
     phone: str
     mark: bytes
     weight: int
+    uses_kit: bool = False
 
 
 _PHONE, _MARK, _WEIGHT = map(operator.itemgetter, range(3))
 
 
 class Cell(NamedTuple):
-    """One sum of one maker's phones on one slot. `name` is any that tells it from the others."""
+    """One sum of one maker's phones on one slot, all with a kit or all without. `name` tells it apart."""
 
     slot: int
     maker: str
@@ -42,6 +43,11 @@ class Cell(NamedTuple):
     members: Sequence[Member]
     side: int = 0
     """Cells of two sides never share a bucket. A maker's noise is on side 0."""
+
+    @property
+    def crowd(self) -> tuple[int, str, bool]:
+        """Holders add only phones that have this in common."""
+        return self.slot, self.maker, any(one.uses_kit for one in self.members[:1])
 
 
 class Roll(Struct, frozen=True, array_like=True):
@@ -92,14 +98,14 @@ def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[in
         return "too_small"
     if slot >= 0 and len(phones) > terms.most_phones:
         return "too_large"
-    if EVEN_PHONES * max(weights) > sum(weights):
+    if terms.format == 1 and _EVEN_PHONES * max(weights) > sum(weights):
         return "lopsided"
     return "no_noise" if terms.budget and len(weights) == len(phones) else None
 
 
 def cell_phones(terms: Terms, maker: str, layer: int) -> int:
-    """An aggregator begins a new cell when one has this many."""
-    return terms.makers[maker][layer].phones
+    """An aggregator begins a new cell when one has this many. A full one can still take in one too small."""
+    return terms.makers[maker][layer].phones or max(1, terms.most_phones - terms.least_phones)
 
 
 def digest_of_rolls(slot: int, rolls: Sequence[Roll]) -> bytes:
@@ -117,12 +123,12 @@ class Plan:
 
     def __init__(self, round: Round, cells: Iterable[Cell], noises: Mapping[str, bytes] = {}) -> None:
         """`noises` has the mark of each maker's, under a budget."""
-        groups: dict[tuple[int, str, int], list[Cell]] = defaultdict(list)
-        groups.update({key: [] for key in itertools.product(round.noised_slots, noises, [0])})
+        groups: dict[tuple[int, str, bool, int], list[Cell]] = defaultdict(list)
+        groups.update({key: [] for key in itertools.product(round.noised_slots, noises, [False], [0])})
         for cell in cells:
-            groups[cell.slot, cell.maker, cell.side].append(cell)
+            groups[*cell.crowd, cell.side].append(cell)
         self.buckets: dict[int, list[Bucket]] = {}
-        for (slot, maker, side), own in sorted(groups.items()):
+        for (slot, maker, _, side), own in sorted(groups.items()):
             made = _buckets(round.terms, slot, maker, own, None if side else noises.get(maker))
             made = [one._replace(flaw="no_key") for one in made] if side == SET_ASIDE else made
             self.buckets.setdefault(slot, []).extend(made)
@@ -152,12 +158,12 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: byte
         whole = joined(members_of, holder := Member(NOISE, noise, 0))
         # Without its phones the noise is still opened, as it takes back the last round's.
         return [joined(members_of)._replace(flaw=whole.flaw), joined((), holder)] if whole.flaw else [whole]
-    # Scores have no step to suit.
+    # Scores cannot wrap.
     room = len(phones) if slot < 0 or terms.budget else cell_phones(terms, maker, slot)
     made = (joined(cell.name for cell in each) for each in _packed(cells, room))
     buckets = {bucket.cells: bucket for bucket in made}
     for flawed in sorted((each for each in buckets.values() if each.flaw), key=_by_size):
-        # Into the smallest that it leaves no worse. A step has room for some phones more than its plan.
+        # Into the smallest that it leaves no worse.
         most = min(terms.most_phones, room + 2 * terms.least_phones) - flawed.size
         others = (each for each in buckets.values() if each is not flawed and each.size <= most)
         for other in sorted(others, key=_by_size) if flawed.cells in buckets else ():

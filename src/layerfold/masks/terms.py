@@ -1,7 +1,7 @@
 """What a masked round tells every phone alike. Phones sign its hash, and holders add only those that agree.
 
-So it has all that the operator could vary to silence a bucket's other phones: the model, the recipe, clips,
-weights and steps. It is JSON, and its hash is of the bytes as they are served.
+So it has all that the operator could vary to set one phone apart from its bucket's others: the model, the
+kit, the recipe and the comparison. It is JSON, and its hash is of the bytes as they are served.
 """
 
 import statistics
@@ -12,26 +12,28 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks import arithmetic, sharing
+from layerfold.masks import arithmetic, lengths, sharing
 from layerfold.masks.committee import Name, Offer, Pins, Thresholds
 from layerfold.privacy import noised_scores
 from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.learning_settings import MAX_CLIP, MAX_WEIGHT, MIN_CLIP
-from layerfold.protocol.masking import LEAST_PHONES, MOST_HOLDERS, Hex32
+from layerfold.protocol.masking import LEAST_PHONES, LEAST_RATE, MOST_HOLDERS, TERMS_FORMAT, Hex32
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import MAX_EPSILON
 from layerfold.protocol.recipe import Recipe
 
-FORMAT = 1
 MOST_BYTES = 4 << 20
 MOST_PHONES = 250_000
 OLDEST_OFFER_S = 7 * 86_400
-SCORES, WORDS, COMPARED, COMPARED_WORDS = -1, -2, -3, -4
-"""A *slot* is a layer's index, or one of these. They have buckets of their own, with figures and no key.
+TOKENS, WORDS, COMPARED, COMPARED_WORDS = PARTS = 1, 2, 4, 8
+"""What a phone's report may have, as bits."""
+SCORES = -TOKENS
+"""A *slot* is a layer's index, or the bits of a report, negated. Those have figures and no key.
 
-A phone leaves out one that it has nothing for, so no sum is of only a few scores. With a budget there is only
-the first, which every phone sends: a row of `privacy/noised_scores.py`.
+A phone sends at most one report, and each kind has buckets of its own. So no sum is of only a few scores, and
+no two differ by a few. With a budget there is only this one, which every phone sends: a row of
+`privacy/noised_scores.py`.
 """
 LAYER_FIGURES, SCORE_FIGURES = 3, 7
 WHOLE_FACTOR = 256
@@ -49,27 +51,20 @@ class LayerTerms(Struct, frozen=True, omit_defaults=True):
     values: Annotated[int, Meta(ge=1, le=2**34)]
     clip: Annotated[float, Meta(ge=MIN_CLIP, le=MAX_CLIP)]
     scales: Hex32 | None = None
-    """The BLAKE3 hash of the file of its gains."""
+    """Only in format 1: the BLAKE3 hash of the file of its gains."""
 
 
 class Portion(Struct, frozen=True, omit_defaults=True):
-    """One maker's part of one layer. Lengths are in clips."""
+    """One maker's part of one layer."""
 
     factors: Annotated[tuple[_Factor, ...], Meta(min_length=DEVICE_CLASSES, max_length=DEVICE_CLASSES)]
-    """Of the weight, by device class."""
-    phones: Annotated[int, Meta(ge=1)]
-    """The step suits a bucket of this many."""
-    step: Annotated[float, Meta(ge=2.0**-12, le=2.0**26)]
-    """What one code is worth, in weights times clips."""
-    length: Annotated[float, Meta(ge=0, le=2.0**24)]
-    coherence: Annotated[float, Meta(ge=0, le=1)]
-    """What is expected of one phone's scaled delta, and of the cosine between two."""
-    fills: bool = False
-    """No norm is known yet, so each phone brings its delta to length 1, and the figures give the size."""
+    """Of the weight, by device class. Servers apply a bucket's mean weight, and phones none."""
+    phones: Annotated[int, Meta(ge=0)] = 0
+    """Only in format 1: how many a cell has room for."""
     usual_norm: Annotated[float, Meta(ge=0)] = 0.0
     """For gradient importance, in place of the invitation's."""
     grain: Annotated[int, Meta(ge=1, le=2**40)] = 1
-    """With a budget, in place of the step: one part of the modulus is so many of the noise's units."""
+    """With a budget: one part of the modulus is so many of the noise's units."""
 
 
 class Schedule(Struct, frozen=True):
@@ -88,18 +83,18 @@ class Schedule(Struct, frozen=True):
     """0 if the round takes no scores."""
 
 
-class BudgetTerms(Struct, frozen=True):
+class BudgetTerms(Struct, frozen=True, omit_defaults=True):
     epsilon: Annotated[float, Meta(gt=0, le=MAX_EPSILON)]
     delta: Annotated[float, Meta(gt=0, lt=1)]
     schedule: Schedule
     place: Annotated[int, Meta(ge=0)]
     """Of the round in its period."""
-    losses: dict[Name, tuple[Annotated[float, Meta(ge=-1e6, le=1e6)], Annotated[float, Meta(ge=1, le=100)]]]
-    """The centre and the reach of the range to which each maker's phones cut their loss."""
+    losses: dict[Name, tuple[float, float]] = {}
+    """Only in format 1: the centre and the reach of the range to which each maker's phones cut their loss."""
 
 
 class Terms(Struct, frozen=True, kw_only=True):
-    format: int = FORMAT
+    format: int = TERMS_FORMAT
     cluster: Name
     model: Annotated[str, Meta(max_length=64)]
     scope: Annotated[str, Meta(max_length=64)] = ""
@@ -110,19 +105,27 @@ class Terms(Struct, frozen=True, kw_only=True):
     base: str
     """The name of the manifest to train from."""
     recipe: Recipe
+    kit: str = ""
+    """The name of the only one that a phone may train with."""
     compared: tuple[str, ...] = ()
-    """The two manifests whose scores the slots of a comparison subtract."""
+    """The two manifests whose scores a comparison subtracts."""
+    compared_precision: str = ""
     budget: BudgetTerms | None = None
     """With one, a bucket is opened only together with its maker's noise."""
     holders: Annotated[tuple[Offer, ...], Meta(min_length=1, max_length=MOST_HOLDERS)]
     bits: Annotated[int, Meta(ge=arithmetic.LEAST_BITS, le=arithmetic.MOST_BITS)]
     least_phones: Annotated[int, Meta(ge=3)]
     most_phones: Annotated[int, Meta(le=MOST_PHONES)]
-    """In a layer's bucket. It sets how tightly keys are packed."""
+    """In a layer's bucket. It sets the length of a delta, and how tightly keys are packed."""
     most_layers: Annotated[int, Meta(ge=1, le=1000)]
     most_examples: Annotated[int, Meta(ge=1, le=MAX_WEIGHT)]
     layers: Annotated[tuple[LayerTerms, ...], Meta(min_length=1, max_length=65_536)]
     makers: dict[Name, tuple[Portion, ...]]
+
+    @property
+    def is_even(self) -> bool:
+        """Phones send the length of `lengths.py`. A budget has its own."""
+        return self.format > 1 and not self.budget
 
     def __post_init__(self) -> None:
         if len({offer.holder for offer in self.holders}) < len(self.holders):
@@ -135,8 +138,8 @@ class Terms(Struct, frozen=True, kw_only=True):
             noised = (arithmetic.padded(one.values) for one in self.layers[budget.schedule.first_layer :])
             if sum(noised) != budget.schedule.values or budget.place >= budget.schedule.rounds:
                 raise ValueError("the budget's schedule is not for these layers or this round")
-            if any(one.scales for one in self.layers) or budget.losses.keys() != self.makers.keys():
-                raise ValueError("a budget allows no scales, and needs a range of losses for each maker")
+        if self.format > 1 and (any(one.scales for one in self.layers) or (budget and budget.losses)):
+            raise ValueError("only format 1 has scales, or ranges of losses")
 
 
 def weight(factors: tuple[int, ...], most_examples: int, device_class: int, examples: int) -> int:
@@ -152,7 +155,7 @@ class Round:
         if len(data) > MOST_BYTES:
             raise LayerfoldError(f"the terms have over {MOST_BYTES} bytes")
         try:
-            self.terms = terms = formats.decode(data, Terms, FORMAT, "the terms' file")
+            self.terms = terms = formats.decode(data, Terms, TERMS_FORMAT, "the terms' file")
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise LayerfoldError(f"the terms cannot be read: {error}") from None
         self.data, self.digest = bytes(data), blake3(data).digest()
@@ -176,12 +179,23 @@ class Round:
     def has_slot(self, slot: int) -> bool:
         if self.terms.budget:
             return slot in self.noised_layers or slot == self.noised_slots[0]
-        return (COMPARED_WORDS if self.terms.compared else WORDS) <= slot < len(self.terms.layers)
+        most = sum(PARTS) if self.terms.compared else TOKENS | WORDS
+        return self.report_slots(most)[0] <= slot < len(self.terms.layers)
+
+    def report_slots(self, report: int) -> list[int]:
+        """Those of a report with these bits, rising. Format 1 had one for each part."""
+        if self.terms.format == 1:
+            return [-part.bit_length() for part in reversed(PARTS) if report & part]
+        return [-report] if report else []
+
+    def parts(self, slot: int) -> list[int]:
+        """Those in the row of a report's slot, in order."""
+        return [PARTS[~slot]] if self.terms.format == 1 else [part for part in PARTS if -slot & part]
 
     def row_words(self, slot: int) -> int:
         if slot < 0 and self.terms.budget:
             return noised_scores.PART_WORDS * (1 + bool(self.terms.compared))
-        return SCORE_FIGURES if slot < 0 else self.packing.words + LAYER_FIGURES
+        return SCORE_FIGURES * len(self.parts(slot)) if slot < 0 else self.packing.words + LAYER_FIGURES
 
     def code_bytes(self, slot: int) -> int:
         return 0 if slot < 0 else arithmetic.code_bytes(self.terms.layers[slot].values, self.terms.bits)
@@ -193,7 +207,7 @@ class Round:
             self.terms.makers[maker][slot].factors, self.terms.most_examples, device_class, examples
         )
 
-    def frame(self, layout: Layout, index: int, gains: Bytes) -> arithmetic.Frame:
+    def frame(self, layout: Layout, index: int, gains: Bytes = b"") -> arithmetic.Frame:
         """`gains` is the layer's file of scales, or empty if the terms name none."""
         own = self.terms.layers[index]
         if own.values != layout.layers[index].size or own.scales != hash_of_scales(gains):
@@ -215,6 +229,12 @@ class Round:
         With fewer seats, fewer holders need to collude, and the operator chooses which ones sit.
         """
         terms, least_holders = self.terms, least_holders or len(pins)
+        if terms.format != TERMS_FORMAT:
+            raise NotMasked(f"the terms have format {terms.format}, under which the operator can hush phones")
+        if terms.is_even and lengths.usual_steps(terms.bits, terms.most_phones) < lengths.LEAST_STEPS:
+            raise NotMasked(f"{terms.bits} bits are too few for buckets of {terms.most_phones}")
+        if terms.recipe.rate < LEAST_RATE:
+            raise NotMasked(f"the recipe's rate is under {LEAST_RATE}, so deltas could round to zeros")
         if unknown := [offer.holder for offer in terms.holders if not offer.is_sound(pins)]:
             raise NotMasked(f"no key that this app pins signed a usable offer of the holder {unknown[0]}")
         if len(terms.holders) < least_holders:

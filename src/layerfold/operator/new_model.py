@@ -75,7 +75,7 @@ async def load(
 def _unlike_the_first(own: records.Config, first: records.Config) -> Iterator[str]:
     """An operator may think that it chose these for the whole cluster."""
     if first.settings.masking and not own.settings.masking:
-        yield "Unlike the first model, it has no masks: see `layerfold settings --set masks.bits=8`."
+        yield "Unlike the first model, it has no masks: see `layerfold settings --set masks.bits=12`."
     if first.retention.versions and not own.retention.versions:
         yield "Unlike the first model, it keeps every version: see `layerfold retention --versions N`."
 

@@ -179,7 +179,11 @@ def _privacy(status: Status) -> list[str]:
 
 def _masks(status: Status) -> list[str]:
     masks, coming = status.round.settings.masking, status.next_settings.masking
-    lines = [f"Masks: {masks.bits} bits, in buckets of {masks.least_phones} phones or more."] if masks else []
+    lines = (
+        [f"Masks: {status.round.mask_bits} bits, in buckets of {masks.least_phones} phones or more."]
+        if masks
+        else []
+    )
     if bool(coming) != bool(masks):
         lines.append(f"From round {status.round.number + 1}, masks are {'on' if coming else 'off'}.")
     if coming and not masks:

@@ -306,7 +306,7 @@ async def settlement(
     if may_have_masks and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
         raise LayerfoldError(
             "not resumed: there are key holders, so masks may have been switched on since. Run "
-            "`layerfold settings --set masks.bits=8` first, or add --without-masks"
+            "`layerfold settings --set masks.bits=12` first, or add --without-masks"
         )
     is_bare = bool(config.settings.masking and not opened.settings.masking)
     if skips := loss.repeats_numbers or said > latest or is_bare:

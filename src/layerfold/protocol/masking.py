@@ -6,13 +6,17 @@ from msgspec import Meta, Struct
 
 MOST_HOLDERS, MOST_IDENTITIES = 15, 4
 LEAST_PHONES = 10
+TERMS_FORMAT = 2
+LEAST_RATE = 1e-8
+"""Of `recipe.rate`. Far under it, most of a delta's values would be read as zeros."""
 
 Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 
 
 class MaskSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    bits: Annotated[int, Meta(ge=8, le=16)] = 8
-    """Of each value that a phone uploads. `recipe.wire` is not used."""
+    bits: Annotated[int, Meta(ge=8, le=16)] = 12
+    """The fewest for each value that a phone uploads. A round takes more if `most_phones` or a budget needs
+    them: 12 hold 91 phones, and each further one twice as many. `recipe.wire` is not used."""
     least_phones: Annotated[int, Meta(ge=3, le=1000)] = LEAST_PHONES
     """No smaller bucket is opened. Holders and apps refuse fewer than ten, unless their makers say so."""
     most_phones: Annotated[int, Meta(le=10_000)] = 74
@@ -48,8 +52,8 @@ class Pooled(Struct, frozen=True):
     """In those that could be applied."""
     norm: float
     agreement: int
-    size: tuple[float, float, float] | None
-    """A `sizes.Size`, for the next round's step."""
+    weight: int = 0
+    """Of those phones."""
 
 
 class Opening(Struct, frozen=True):

@@ -63,6 +63,9 @@ class CheckIn(Struct, frozen=True):
     """Up to 16, of which the one that is shortest of phones answers. Those that are unknown, or that the
     token leaves out, are passed over. If none is left, the answer is `not_found` or `forbidden`. Without this
     field, the phone offers the first model."""
+    terms_format: int | UnsetType = UNSET
+    """With `masks`: the format of terms that it accepts, which is 2. Left out, it is 1. A masked round of a
+    later format answers `forbidden`."""
 
 
 class VersionRef(Struct, frozen=True, omit_defaults=True):
@@ -232,7 +235,7 @@ class LayerFiles(Struct, frozen=True):
     """The recent mean of the weights in float32, to ship and never to train from. Without it, take
     `float32`."""
     scales: FileRef | UnsetType = UNSET
-    """The gains under which phones mask this layer, if a masked round made it."""
+    """Gains, which only masked rounds of release 0.5.0 made and used."""
     int8: FileRef | UnsetType = UNSET
     """What to ship, in 8 bits. Releases up to 0.4.0 stored none: take `average` then."""
     age: int | UnsetType = UNSET

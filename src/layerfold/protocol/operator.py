@@ -124,6 +124,8 @@ class RoundStatus(Struct, frozen=True, kw_only=True):
     """Q. A privacy budget can raise it above the setting."""
     first_layer: int = 0
     """A private round trains no layer below this."""
+    mask_bits: int = 0
+    """Of each masked value. It can be more than the setting."""
 
 
 class VersionSummary(Struct, frozen=True, kw_only=True):

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct, field
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.learning_settings import LearningSettings
-from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.masking import LEAST_RATE, MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.recipe import RecipeSettings
 
@@ -58,10 +58,11 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     since that choice is the consortium's, and a budget costs accuracy: journal/private-learning.md.
     """
     masks: MaskSettings | Literal["off"] = "off"
-    """With masks, no server can read a phone's update.
+    """With masks, servers see [only sums](docs/masks.md#who-can-learn-what) of phones' updates.
 
-    Off, because they need a key holder from each maker, nearly double an upload, and let one phone spoil its
-    maker's bucket. Turn them on unless the makers trust the operator with updates: journal/masks.md.
+    Off, because they need a key holder from each maker, make an upload over twice as large, and let one
+    phone spoil its maker's bucket. Turn them on unless the makers trust the operator with updates:
+    journal/masks.md.
     """
 
     @property
@@ -84,6 +85,15 @@ def check_reachable(settings: RoundSettings) -> None:
         raise LayerfoldError(
             f"masks.least_phones ({settings.masking.least_phones}) is above goal ({settings.goal}), so a "
             "full round could open no bucket: raise goal"
+        )
+    if settings.masking and settings.recipe.rate < LEAST_RATE:
+        raise LayerfoldError(
+            f"phones refuse a masked round whose recipe.rate is under {LEAST_RATE}: raise it"
+        )
+    if settings.masking and not settings.budget and settings.learning.weights == "examples":
+        raise LayerfoldError(
+            "under masks the phones of a bucket count alike, so that none can be singled out. They cannot "
+            "give the mean of clipped updates weighted by examples: set learning.weights=device, or masks=off"
         )
 
 

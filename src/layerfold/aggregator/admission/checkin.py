@@ -153,6 +153,7 @@ class Desk:
             return Candidate(token, request)
         if self.is_beyond(request):  # Such phones must not thin the others' draw.
             return _come_back("not_sampled", min(admission.rounds_s(_ROUNDS_WITHOUT_MASKS), _LONGEST_REST_S))
+        book.scheme.require_readable(request)
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         is_known, at_s = bool(caller) or hash(token) in self._proven, now_s()
@@ -246,7 +247,7 @@ class Desk:
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1, request), 3),
             compare=compare,
-            kit=self._notary.kit(view),
+            kit=self._notary.kit(view, book.scheme.kit(view)),
         )
         invitation = book.scheme.invite(draft, guest)
         ticket = tickets.Ticket(

@@ -132,7 +132,7 @@ class Reducer:
         if not (old or self._scheme.releases_any_total):
             return blank
         sound = [one for one in owners if one not in lost]
-        result, mean, scales = await self._release(layer, sound, salvaged, counted, blank)
+        result, mean = await self._release(layer, sound, salvaged, counted, blank)
         self.reached_s["added"] = now_s()
         if old is None or mean is None:
             return result
@@ -146,9 +146,6 @@ class Reducer:
         stepped, average = taken
         del mean, taken
         files, blobs = await self._compute(self._encode, layer, stepped, average)
-        if scales:
-            file = names.version_file(book.number, "scales", scales)
-            files, blobs[file.name] = msgspec.structs.replace(files, scales=file), memoryview(scales)
         result = msgspec.structs.replace(result, files=files, rate=stepped.rate, pace=stepped.pace)
         del stepped, average
         self.reached_s["stepped"] = now_s()

@@ -70,7 +70,7 @@ def room(tracker: Tracker) -> Room:
     if not (state := tracker.state):
         return Room(set(), math.inf)
     files = {file.name: file.size_bytes for file in memory.training_files(state.book)}
-    if kit := state.view.config.kit:
+    if kit := state.book.scheme.kit(state.view):
         files[kit.name] = kit.size_bytes
     bundle = names.Bundle(state.view.round.base.manifest, state.book.settings.recipe.known_precision)
     left_bytes = tracker.memory(state.book).parts.files_bytes - memory.OLDER_FILES_BYTES - sum(files.values())
@@ -126,7 +126,7 @@ class FileCache:
         current = dict.fromkeys(filter(None, [*bundled(state), state.view.terms]), 0)
         for manifest in list(current):
             current |= self._listed.get(manifest, {})
-        if kit := state.view.config.kit:
+        if kit := state.book.scheme.kit(state.view):
             current[kit.name] = kit.size_bytes
         return current | files_of(state.book.base)
 

@@ -7,6 +7,8 @@ from collections import Counter
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from layerfold.aggregator.admission import lots, offers
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import decoded
@@ -151,8 +153,8 @@ class Switchboard:
         for offer in request.models:
             if (scope := self._host.known(offer.model or model_ids.UNNAMED)) is not None:
                 seen = 0 if _is_replaced(offer.model, scope) else offer.seen_version
-                alone = CheckIn(
-                    offer.profile or request.profile, seen, request.masks, request.last_turn, others
+                alone = replace(
+                    request, profile=offer.profile or request.profile, seen_version=seen, models=others
                 )
                 offered[scope] = self.models[scope].offered(offer.model, alone)
         if None in known and not offers.allows_any(token, list(offered.values())):

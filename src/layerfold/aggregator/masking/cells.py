@@ -35,18 +35,18 @@ class Dealer:
 
     def __init__(self, terms: Terms) -> None:
         self._terms, self._lock = terms, threading.Lock()
-        self._open: dict[tuple[str, int, int], tuple[int, int]] = {}
-        """By maker, layer and the place of the key that vouched: the cell, and its room."""
+        self._open: dict[tuple[str, int, int, bool], tuple[int, int]] = {}
+        """By maker, layer, the place of the key that vouched, and use of a kit: the cell, and its room."""
 
-    def cell(self, maker: str, layer: int, key: int) -> int:
+    def cell(self, maker: str, layer: int, key: int, uses_kit: bool = False) -> int:
         with self._lock:
-            cell, room = self._open.get((maker, layer, key), (0, 0))
+            cell, room = self._open.get((maker, layer, key, uses_kit), (0, 0))
             if not room:  # Two that drew one number would be opened as one cell.
                 cell, room = int.from_bytes(os.urandom(4)), plan.cell_phones(self._terms, maker, layer)
                 makers = list(self._terms.makers)
                 stride = len(makers) * MOST_KEYS  # so that it is no other maker's, and no other key's
                 cell = cell // 2 // stride * stride + key * len(makers) + makers.index(maker) + 1
-            self._open[maker, layer, key] = cell, room - 1
+            self._open[maker, layer, key, uses_kit] = cell, room - 1
         return cell
 
 

@@ -12,13 +12,12 @@ from layerfold.aggregator.state.view import View
 from layerfold.holder import client
 from layerfold.holder.messages import Greeting
 from layerfold.learning.policy import Policy
-from layerfold.learning.state import Bucketing
-from layerfold.masks import sizes
+from layerfold.masks import lengths
 from layerfold.masks.committee import Offer, Thresholds
 from layerfold.masks.terms import WHOLE_FACTOR, LayerTerms, Portion, Terms
 from layerfold.protocol import keyring, model_ids
-from layerfold.protocol.masking import MaskSettings, Seat
-from layerfold.protocol.records import Config
+from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings, Seat
+from layerfold.protocol.records import Config, Kit
 
 _MOST_BYTES = 1_400_000
 """One transaction's."""
@@ -30,6 +29,8 @@ class Drawn(Struct, frozen=True):
     terms: bytes
     maker_keys: dict[str, dict[str, str]]
     """Those that may vouch in this round. Every aggregator's verdict on a body must be the same."""
+    kit: Kit | None = None
+    """The one that the terms name. A later one waits for the next round."""
 
 
 def cluster_of(view: View) -> str:
@@ -68,11 +69,11 @@ def offers(
     return tuple(known[name] for name in sorted(seats))
 
 
-def is_outdated(
-    holders: Sequence[Offer], maker_keys: Mapping[str, Mapping[str, str]], config: Config
-) -> bool:
-    """The terms have other seats than the cluster now does, or every key that could vouch is revoked."""
-    pins = {name: seat.keys for name, seat in config.holders.items()}
+def is_outdated(terms: Terms, maker_keys: Mapping[str, Mapping[str, str]], config: Config) -> bool:
+    """The terms' format, kit or seats are not the cluster's, or every key that could vouch is revoked."""
+    if (terms.format, terms.kit) != (TERMS_FORMAT, config.kit.name if config.kit else ""):
+        return True
+    pins, holders = {name: seat.keys for name, seat in config.holders.items()}, terms.holders
     has_key = any(keys.keys() & config.makers.get(maker, ()) for maker, keys in maker_keys.items())
     return not (has_key and len(holders) == len(pins) and all(offer.is_sound(pins) for offer in holders))
 
@@ -87,36 +88,15 @@ def draw_up(
 ) -> Drawn:
     if not maker_keys:
         raise Awaiting("no maker has a key that enough key holders list under `makers`")
-    settings, base, learning = start.settings, start.base, start.learning
-    limits = sizes.Limits(
-        masks.bits, masks.least_phones, masks.most_phones, policy.most_examples, settings.recipe.rate
-    )
+    settings, kit, (bits, most_phones) = start.settings, view.config.kit, lengths.fitted(masks)
     layers = tuple(
-        LayerTerms(
-            layer.size, policy.clip(at), files.scales.name.rpartition(".")[2] if files.scales else None
-        )
-        for at, (layer, files) in enumerate(zip(base.layout.layers, base.layers, strict=True))
+        LayerTerms(layer.size, policy.clip(at)) for at, layer in enumerate(start.base.layout.layers)
     )
 
     def portions(maker: str) -> tuple[Portion, ...]:
-        remembered, usual = learning.buckets.get(maker), policy.usual_norms(maker) or [0.0] * len(layers)
-        anywhere = [trainer for one in remembered or () for trainer in one.trainers]
         return tuple(
-            sizes.portion(
-                limits,
-                layers[at],
-                tuple(round(WHOLE_FACTOR * factor) for factor in policy.factors(maker, at)),
-                one.size and sizes.Size(*one.size),
-                list(
-                    map(
-                        sizes.Trainer._make,
-                        one.trainers if len(one.trainers) >= masks.least_phones else anywhere,
-                    )
-                ),
-                one.share * settings.goal if remembered else None,
-                usual[at],
-            )
-            for at, one in enumerate(remembered or [Bucketing()] * len(layers))
+            Portion(tuple(round(WHOLE_FACTOR * one) for one in policy.factors(maker, at)), usual_norm=usual)
+            for at, usual in enumerate(policy.usual_norms(maker) or [0.0] * len(layers))
         )
 
     asked = view.comparison
@@ -128,17 +108,19 @@ def draw_up(
         salt=os.urandom(16).hex(),
         base=view.round.base.manifest,
         recipe=settings.recipe,
+        kit=kit.name if kit else "",
         compared=(asked.candidate.manifest, asked.against.manifest) if asked else (),
+        compared_precision=asked.precision if asked else "",
         holders=holders,
-        bits=masks.bits,
+        bits=bits,
         least_phones=masks.least_phones,
-        most_phones=masks.most_phones,
+        most_phones=most_phones,
         most_layers=min(settings.max_layers, len(layers), 1000),
-        most_examples=limits.most_examples,
+        most_examples=policy.most_examples,
         layers=layers,
         makers={maker: portions(maker) for maker in maker_keys},
     )
-    drawn = Drawn(msgspec.json.encode(terms), maker_keys)
+    drawn = Drawn(msgspec.json.encode(terms), maker_keys, kit)
     if len(msgspec.msgpack.encode(drawn)) > _MOST_BYTES:
         raise Awaiting(f"{len(maker_keys)} makers and {len(layers)} layers are too many for masked rounds")
     return drawn

@@ -9,12 +9,9 @@ import numpy as np
 from layerfold.learning import scoring
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
-from layerfold.learning.state import Bucketing
 from layerfold.masks.figures import Scores
 from layerfold.protocol.masking import Opening
 from layerfold.protocol.scores import Estimate, Figures, WordFigures
-
-_TRAINERS_KEPT = 16
 
 
 def pooled(cohort: Cohort, policy: Policy, openings: Mapping[int, Opening]) -> Cohort:
@@ -36,35 +33,23 @@ def pooled(cohort: Cohort, policy: Policy, openings: Mapping[int, Opening]) -> C
     )
 
 
-def remembered(
-    known: Mapping[str, list[Bucketing]], cohort: Cohort, goal: int, openings: Mapping[int, Opening]
-) -> dict[str, list[Bucketing]]:
-    """A maker that sent nothing keeps what it had."""
-    found, groups = dict(known), cohort.maker[cohort.phone] * cohort.layer_count + cohort.layer
-    trainers = np.column_stack([cohort.device_class, cohort.examples])[cohort.phone]
-    trainers = trainers[np.lexsort((*trainers.T, groups))]
-    counts = np.bincount(groups, minlength=len(cohort.makers) * cohort.layer_count)
-    by_group = iter(np.split(trainers, counts.cumsum()))
-    for maker in cohort.makers:
-        found[maker] = []
-        for layer, old in enumerate(known.get(maker) or [Bucketing()] * cohort.layer_count):
-            own, seen = next(by_group), openings.get(layer, Opening()).makers.get(maker)
-            kept = min(len(own), _TRAINERS_KEPT)
-            sample = own[(2 * np.arange(kept) + 1) * len(own) // max(1, 2 * kept)].tolist()
-            share, rounds = round(len(own) / goal, 6), old.rounds + bool(seen and seen.phones)
-            found[maker].append(
-                Bucketing(seen.size if seen else old.size, share, list(map(tuple, sample)), rounds)
-            )
-    return dict(sorted(found.items()))
+def opened(cohort: Cohort, layer: int, opening: Opening) -> Cohort:
+    """On that layer, each maker has only as much weight as was opened."""
+    counted = np.maximum(1, cohort.by_maker_and_layer(cohort.weight)[:, layer])
+    shares = [
+        found.weight if (found := opening.makers.get(maker)) else 0 for maker in cohort.makers
+    ] / counted
+    kept = np.where(cohort.layer == layer, shares[cohort.maker[cohort.phone]], 1)
+    return dataclasses.replace(cohort, weight=np.rint(cohort.weight * kept).astype(np.int64))
 
 
-def figures(tokens: Scores | None, words: Scores | None, quorum: int) -> Figures | None:
+def figures(tokens: Scores, words: Scores, quorum: int) -> Figures | None:
     """As `scoring.figures`, from sums."""
     least = max(quorum, 2)
-    if not tokens or tokens.phones < least:
+    if tokens.phones < least:
         return None
     loss, top1, top3 = _estimates(tokens)
-    of_words = WordFigures(words.phones, *_estimates(words)[1:]) if words and words.phones >= least else None
+    of_words = WordFigures(words.phones, *_estimates(words)[1:]) if words.phones >= least else None
     return Figures(tokens.phones, loss, top1, top3, of_words)
 
 

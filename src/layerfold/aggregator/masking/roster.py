@@ -10,12 +10,12 @@ from layerfold.aggregator.masking.vouching import MOST_KEYS, Signer
 from layerfold.aggregator.state.commits import Commit
 from layerfold.masks.envelope import MARK_BYTES, Head
 from layerfold.masks.plan import SET_ASIDE, Cell, Member, Plan
-from layerfold.masks.terms import COMPARED_WORDS, Round
+from layerfold.masks.terms import Round
 from layerfold.protocol import records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.receipt_table import Table
 
-_STRIDE, _SLOT_BITS = MARK_BYTES + 1, 4
+_STRIDE, _SLOT_BITS, _KIT = MARK_BYTES + 1, 4, 0x80
 
 
 class Roster(NamedTuple):
@@ -33,23 +33,23 @@ class Roster(NamedTuple):
 
 
 def mark_of(head: Head, key: int) -> bytes:
-    """For a receipt: the envelope's mark, a bit for each slot of scores that it has, and its key's place."""
-    return head.mark + bytes([sum(1 << ~slot for slot in head.slots if slot < 0) | key << _SLOT_BITS])
+    """For a receipt: the envelope's mark, and then its report's bits, its key's place and a bit for a kit."""
+    return head.mark + bytes([head.report | key << _SLOT_BITS | _KIT * head.uses_kit])
 
 
-def members(table: Table) -> Iterator[tuple[tuple[int, str, int], Member]]:
+def members(round: Round, table: Table) -> Iterator[tuple[tuple[int, str, int], Member]]:
     """Each with its slot, maker and cell."""
     layers = zip(
         table.cells["layer"].tolist(), table.sums.tolist(), table.cells["weight"].tolist(), strict=True
     )
     for row, (key, count) in enumerate(zip(table.phones, table.rows["layers"].tolist(), strict=True)):
         maker, _, phone = key.partition("/")
-        mark, scored = _mark(table, row), table.marks[row * _STRIDE + MARK_BYTES]
+        mark, bits = _mark(table, row), table.marks[row * _STRIDE + MARK_BYTES]
+        uses_kit = bits >= _KIT
         for layer, cell, weight in itertools.islice(layers, count):
-            yield (layer, maker, cell), Member(phone, mark, weight)
-        for slot in range(COMPARED_WORDS, 0):
-            if scored >> ~slot & 1:
-                yield (slot, maker, 0), Member(phone, mark, 1)
+            yield (layer, maker, cell), Member(phone, mark, weight, uses_kit)
+        for slot in round.report_slots(bits % (1 << _SLOT_BITS)):
+            yield (slot, maker, bits >> _SLOT_BITS), Member(phone, mark, 1, uses_kit)
 
 
 def _mark(table: Table, row: int) -> bytes:
@@ -72,15 +72,15 @@ def _held(commits: Sequence[Commit], bits: int) -> dict[int, dict[int, checks.He
 
 def _sided(round: Round, cells: Sequence[Cell], dropped: Collection[Signer]) -> Iterator[Cell]:
     """Each comes with its key's place for a side. Keys stay apart where that leaves none too few phones."""
-    phones = defaultdict[tuple[int, str], Counter[int]](Counter)
+    phones = defaultdict[tuple[int, str, bool], Counter[int]](Counter)
     for cell in cells:
         if (cell.maker, cell.side) not in dropped:
-            phones[cell.slot, cell.maker][cell.side] += len(cell.members)
+            phones[cell.crowd][cell.side] += len(cell.members)
     for cell in cells:
         has_one_bucket = cell.slot < 0 or round.terms.budget
         if (cell.maker, cell.side) in dropped:
             yield cell._replace(side=SET_ASIDE)
-        elif has_one_bucket or min(phones[cell.slot, cell.maker].values()) < round.terms.least_phones:
+        elif has_one_bucket or min(phones[cell.crowd].values()) < round.terms.least_phones:
             yield cell._replace(side=0)
         else:
             yield cell
@@ -93,12 +93,10 @@ def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}
     for place, (_, _, table) in enumerate(commits):
         places |= {_mark(table, row): (place, row) for row in range(len(table))}
         flags = table.marks[MARK_BYTES::_STRIDE]
-        for cell, member in members(table):
+        for cell, member in members(round, table):
             cells[cell, (flags[places[member.mark][1]] >> _SLOT_BITS) % MOST_KEYS].append(member)
     places |= {mark: (place, 0) for place, mark in enumerate(noises.values(), len(commits))}
-    listed = [
-        Cell(slot, maker, str(cell or key), own, key) for ((slot, maker, cell), key), own in cells.items()
-    ]
+    listed = [Cell(slot, maker, str(cell), own, key) for ((slot, maker, cell), key), own in cells.items()]
 
     def without(dropped: Collection[Signer]) -> Plan:
         return Plan(round, _sided(round, listed, dropped), noises)

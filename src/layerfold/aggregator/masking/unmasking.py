@@ -7,16 +7,16 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple
 
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.learning.policy import Policy
-from layerfold.learning.state import LearningState
-from layerfold.masks import arithmetic, sizes
-from layerfold.masks.opening import APPLIED, Judged, Opened, Opener, Shares, Shut
+from layerfold.masks import arithmetic, rounding
+from layerfold.masks.opening import Judged, Opened, Opener, Shares, Shut
 from layerfold.masks.plan import Bucket
 from layerfold.masks.terms import Round
+from layerfold.migrations.old_buckets import OldOpener
 from layerfold.protocol import names
+from layerfold.protocol.layout import Layer
 from layerfold.protocol.masking import Dropped, Opening, Pooled
 from layerfold.protocol.weights import Floats
 
@@ -35,7 +35,7 @@ def cells_of(bucket: Bucket) -> list[int]:
 def dropped(judged: Iterable[Judged]) -> tuple[Dropped, ...]:
     groups = defaultdict[tuple[str, str], list[Bucket]](list)
     for one in judged:
-        if one.fate not in APPLIED and one.bucket.weights:
+        if one.fate != "opened" and one.bucket.weights:
             groups[one.bucket.maker, one.fate].append(one.bucket)
     return tuple(
         Dropped(
@@ -45,11 +45,15 @@ def dropped(judged: Iterable[Judged]) -> tuple[Dropped, ...]:
     )
 
 
-def _norm(opened: Opened) -> float:
-    """The geometric mean of its phones', or 0."""
-    stated = [one.norms for one in opened.buckets if one.fate in APPLIED and one.norms and one.norms.phones]
-    logs, phones = np.log([each.norm for each in stated]), [each.phones for each in stated]
-    return float(np.exp(np.average(logs, weights=phones))) if stated else 0.0
+def _norm(opened: Opened, clip: float) -> float:
+    """In place of its phones' median, or 0. Faint ones pull one mean down, and a low clip the other."""
+    if not (
+        stated := [(one.bucket.size, one.norms) for one in opened.buckets if one.norms and one.norms.norm]
+    ):
+        return 0.0
+    phones = sum(size for size, _ in stated)
+    geometric = math.exp(sum(size * math.log(norms.norm) for size, norms in stated) / phones)
+    return max(geometric, clip * sum(size * norms.clipped for size, norms in stated) / phones)
 
 
 def unmask(
@@ -59,13 +63,14 @@ def unmask(
     buckets: Sequence[Bucket],
     cells: CellTotals,
     policy: Policy,
-    learning: LearningState,
+    shape: Layer,
     shares: Shares,
 ) -> Unmasked:
     def total_of(bucket: Bucket) -> names.Bytes | None:
         return cells.codes(cells_of(bucket)) if cells.phones(cells_of(bucket)) == bucket.size else None
 
-    terms, opener, meter = round.terms, Opener(round, layer, frame, shares), policy.meter(layer)
+    opener = (Opener if round.terms.is_even else OldOpener)(round, layer, frame, shares)
+    clip, meter, variance = round.terms.layers[layer].clip, policy.meter(layer), 0.0
     mean, weight, direction = np.zeros(frame.values, np.float32), 0.0, meter.direction() if meter else None
     pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
@@ -75,26 +80,26 @@ def unmask(
             shut |= error.marks
             continue
         judged += opened.buckets
-        norm, agreement = _norm(opened), 0
+        norm, agreement = _norm(opened, clip), 0
         if (total := opened.total) is not None:
             if meter and direction is not None:
                 product = float(total @ direction) / opened.weight
-                agreement = meter.agreement_of(product, min(norm, terms.layers[layer].clip))
+                agreement = meter.agreement_of(product, min(norm, clip))
             if (credit := policy.credit(maker, layer)) != 1:
                 total *= np.float32(credit)
             mean += total
             weight += credit * opened.weight
-        known = learning.buckets[maker][layer].size if maker in learning.buckets else None
-        given = terms.layers[layer], terms.makers[maker][layer], terms.recipe.rate
-        size = sizes.observe(known and sizes.Size(*known), *given, opened.buckets)
-        pooled[maker] = Pooled(opened.phones, norm, agreement, astuple(size) if size else None)
+            variance += credit**2 * opened.rounding
+        pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight)
     if shut:
         raise Shut(shares, shut)
     opening = Opening(pooled, dropped(judged))
     if not weight:
         return Unmasked(opening, None, "")
     mean /= np.float32(weight)
-    applied = (cell for one in judged if one.fate in APPLIED for cell in cells_of(one.bucket))
+    if round.terms.is_even:
+        rounding.remove(shape, mean, math.sqrt(variance) / weight)
+    applied = (cell for one in judged if one.fate == "opened" for cell in cells_of(one.bucket))
     return Unmasked(opening, mean, names.digest(cells.codes(applied)))
 
 
@@ -119,8 +124,8 @@ def unmask_noised(
         return total
 
     total, judged = Opener(round, layer, frame, shares).open_noised(buckets, total_of)
-    applied = [one.bucket for one in judged if one.fate in APPLIED]
-    pooled = {one.maker: Pooled(len(one.weights), 0.0, 0, None) for one in applied if one.weights}
+    applied = [one.bucket for one in judged if one.fate == "opened"]
+    pooled = {one.maker: Pooled(len(one.weights), 0.0, 0) for one in applied if one.weights}
     opening = Opening(pooled, dropped(judged))
     if not pooled:
         return Unmasked(opening, None, "")

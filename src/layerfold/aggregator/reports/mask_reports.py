@@ -12,8 +12,8 @@ from layerfold.protocol.messages import RoundRecord
 from layerfold.protocol.operator import HolderHealth, VersionSummary
 
 OUTDATED = (
-    "The key holders or the makers' keys have changed since this round's terms were drawn up. If no more "
-    "phones take part, close it with `layerfold end-round`."
+    "The release, the kit, the key holders or the makers' keys have changed since this round's terms were "
+    "drawn up. If no more phones take part, close it with `layerfold end-round`."
 )
 _NAMED_SHARE = 0.02
 _OLD_ROUND_S = 5 * 86_400

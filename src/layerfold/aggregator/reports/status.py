@@ -168,6 +168,7 @@ class Reporter:
                 settings=book.settings,
                 quorum=book.quorum,
                 first_layer=_first_layer(book.base) if book.is_spent else book.open_layers.start,
+                mask_bits=book.scheme.mask_bits,
             ),
             waiting_for=obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
             stalled=bool(obstacle) or diagnosis.is_stalled(view, book, now_s()),

@@ -25,15 +25,15 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
-from layerfold.masks import arithmetic, body, opening, scales, terms
+from layerfold.masks import arithmetic, body, figures, lengths, opening, terms
 from layerfold.masks.committee import Offer
 from layerfold.masks.figures import Scores
 from layerfold.protocol import names, records
-from layerfold.protocol.masking import MaskSettings, Opening
+from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings, Opening
 from layerfold.protocol.messages import CheckIn, CountedLayer, Invitation, LayerOutcome, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipt_table import Table
-from layerfold.protocol.records import Count, Reduced
+from layerfold.protocol.records import Count, Kit, Reduced
 from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.tokens import Caller
@@ -48,7 +48,7 @@ class _Terms:
     """A round's terms, and what follows from them."""
 
     def __init__(self, drawn: drawing.Drawn) -> None:
-        self.round, self.maker_keys = terms.Round(drawn.terms), drawn.maker_keys
+        self.round, self.maker_keys, self.kit = terms.Round(drawn.terms), drawn.maker_keys, drawn.kit
         self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
         self.dealer, self.signers = Dealer(self.round.terms), Signers(drawn.maker_keys)
 
@@ -73,7 +73,9 @@ class MaskedScheme(Scheme[CellTotals]):
         self._judged: object = None
         self._rules: dict[int, Rule] = {}
         """Of the layers that this aggregator has released."""
-        self._scores: dict[int, dict[str, Scores | None]] = {}
+        self._scores: dict[int, list[tuple[str, dict[int, Scores]]]] = {}
+        """By slot: each bucket's maker and parts."""
+        self._due_bits, _ = lengths.fitted(masks)
 
     @property
     def _terms(self) -> _Terms:
@@ -81,6 +83,11 @@ class MaskedScheme(Scheme[CellTotals]):
         if self._drawn is None:
             raise Refusal(Reason.BEHIND, f"this server has not seen the terms of round {self.number}")
         return self._drawn
+
+    @property
+    def mask_bits(self) -> int:
+        """Another release may have drawn up the terms."""
+        return self._drawn.round.terms.bits if self._drawn else self._due_bits
 
     # Open
 
@@ -125,8 +132,8 @@ class MaskedScheme(Scheme[CellTotals]):
         if self._drawn:
             self._drawn.signers.follow(view.config.makers, now_s())
         if (drawn := self._drawn) and self._judged != (now := (drawn, view.revision_of(records.CONFIG))):
-            self._judged, offers = now, drawn.round.terms.holders
-            self.is_outdated = drawing.is_outdated(offers, drawn.maker_keys, view.config)
+            self._judged = now
+            self.is_outdated = drawing.is_outdated(drawn.round.terms, drawn.maker_keys, view.config)
 
     def end(self, leads: bool) -> None:
         if self._drawn:
@@ -135,8 +142,19 @@ class MaskedScheme(Scheme[CellTotals]):
     # Invite
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
-        usable = self._drawn.maker_keys if self._drawn else {}
-        return request.masks and caller.key_id in usable.get(caller.maker, ())
+        if not (drawn := self._drawn) or (request.terms_format or 1) != drawn.round.terms.format:
+            return False
+        return request.masks and caller.key_id in drawn.maker_keys.get(caller.maker, ())
+
+    def require_readable(self, request: CheckIn) -> None:
+        if (request.terms_format or 1) < (self._drawn.round.terms.format if self._drawn else TERMS_FORMAT):
+            raise Refusal(
+                Reason.FORBIDDEN,
+                f"this app is too old for masked rounds, whose terms have format {TERMS_FORMAT}: update it",
+            )
+
+    def kit(self, view: View) -> Kit | None:
+        return self._drawn.kit if self._drawn and self._drawn.round.terms.format > 1 else super().kit(view)
 
     def public_file(self, name: str) -> bytes:
         return (
@@ -152,16 +170,23 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def check(self, ticket: Ticket, digest: str, data: names.Bytes) -> tuple[Receipt, list[Scaled]]:
         drawn, maker, profile = self._terms, ticket.maker, ticket.profile
-        head, envelope, codes = body.check(drawn.round, data, maker, ticket.phone, drawn.maker_keys, {})
-        if head.device_class != profile.device_class:
+        head, envelope, codes, _ = body.check(drawn.round, data, maker, ticket.phone, drawn.maker_keys, {})
+        if drawn.round.terms.format == 1 and head.device_class != profile.device_class:
             raise Refusal(Reason.BAD_FORMAT, "the envelope's device class is not that of the check-in")
         weights = {
-            layer: drawn.round.weight(maker, layer, head.device_class, head.examples) for layer in codes
+            layer: drawn.round.weight(maker, layer, profile.device_class, head.examples) for layer in codes
         }
         key, bits = drawn.signers.place(maker, head.key_id), drawn.round.terms.bits
         counted = tuple(
             CountedLayer(
-                at, 0.0, weight, 0.0, 0, 0, drawn.dealer.cell(maker, at, key), checks.of(codes[at], bits)
+                at,
+                0.0,
+                weight,
+                0.0,
+                0,
+                0,
+                drawn.dealer.cell(maker, at, key, head.uses_kit),
+                checks.of(codes[at], bits),
             )
             for at, weight in weights.items()
         )
@@ -171,19 +196,19 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def new_sum(self, layer: int) -> CellSums:
         makers = len(self._terms.round.terms.makers)
-        return CellSums(self.base.layout.layers[layer].size, self._masks.bits, makers)
+        return CellSums(self.base.layout.layers[layer].size, self.mask_bits, makers)
 
     def can_merge(self, updates: Sequence[Scaled]) -> bool:
         return len({one.counted.cell for one in updates}) < len(updates)
 
     def merge(self, updates: list[Scaled]) -> list[Scaled]:
-        return cells.merged(updates, self._masks.bits)
+        return cells.merged(updates, self.mask_bits)
 
     def phones_in(self, updates: Sequence[Scaled]) -> int:
         return sum(one.peak for one in updates)
 
     def new_total(self, layer: int) -> CellTotals:
-        return CellTotals(self.base.layout.layers[layer].size, self._masks.bits)
+        return CellTotals(self.base.layout.layers[layer].size, self.mask_bits)
 
     def to_store(self, running: LayerSum, number: int, part: SumPart) -> SumPart:
         assert isinstance(running, CellSums)
@@ -193,7 +218,7 @@ class MaskedScheme(Scheme[CellTotals]):
         return not (keys := self._keys_to_open()) or await keys.sift(layer, total, compute)
 
     def sum_bytes(self, layer: int) -> int:
-        return self._makers * arithmetic.code_bytes(self.base.layout.layers[layer].size, self._masks.bits)
+        return self._makers * arithmetic.code_bytes(self.base.layout.layers[layer].size, self.mask_bits)
 
     def committed(self, receipts: Sequence[Receipt]) -> None:
         for receipt in receipts:
@@ -202,7 +227,7 @@ class MaskedScheme(Scheme[CellTotals]):
             self._services.holders.flush()
 
     def toward_quorum(self, commit: Table) -> list[int]:
-        self._quorums = self._quorums or Quorums(self._terms.round, self.settings.quorum)
+        self._quorums = self._quorums or Quorums(self._terms.round)
         return self._quorums.add(commit)
 
     # Release
@@ -236,10 +261,18 @@ class MaskedScheme(Scheme[CellTotals]):
         if not is_ended and any(total.phones(unmasking.cells_of(one)) != one.size for one in buckets):
             raise Lost(f"a sum of layer {layer} does not hold the phones that its receipts name")
         round, file = self._terms.round, self.base.layers[layer].scales
-        gains = await self._services.blobs.get(file.name) if file else b""
+        gains = (
+            await self._services.blobs.get(file.name) if file and round.terms.layers[layer].scales else b""
+        )
 
         async def unmask(shares: opening.Shares) -> unmasking.Unmasked:
-            given = round.frame(self.base.layout, layer, gains), buckets, total, self.policy, self.learning
+            given = (
+                round.frame(self.base.layout, layer, gains),
+                buckets,
+                total,
+                self.policy,
+                self.base.layout.layers[layer],
+            )
             return await compute(lambda: unmasking.unmask(round, layer, *given, shares))
 
         found, mean, total_hash = await keys.open(layer, is_ended, unmask)
@@ -249,11 +282,10 @@ class MaskedScheme(Scheme[CellTotals]):
 
         def learn() -> Released:
             self.require_learning()
-            rule = self.policy.rules(lessons.pooled(self._cohort, self.policy, {layer: found}))[layer]
-            rounds = max((own[layer].rounds for own in self.learning.buckets.values()), default=0)
-            next_gains = scales.advance(self.base.layout.layers[layer], gains, mean, rounds + 1)
+            cohort = lessons.opened(self._cohort, layer, found)
+            rule = self.policy.rules(lessons.pooled(cohort, self.policy, {layer: found}))[layer]
             self._rules[layer] = rule
-            return Released(replace(blank, opening=replace(found, damping=rule.damping)), mean, next_gains)
+            return Released(replace(blank, opening=replace(found, damping=rule.damping)), mean)
 
         return await compute(
             lambda: unless_passed("setting the layer's rate", is_ended, learn, Released(blank, mean))
@@ -274,9 +306,9 @@ class MaskedScheme(Scheme[CellTotals]):
             return
 
         async def gather(slot: int) -> None:
-            async def read(shares: opening.Shares) -> dict[str, Scores | None]:
-                buckets, given = keys.plan.buckets[slot], (shares, slot <= terms.COMPARED)
-                return {one.maker: opening.open_scores(self._terms.round, one, *given) for one in buckets}
+            async def read(shares: opening.Shares) -> list[tuple[str, dict[int, Scores]]]:
+                round, buckets = self._terms.round, keys.plan.buckets[slot]
+                return [(one.maker, opening.open_scores(round, slot, one, shares)) for one in buckets]
 
             self._scores[slot] = await keys.open(slot, self._view.is_ended, read)
 
@@ -285,12 +317,13 @@ class MaskedScheme(Scheme[CellTotals]):
     def figures(
         self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
     ) -> dict[str, list[Figures | None]]:
-        def of(maker: str, *slots: int) -> Figures | None:
-            tokens, words = (self._scores.get(slot, {}).get(maker) for slot in slots)
+        def of(maker: str, *parts: int) -> Figures | None:
+            own = [found for buckets in self._scores.values() for name, found in buckets if name == maker]
+            tokens, words = (figures.together([one[part] for one in own if part in one]) for part in parts)
             return lessons.figures(tokens, words, self.settings.quorum)
 
-        pairs = (terms.SCORES, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
-        return {maker: [of(maker, *slots) for slots in pairs] for maker in self._cohort.makers}
+        pairs = (terms.TOKENS, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
+        return {maker: [of(maker, *parts) for parts in pairs] for maker in self._cohort.makers}
 
     def advance(self, receipts: Table) -> LearningState:
         """Nearly all of it waits for the buckets."""
@@ -301,11 +334,7 @@ class MaskedScheme(Scheme[CellTotals]):
         openings = {layer: result.opening for layer, result in results.items() if result.opening}
 
         def learn() -> LearningState:
-            state = self.policy.advance(lessons.pooled(self._cohort, self.policy, openings), {})
-            known = {maker: own for maker, own in advanced.buckets.items() if maker in state.coverage}
-            return replace(
-                state, buckets=lessons.remembered(known, self._cohort, self.settings.goal, openings)
-            )
+            return self.policy.advance(lessons.pooled(self._cohort, self.policy, openings), {})
 
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
         return super().learnt(state, results)

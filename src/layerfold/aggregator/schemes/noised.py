@@ -1,8 +1,6 @@
 """A masked round under a privacy budget. Each maker's holder adds the noise, so no server can remove it."""
 
-import itertools
 import math
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import partial
 
@@ -10,7 +8,6 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from layerfold.aggregator.closing import summarise
 from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.masking import drawing, roster, unmasking
 from layerfold.aggregator.masking.cells import CellTotals
@@ -34,7 +31,6 @@ from layerfold.protocol import names
 from layerfold.protocol.masking import MaskSettings, Opening
 from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Reduced
 from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.tickets import Ticket
@@ -43,6 +39,8 @@ from layerfold.support.clock import now_s
 from layerfold.support.tasks import each
 
 _LATE_S = 10.0
+_OVER_GOAL = 1.25
+"""One maker may fill a round alone, and a close counts some phones past the goal."""
 
 
 class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
@@ -55,17 +53,17 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         view: View,
         services: Services,
     ) -> None:
-        goal, makers = start.settings.goal, max(1, view.round.maker_count)
-        self._bucket_phones = goal * max(start.settings.max_maker_share, 1 / makers)
+        MaskedScheme.__init__(self, start, masks, view, services)
+        goal, self._due_bits = start.settings.goal, masks.bits
+        self.most_of_a_maker = self._bucket_phones = math.ceil(_OVER_GOAL * goal)
         if round.period:
             self._schedule = noise.schedule(round.period, start.base.layout)
-            bits = noise.bits(self._schedule, len(round.layers), self._bucket_phones, goal / makers)
-            masks = replace(masks, bits=max(masks.bits, bits))
-        MaskedScheme.__init__(self, start, masks, view, services)
+            usual_phones = goal / max(1, view.round.maker_count)
+            self._due_bits = max(
+                masks.bits, noise.bits(self._schedule, len(round.layers), self._bucket_phones, usual_phones)
+            )
         self._spend(round, files)
         self._noises, self._is_withheld = Noises(self.number, *services), False
-        self._phones = defaultdict[tuple[int, str], int](int)
-        """By layer and maker."""
         self._score_sums: dict[str, tuple[list[int], int]] | None = None
         """By maker, with how many phones they are of."""
         self._drawn_at_s = math.inf
@@ -82,12 +80,10 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         seated = {maker: own for maker, own in keys.items() if maker in view.config.holders}
         if keys and not seated:
             raise Awaiting("with a budget each maker needs a key holder of its own name, and none has one")
-        plain = terms.Round((await super()._draw_up(view, offers, seated)).terms).terms
-        before = await summarise.stored(self._services.blobs, self.base.round)
-        centres, budget = summarise.centres(view, before), self.round.budget
-        losses = {maker: noised_scores.loss_range(centres.get(maker)) for maker in seated}
-        stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place, losses)
-        return drawing.Drawn(msgspec.json.encode(noise.under(plain, stated, self._bucket_phones)), seated)
+        drawn, budget = await super()._draw_up(view, offers, seated), self.round.budget
+        plain = replace(terms.Round(drawn.terms).terms, bits=self._due_bits)
+        stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place)
+        return replace(drawn, terms=msgspec.json.encode(noise.under(plain, stated, self._bucket_phones)))
 
     async def catch_up(self, view: View) -> None:
         await super().catch_up(view)
@@ -137,16 +133,6 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         if roster.has_scores(receipt) != bool(self._schedule.score_grain):
             raise Refusal(Reason.BAD_LAYOUT, "the round is private, so an update needs its slot of scores")
         return receipt, layers
-
-    def toward_quorum(self, commit: Table) -> list[int]:
-        makers = (phone.partition("/")[0] for phone in commit.phones)
-        repeated = itertools.chain(*map(itertools.repeat, makers, commit.rows["layers"].tolist()))
-        for key in zip(commit.cells["layer"].tolist(), repeated, strict=True):
-            self._phones[key] += 1
-        found = [0] * len(self.base.layers)
-        for (layer, _), phones in self._phones.items():
-            found[layer] += phones * (self._masks.least_phones <= phones < terms.MOST_PHONES)
-        return found
 
     # Release
 

@@ -183,9 +183,10 @@ class Book:
             self._first_update_s = min(self._first_update_s, elapsed_s)
         if self.is_informed and self.is_due(now_s) and not self.is_enough:
             return None
-        return maker_caps.maker_limit(
+        share = maker_caps.maker_limit(
             self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s
         )
+        return min(filter(None, (share, self.scheme.most_of_a_maker)), default=None)
 
     def maker_is_full(self, maker: str, now_s: float) -> bool:
         limit = self.maker_limit(now_s)

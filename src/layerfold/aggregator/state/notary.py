@@ -69,8 +69,7 @@ class Notary:
             release = replace(release, int8_signature=key.sign(release.int8_statement(token)).hex())
         return replace(release, signature=key.sign(release.statement(token)).hex())
 
-    def kit(self, view: View) -> SignedKit | None:
-        kit = view.config.kit
+    def kit(self, view: View, kit: Kit | None) -> SignedKit | None:
         return _sign_kit(kit, view.round.base.manifest, view.secrets.manifest_key) if kit else None
 
     def receipt(self, receipt: Receipt) -> Receipt:

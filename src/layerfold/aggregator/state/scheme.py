@@ -26,7 +26,7 @@ from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Manif
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import Spending
 from layerfold.protocol.receipt_table import Table
-from layerfold.protocol.records import Count, Reduced
+from layerfold.protocol.records import Count, Kit, Reduced
 from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.tickets import Ticket
@@ -108,8 +108,6 @@ class Released(NamedTuple):
     """The layer as it would carry over, with all that `outcome` needs to know of its total."""
     mean: Floats | None
     """What to step with. With None the layer carries over, even at Q."""
-    scales: bytes = b""
-    """A public file to store with the stepped layer."""
 
 
 class Scheme(ABC, Generic[TotalT]):
@@ -138,6 +136,8 @@ class Scheme(ABC, Generic[TotalT]):
         """The round takes no update, until its settings change."""
         self.is_outdated = False
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
+        self.most_of_a_maker: int | None = None
+        """Its sums have room for no more phones, whatever `max_maker_share` allows."""
         self.least_phones = 0
         """With fewer it waits, and if it is ended it is withheld."""
         self.gap, self.resting = 1, 0
@@ -185,10 +185,20 @@ class Scheme(ABC, Generic[TotalT]):
         if self.failure:
             raise ValueError(self.failure)
 
+    @property
+    def mask_bits(self) -> int:
+        return 0
+
     # Invite
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return True
+
+    def require_readable(self, request: CheckIn) -> None:
+        """Refuses an app that is too old for this round."""
+
+    def kit(self, view: View) -> Kit | None:
+        return view.config.kit
 
     def public_file(self, name: str) -> bytes:
         """One that invitations name, and that is not in storage."""

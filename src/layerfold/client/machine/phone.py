@@ -22,6 +22,7 @@ from layerfold.masks import terms
 from layerfold.models.tensor_files import decode as decode_tensors
 from layerfold.protocol import model_ids, names, tickets, weights
 from layerfold.protocol.layout import Layout
+from layerfold.protocol.masking import TERMS_FORMAT
 from layerfold.protocol.messages import (
     CheckIn,
     ComeBack,
@@ -172,7 +173,14 @@ class Phone:
         self._anchor.require_key()
         offers = self._offers(models)
         seen_version = 0 if offers else self.seen_version
-        request = CheckIn(profile, seen_version, self.masking is not None, self.last_turn, offers or UNSET)
+        request = CheckIn(
+            profile,
+            seen_version,
+            self.masking is not None,
+            self.last_turn,
+            offers or UNSET,
+            TERMS_FORMAT if self.masking else UNSET,
+        )
         answer: Invitation | ComeBack = await self._servers.call(
             "/v1/check-in", Invitation | ComeBack, self.token, request, check
         )
@@ -505,13 +513,8 @@ class Phone:
         key = await self._world.aside(fingerprint, invitation, deltas, examples, scores)
         if key not in self._masked.setdefault(model := invitation.base.model, {}):
             round, manifest = await self.terms(invitation), await self.manifest(invitation)
-            gains = {
-                index: await self._small_file(invitation, files.scales.name, files.scales.size_bytes)
-                for index, files in enumerate(manifest.layers)
-                if files.scales and index in deltas and not round.terms.budget
-            }
             assert self.masking
-            given = invitation, round, manifest.layout, gains, deltas, examples, scores
+            given = invitation, round, manifest.layout, deltas, examples, scores
             body = await self._world.aside(self.masking.encode, *given)
             await self._require_a_turn(invitation, round, takes_it=True)
             self._masked[model] = {key: self._masked[model].get(key, body)}

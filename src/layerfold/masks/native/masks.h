@@ -5,7 +5,7 @@
  * the same bits. Bytes need no alignment.
  *
  * No branch and no address depends on an argument that is called secret here, nor does a division, a square
- * root or a subnormal number touch one. Counts, bits, signs, gains and `a` are public.
+ * root or a subnormal number touch one. Counts, bits, signs and `a` are public.
  */
 #ifndef LAYERFOLD_MASKS_H
 #define LAYERFOLD_MASKS_H
@@ -37,14 +37,16 @@ float lf_shrink(double squares, float clip);
 /* 256 log2(norm), to within 2, for secret squares above 0. For 0 it is LF_NO_NORM. */
 int32_t lf_log_norm(double squares);
 enum { LF_NO_NORM = -130944 };
-/* out = values * shrink * row's gain * column's gain. Gains are from 2^-12 to 2^12. */
-void lf_scale(float *out, const float *values, float shrink, const float *row_gains, size_t rows,
-              const float *column_gains, size_t columns);
+/* 2^40 times the norm over `clip`, and at most 2^40, for those secret squares. */
+int64_t lf_clipped_norm(double squares, float clip);
+/* values *= shrink. Both are secret. */
+void lf_scale(float *values, float shrink, size_t count);
 /* Orthonormal, in place. `count` is a multiple of LF_MIXED, and `signs` has count / 4 bytes. */
 void lf_rotate(float *values, const uint8_t *signs, size_t count);
 void lf_unrotate(float *values, const uint8_t *signs, size_t count);
-/* plain = the integer nearest to values * factor, held within 2^30. `factor` is from 2^-20 to 2^60. */
-void lf_round(int32_t *plain, const float *values, float factor, size_t count);
+/* plain = the integer nearest to values * factor, held within `limit`. `factor` is from 2^-20 to 2^60, and
+ * `limit` is at most 2^30. */
+void lf_round(int32_t *plain, const float *values, float factor, float limit, size_t count);
 
 /* ---- ring.c: from integers to codes, and from a sum of codes back ---- */
 

@@ -42,22 +42,22 @@ int32_t lf_log_norm(double squares) {
     return (int32_t)((word + (fraction * (0x10000 - fraction) * 22713 >> 32) + 256) >> 9) + LF_NO_NORM;
 }
 
-VECTORISED static void scale_row(float *restrict out, const float *restrict values, double factor,
-                                 const float *restrict gains, size_t count) {
+int64_t lf_clipped_norm(double squares, float clip) {
+    double whole = squares * lf_shrink(squares, 0) * lf_shrink(squares, clip) * 0x1p40 + 0x1p52;
+    return (int64_t)(load64(&whole) & ((UINT64_C(1) << 52) - 1));
+}
+
+VECTORISED static void scale_all(float *values, double factor, size_t count) {
     int top = hidden_top();
     for (size_t i = 0; i < count; i++) {
-        double scaled = tamed(values[i], top) * factor * gains[i];
+        double scaled = tamed(values[i], top) * factor;
         uint64_t word = load64(&scaled);
         int32_t is_tiny = (int32_t)if_negative((uint32_t)(word << 1 >> 53) - (1023 - 60), top);
-        out[i] = (float)double_of(word & ~(uint64_t)(int64_t)is_tiny);
+        values[i] = (float)double_of(word & ~(uint64_t)(int64_t)is_tiny);
     }
 }
 
-void lf_scale(float *out, const float *values, float shrink, const float *row_gains, size_t rows,
-              const float *column_gains, size_t columns) {
-    for (size_t row = 0; row < rows; row++)
-        scale_row(out + row * columns, values + row * columns, (double)shrink * row_gains[row], column_gains, columns);
-}
+void lf_scale(float *values, float shrink, size_t count) { scale_all(values, shrink, count); }
 
 /* Two stages of Hadamard's transform. */
 INLINE void hadamard4(float *out, size_t out_span, const float *in, size_t in_span) {
@@ -108,8 +108,9 @@ void lf_unrotate(float *values, const uint8_t *signs, size_t count) {
     across(values, count), flip(values, signs, count);
 }
 
-VECTORISED static void round_all(int32_t *restrict plain, const float *restrict values, float factor, size_t count) {
-    const uint32_t most = 0x4e800000; /* 2^30 */
+VECTORISED static void round_all(int32_t *restrict plain, const float *restrict values, float factor, float limit,
+                                 size_t count) {
+    const uint32_t most = load32(&limit);
     int top = hidden_top();
     for (size_t i = 0; i < count; i++) {
         float product = tamed(values[i], top) * factor;
@@ -120,6 +121,6 @@ VECTORISED static void round_all(int32_t *restrict plain, const float *restrict 
     }
 }
 
-void lf_round(int32_t *plain, const float *values, float factor, size_t count) {
-    round_all(plain, values, factor, count);
+void lf_round(int32_t *plain, const float *values, float factor, float limit, size_t count) {
+    round_all(plain, values, factor, limit, count);
 }

@@ -19,6 +19,7 @@ from xxhash import xxh3_128_hexdigest
 from layerfold.errors import Unavailable
 from layerfold.protocol import model_ids, tokens
 from layerfold.protocol.layout import Layout
+from layerfold.protocol.masking import TERMS_FORMAT
 from layerfold.protocol.messages import CheckIn, Invitation, Offer, Profile, ServerInfo
 from layerfold.protocol.names import digest
 from layerfold.protocol.settings import RoundSettings
@@ -139,11 +140,13 @@ class Load:
         name = f"{self.prefix}{phone.index % (_POPULATION // 3)}"
         maker, key = self._keys[phone.true_maker % len(self._keys)]
         token = tokens.sign(key, "phone", maker=maker, subject=name, valid_s=_TOKEN_S)
-        message = CheckIn(phone.profile, rng.choice((0, self.reader.seen_version)), masks=True)
+        message = CheckIn(
+            phone.profile, rng.choice((0, self.reader.seen_version)), masks=True, terms_format=TERMS_FORMAT
+        )
         offered = [load for load in self.running if load is self or rng.random() < _BILINGUAL]
         if offered != [self] or model_ids.scope_of(wire.model):
             offers = tuple(load._offer(rng) for load in offered)
-            message = CheckIn(phone.profile, masks=True, models=offers)
+            message = CheckIn(phone.profile, masks=True, terms_format=TERMS_FORMAT, models=offers)
         if (other := self._other(rng)) and other not in offered:
             allowed = [model_ids.name_of(other.wire.model)]
             narrow = tokens.sign(key, "phone", maker=maker, subject=name, valid_s=_TOKEN_S, models=allowed)
@@ -185,8 +188,11 @@ class Load:
         def make() -> tuple[bytes, str]:
             given = self._layout, profile, invitation, rng
             if masker:
-                deltas, _ = make_deltas(*given, np.random.default_rng(rng.getrandbits(64)))
-                body, hidden = masker.mask(key, maker, name, profile, deltas, rng)
+                values = np.random.default_rng(rng.getrandbits(64))
+                while not any(map(np.any, (deltas := make_deltas(*given, values)[0]).values())):
+                    if invitation.private_layers:  # Otherwise zeros are left out, and a body needs a layer.
+                        break
+                body, hidden = masker.mask(key, maker, name, deltas, rng)
                 return body, wire.recorder.keep(msgspec.msgpack.encode(hidden))
             while digest(body := make_body(*given)) in self._files:
                 pass

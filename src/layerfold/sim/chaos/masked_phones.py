@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.errors import Unavailable
 from layerfold.masks import body, envelope, vouchers
 from layerfold.masks.arithmetic import Frame
-from layerfold.masks.terms import SCORES, Round
-from layerfold.protocol.messages import Manifest, Profile
+from layerfold.masks.terms import SCORES, TOKENS, Round
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.weights import Floats
 from layerfold.sim.chaos.bare_http import Wire
 from layerfold.sim.chaos.record import Secrets
@@ -33,35 +33,31 @@ class Masker(NamedTuple):
 
         terms, data = [await read(name) for name in terms_and_manifest]
         round, base = Round(terms), msgspec.json.decode(data, type=Manifest)
-        gains = [await read(files.scales.name) if files.scales else b"" for files in base.layers]
-        return cls(round, [round.frame(base.layout, at, own) for at, own in enumerate(gains)])
+        return cls(round, [round.frame(base.layout, at) for at in range(len(base.layers))])
 
     def mask(
         self,
         key: Ed25519PrivateKey,
         maker: str,
         phone: str,
-        profile: Profile,
         deltas: Mapping[int, Floats],
         rng: random.Random,
     ) -> tuple[bytes, Secrets]:
         """`key` is the maker's."""
         round, own = self.round, Ed25519PrivateKey.generate()
         voucher = vouchers.sign(key, maker, phone, own.public_key())
-        sender = envelope.Sender(
-            voucher, own, profile.device_class, 1 if round.terms.budget else rng.randint(30, 60)
-        )
-        contents, secrets = {SCORES: body.of_score((rng.uniform(1, 9), 0, 0))}, {}
+        sender = envelope.Sender(voucher, own, 1 if round.terms.budget else rng.randint(30, 60))
+        contents, secrets = body.of_report({TOKENS: (rng.uniform(1, 9), 0, 0)}), {}
         if round.terms.budget:
             contents[SCORES] = body.Content([0] * round.row_words(SCORES))
         for at, delta in deltas.items():
             frame, seed = self.frames[at], rng.randbytes(32)
-            made = contents[at] = body.of_delta(round, maker, sender, at, frame, delta, len(deltas))._replace(
-                seed=seed
-            )
+            if not (made := body.of_delta(round, maker, at, frame, delta, len(deltas))):
+                continue
+            contents[at] = made._replace(seed=seed)
             assert made.plain is not None
             codes, alone = memoryview(bytearray(round.code_bytes(at))), np.empty(len(made.plain), np.float32)
             frame.unmask(alone, codes, secret := frame.mask(codes, made.plain, seed))
-            secrets[at] = secret.tobytes(), alone.tobytes()
+            secrets[at] = secret.tobytes(), alone.tobytes(), float(np.linalg.norm(delta.astype(np.float64)))
         data = body.encode(round, sender, contents)
         return data, Secrets(round.digest.hex(), envelope.Head(round, data).mark, sender.examples, secrets)

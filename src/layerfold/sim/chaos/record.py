@@ -53,8 +53,8 @@ class Secrets(Struct, frozen=True):
     terms: str
     mark: bytes
     examples: int
-    layers: dict[int, tuple[bytes, bytes]]
-    """Its key in int32, and in float32 what its codes open to under that."""
+    layers: dict[int, tuple[bytes, bytes, float]]
+    """Its key in int32, in float32 what its codes open to under that, and its delta's norm."""
 
 
 class Given(Struct, frozen=True):

@@ -66,7 +66,7 @@ def _buckets(story: Story) -> list[Check]:
         f"Without the killed key holder, every bucket still opened that had the phones for it: {opened:,} "
         f"layers of phones. The records name the other {sum(one.phones for one in dropped):,}."
     )
-    return [Check(opened > 0 and all(one.why in ("too_small", "lopsided") for one in dropped), claim)]
+    return [Check(opened > 0 and all(one.why == "too_small" for one in dropped), claim)]
 
 
 def _spans(report: RoundReport, moment: float | None) -> bool:

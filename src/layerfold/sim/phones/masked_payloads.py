@@ -14,17 +14,15 @@ import numpy as np
 from blake3 import blake3
 
 from layerfold.client.body import Piece
-from layerfold.masks import arithmetic, body, envelope, figures, noise, sharing
+from layerfold.masks import arithmetic, body, envelope, figures, lengths, noise, sharing
 from layerfold.masks.terms import SCORES, Round
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Receipt
 from layerfold.support import files
 
 _VARIANTS = 4
-_BUCKET_DEVIATIONS = 24
-"""So many of a full bucket's fit in the codes' range, which is over twice as many as a step allows for."""
 _KEY_BYTES = 4 * arithmetic.DEGREE
-_FIGURES = sharing.elements(figures.of_layer(arithmetic.Prepared(np.empty(0, np.int32), -512, 1.0)))
+_FIGURES = sharing.elements(figures.of_layer(1 / 16, 0.75))
 
 
 class _Frame(arithmetic.Frame):
@@ -39,6 +37,7 @@ class MaskedPool:
     def __init__(self, directory: Path, layout: Layout, round: Round) -> None:
         self._directory, self._layout, self.round = directory / round.digest.hex(), layout, round
         self._mapped = functools.cache(self._map)
+        self._signed = functools.cache(self._sign)
 
     def delete(self) -> None:
         shutil.rmtree(self._directory, ignore_errors=True)
@@ -56,10 +55,12 @@ class MaskedPool:
         frame = _Frame(round.digest, layer, self._layout.layers[layer], b"", bits)
         rng = np.random.default_rng([layer, variant])
         plain = rng.standard_normal(arithmetic.padded(frame.values), np.float32)
-        plain *= arithmetic.MODULUS / _BUCKET_DEVIATIONS / round.terms.most_phones**0.5
         if round.terms.budget:
             steps = noise.steps_a_layer(round, min(round.terms.makers), layer, round.terms.most_layers)
-            plain *= steps * arithmetic.MODULUS / 2**bits / np.linalg.norm(plain)
+            plain *= steps * frame.step / np.linalg.norm(plain)
+        else:
+            plain = np.clip(plain / np.sqrt(np.square(plain).mean()), -arithmetic.ROOM, arithmetic.ROOM)
+            plain *= lengths.usual_steps(bits, round.terms.most_phones) * frame.step
         codes, negative = bytearray(round.code_bytes(layer)), bytearray(round.code_bytes(layer))
         key = frame.mask(memoryview(codes), plain.astype(np.int32), rng.bytes(32))
         for _ in range(bits):  # times 2^bits - 1
@@ -67,19 +68,31 @@ class MaskedPool:
             arithmetic.fold(negative, codes, bits)
         return key.tobytes() + codes + negative
 
-    def _sent(self, phone: str, layer: int) -> tuple[arithmetic.Ints, memoryview]:
-        variant, is_negative = divmod(blake3(f"{phone}/{layer}".encode()).digest()[0] % (2 * _VARIANTS), 2)
+    def _sign(self, layer: int, variant: int, is_negative: int) -> tuple[arithmetic.Ints, memoryview, bytes]:
+        """The key, the codes and their checksum."""
         data, size_bytes = self._mapped(layer, variant), self.round.code_bytes(layer)
-        key = np.frombuffer(data[:_KEY_BYTES], np.int32)
-        return -key if is_negative else key, data[_KEY_BYTES + is_negative * size_bytes :][:size_bytes]
+        key, codes = (
+            np.frombuffer(data[:_KEY_BYTES], np.int32),
+            data[_KEY_BYTES + is_negative * size_bytes :][:size_bytes],
+        )
+        return -key if is_negative else key, codes, body.checksum(codes)
+
+    def _sent(self, phone: str, layer: int) -> tuple[arithmetic.Ints, memoryview, bytes]:
+        return self._signed(
+            layer, *divmod(blake3(f"{phone}/{layer}".encode()).digest()[0] % (2 * _VARIANTS), 2)
+        )
 
     def pieces(self, phone: str, sender: envelope.Sender, layers: Sequence[int]) -> list[Piece]:
         sent = {layer: self._sent(phone, layer) for layer in sorted(layers)}
-        rows = {layer: np.append(self.round.packing.pack(key), _FIGURES) for layer, (key, _) in sent.items()}
+        rows = {
+            layer: np.append(self.round.packing.pack(key), _FIGURES) for layer, (key, _, _) in sent.items()
+        }
         if SCORES in self.round.noised_slots:
             rows[SCORES] = np.zeros(self.round.row_words(SCORES), np.uint64)
-        first = memoryview(body.padded(envelope.seal(self.round, sender, rows)))
-        return [Piece(first), *(Piece(codes) for _, codes in sent.values())]
+        first = memoryview(
+            body.start(envelope.seal(self.round, sender, rows), (one for _, _, one in sent.values()))
+        )
+        return [Piece(first), *(Piece(codes) for _, codes, _ in sent.values())]
 
     def total_hash(self, layer: int, receipts: Sequence[Receipt]) -> str:
         total = bytearray(self.round.code_bytes(layer))

@@ -105,7 +105,7 @@ class PayloadSource:
             return self.assemble(phone.name, layers, phone.examples)
         pool = self._masked_pool(await client.terms(invitation))
         examples = 1 if invitation.private_layers else phone.examples
-        sender = Sender(own.voucher, own.key, phone.profile.device_class, examples)
+        sender = Sender(own.voucher, own.key, examples)
         return Assembled(pool.pieces(phone.name, sender, layers), tuple(layers), examples)
 
     def assemble(self, phone: str, layers: Sequence[int], examples: int) -> Assembled:

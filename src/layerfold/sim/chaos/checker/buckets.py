@@ -11,8 +11,6 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from layerfold.protocol.layout import Layer
-from layerfold.protocol.masking import Dropped
 from layerfold.protocol.messages import CountedLayer, LayerOutcome, Manifest, Receipt
 from layerfold.sim.chaos.checker import arithmetic
 from layerfold.sim.chaos.checker.history import History, Violation
@@ -20,7 +18,9 @@ from layerfold.sim.chaos.record import Given, Secrets
 
 _MODULUS, _FIELD, _MARK_BYTES, _PADDED = 8_380_417, 2**61 - 1, 16, 4096
 """No layer of the tiny model is longer than that."""
-_KEY_BITS, _GARBAGE, _MARGIN = 10, (0.24 * _MODULUS) ** 2, 1.001
+_KEY_BITS = 10
+_ROUNDINGS = 7
+"""A value may be left as it was if its mean is within so many deviations of its rounding."""
 
 Doubles = NDArray[np.float64]
 
@@ -34,6 +34,7 @@ class _Sent(NamedTuple):
     key: NDArray[np.int32]
     alone: Doubles
     """What its codes open to under its own key."""
+    norm: float
 
 
 class Buckets:
@@ -72,14 +73,6 @@ class Buckets:
         if len(sent) - sum(one.phones for one in outcome.dropped or ()) >= after.round.quorum:
             yield "opened nothing, though Q phones are in no dropped bucket"
 
-    def with_keys(self, receipts: Sequence[Receipt], layer: int) -> int:
-        """The phones of a round whose buckets holders opened. Only then can one turn out to be garbage."""
-        if not receipts:
-            return 0
-        secrets = self._history.record.read(self._history.updates[receipts[0].digest].secrets)
-        given = self._given[msgspec.msgpack.decode(secrets, type=Secrets).terms, layer]
-        return sum(len(answers[0].phones) for answers in given.values())
-
     def violations(
         self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
     ) -> Iterator[Violation]:
@@ -101,13 +94,13 @@ class Buckets:
                 record.read(update.file)[-len(due) * _PADDED // 8 * terms["bits"] :], terms["bits"]
             )
             for one, own in zip(receipt.layers, codes.reshape(-1, _PADDED), strict=True):
-                key, alone = secrets.layers[one.layer]
+                key, alone, norm = secrets.layers[one.layer]
                 numbers = (
                     own,
                     np.frombuffer(key, np.int32),
                     np.frombuffer(alone, np.float32).astype(np.float64),
                 )
-                sent[one.layer][secrets.mark] = _Sent(receipt.maker, one, *numbers)
+                sent[one.layer][secrets.mark] = _Sent(receipt.maker, one, *numbers, norm)
         for index, outcome in enumerate(after.round.layers):
             name, phones = f"layer {index} of version {after.version}", sent[index]
             if (outcome.phones, outcome.weight) != (
@@ -141,17 +134,16 @@ class Buckets:
         start, end = (
             arithmetic.read_weights(layer, read(one.float32.name)) for one in (old, after.layers[index])
         )
-        gains = _gains(layer, read(old.scales.name)) if old.scales else np.ones(layer.size)
-        means = [
-            _unrotated(_opened(bucket), digest, index)[: layer.size]
-            / gains
-            * (outcome.clip * terms["makers"][bucket[0].maker][index]["step"] * 2 ** terms["bits"] / _MODULUS)
-            / sum(one.counted.weight for one in bucket)
-            for bucket in (_members(marks, sent) for marks in given)
-            if bucket and (bucket[0].maker, bucket[0].counted.cell) not in fates
-        ]
+        length = (15 / 32 * 2 ** terms["bits"] / terms["most_phones"] - 1) / 5 * math.sqrt(_PADDED)
+        step, means, roundings = _MODULUS / 2 ** terms["bits"], [], []
+        for bucket in filter(None, (_members(marks, sent) for marks in given)):
+            worth = sum(min(one.norm, outcome.clip) for one in bucket) / len(bucket) ** 2 / length / step
+            means.append(worth * _unrotated(_opened(bucket), digest, index)[: layer.size])
+            roundings.append(worth * math.sqrt(len(bucket) * (step**2 / 12 + 40.5)))
         slack = float(np.linalg.norm(np.spacing(np.abs(end)))) / outcome.rate
-        if not _is_blend((end.astype(np.float64) - start) / outcome.rate, means, slack):
+        if not _is_blend(
+            (end.astype(np.float64) - start) / outcome.rate, means, max(roundings, default=0), slack
+        ):
             yield "did not move by a blend of its buckets' means"
 
 
@@ -184,7 +176,6 @@ def _misjudged(
 ) -> Iterator[str]:
     """An update that is folded twice, or not at all, would pass for a hostile phone's garbage."""
     fates, seats = _fates(outcome), [offer["holder"] for offer in terms["holders"]]
-    unasked = {cell for cell, why in fates.items() if why in ("too_long", "too_faint")}
     for marks, answers in given.items():
         if len(bucket := _members(marks, sent)) != len(answers[0].phones):
             yield "opened an envelope that has no receipt"
@@ -192,40 +183,16 @@ def _misjudged(
         shares = {seats.index(one.holder) + 1: one.share for one in answers}
         if 2 * len(shares) > len(seats) and not _is_key(shares, sum(one.key for one in bucket)):
             yield "has a bucket whose shares do not give the sum of its phones' keys"
-        variance, cut = (
-            np.mean(_opened(bucket) ** 2),
-            len(bucket) * ((_MODULUS / 2 ** terms["bits"]) ** 2 / 12 + 40.5),
-        )
-        allowed = {None} if 1.1 * cut / _MARGIN < variance < _GARBAGE * _MARGIN else set[str | None]()
-        allowed |= {"too_long"} if variance > _GARBAGE / _MARGIN else set()
-        allowed |= {"too_faint"} if variance < 1.1 * cut * _MARGIN else set()
-        unasked -= (cells := {(one.maker, one.counted.cell) for one in bucket})
-        if not (stated := set(map(fates.get, cells))) <= allowed:
-            yield f"says {stated} of a bucket of {bucket[0].maker}, and its phones' secrets give {allowed}"
-    if unasked:
-        yield "judges a bucket that no holder opened"
+        if any((one.maker, one.counted.cell) in fates for one in bucket):
+            yield f"dropped a bucket of {bucket[0].maker} that holders opened, though its phones are honest"
     for one in outcome.dropped or ():
         sizes = [
             sum((each.maker, each.counted.cell) == (one.maker, cell) for each in sent.values())
             for cell in one.cells
         ]
-        if sum(sizes) != one.phones or (one.why == "too_small" and max(sizes) >= terms["least_phones"]):
+        own = sum(each.maker == one.maker for each in sent.values())
+        if sum(sizes) != one.phones or one.why != "too_small" or own >= terms["least_phones"]:
             yield f"misstates {one}"
-        if one.why == "lopsided" and not _has_a_heavy_phone(one, sent):
-            yield f"misstates {one}"
-
-
-def _has_a_heavy_phone(dropped: Dropped, sent: Mapping[bytes, _Sent]) -> bool:
-    """Cells that are each even make only even buckets."""
-    cells = (
-        [
-            one.counted.weight
-            for one in sent.values()
-            if (one.maker, one.counted.cell) == (dropped.maker, cell)
-        ]
-        for cell in dropped.cells
-    )
-    return any(3 * max(weights, default=0) > sum(weights) for weights in cells)
 
 
 def _is_key(shares: Mapping[int, bytes], key: Any) -> bool:
@@ -238,15 +205,24 @@ def _is_key(shares: Mapping[int, bytes], key: Any) -> bool:
     return not ((np.asarray(found)[: len(words)] - words) % _FIELD).any()
 
 
-def _is_blend(moved: Doubles, means: Sequence[Doubles], slack: float) -> bool:
-    """Makers' credits are never served, and a bucket may be clipped. So only the parts' bounds are known."""
+def _is_blend(moved: Doubles, means: Sequence[Doubles], rounding: float, slack: float) -> bool:
+    """Makers' credits are never served. So of the parts it is known only that they add up to 1."""
     if not means or len(moved) < 8 * len(means):
         return bool(means)
-    columns = np.transpose(means)
-    parts, slack = np.linalg.lstsq(columns, moved)[0], slack + 1e-4 * float(np.linalg.norm(moved))
-    doubts = slack * np.linalg.norm(np.linalg.pinv(columns), axis=1)
-    is_bounded = (parts >= -doubts).all() and (parts - doubts).sum() <= 1
-    return bool(is_bounded and np.linalg.norm(columns @ parts - moved) <= slack)
+    columns, has_moved = np.transpose(means), moved != 0
+    if 2 * has_moved.sum() < len(moved):  # No line of these phones' deltas is as faint as its rounding.
+        has_moved[:] = True
+    parts, slack = (
+        np.linalg.lstsq(columns[has_moved], moved[has_moved])[0],
+        slack + 1e-4 * float(np.linalg.norm(moved)),
+    )
+    doubts, off = (
+        slack * np.linalg.norm(np.linalg.pinv(columns[has_moved]), axis=1),
+        np.abs(columns @ parts - moved),
+    )
+    off[~has_moved] = (off[~has_moved] - _ROUNDINGS * math.hypot(rounding, 1e-3 * moved.std())).clip(0)
+    is_bounded = (parts >= -doubts).all() and abs(parts.sum() - 1) <= doubts.sum()
+    return bool(is_bounded and np.linalg.norm(off) <= slack)
 
 
 def _unpacked(data: bytes, bits: int) -> NDArray[np.int64]:
@@ -268,12 +244,3 @@ def _unrotated(values: Doubles, digest: str, index: int) -> Doubles:
     for flips in (1 - 2 * _unpacked(signs, 1)).reshape(2, -1)[::-1]:
         values = (mixer @ values.reshape(64, 64) @ mixer).ravel() * flips
     return values
-
-
-def _gains(layer: Layer, data: bytes) -> Doubles:
-    lines, found = (np.frombuffer(data, "<u2").astype(np.uint32) << 16).view(np.float32), []
-    for spec in layer.tensors:
-        rows = spec.shape[0] if len(spec.shape) > 1 else 1
-        own, lines = np.split(lines, [rows + spec.size // rows])
-        found.append(np.outer(own[:rows], own[rows:]).ravel())
-    return np.concatenate(found).astype(np.float64)

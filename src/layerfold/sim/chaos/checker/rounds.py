@@ -84,7 +84,7 @@ class Audit:
             yield Violation("durable", f"{name} gave up updates, and only a minority of disks was lost")
         due = [total.phones for total in totals]
         if self._buckets:
-            due = [self._buckets.with_keys(receipts, layer) for layer in range(len(totals))]
+            due = [layer.opened or 0 for layer in outcome.layers]
         if not outcome.ended and max(due) < self._settings["quorum"]:
             yield Violation("quorum", f"{name} was published with no layer at quorum")
         for index, total in enumerate(totals):

@@ -1,0 +1,43 @@
+# One length for every masked phone
+
+## The problem
+
+In 0.5.0 the server chose how loud each masked phone was. It [guessed a step](masks-steps.md) for each maker from earlier rounds, learnt gains for each row and column, and gave weights by device class and examples.
+Models that tested masked rounds on real servers found 31 ways in which they failed, and most had that one cause.
+
+- A wrong guess wrapped an honest sum, which was published 72% off, or dropped it. More steps, more agreement, a tensor that woke up and a fresh LoRA adapter each did that.
+- An operator that chose on purpose could hush nine phones of ten, by a step, a class, a price or a kit, and read the tenth.
+
+## The options
+
+| | Sums | Secrecy | Upload |
+|---|---|---|---|
+| Better guesses | Any guess can be wrong, and the receipt is already given | No change | 7.5 MB |
+| [Bands](experiments/masks_in_bands.patch): each tensor, times its weight, is brought into a range of lengths that follows its maker's last round | Passed 13 of the 21 cases on sums. Very uneven deltas ended 50% off | A tiny rate still bared a phone, at a cosine of 0.85. Its figures told who moved each tensor, and it branched on secrets | 48% more |
+| **One length and one weight** | No honest sum can wrap, and nothing is guessed | No field sets a phone's loudness | 11.3 MB |
+
+The patch for bands applies to `ed39892f`. Its figures are those of the model that built it.
+
+## The design
+
+- **The length follows from the bits and the largest bucket.** A phone cuts each rotated value to `L = 15/32 × 2^bits / most_phones - 1` steps, and sends a root mean square of L/5. The 1 pays for its rounding and its mask's error.
+  A first sketch had no cut, and relied on five deviations: up to four values in 1.9 million wrapped when 74 phones agreed. With the cut none can.
+- **A sixteenth of the range is never used.** 512 values of garbage miss it with a chance of 4e-15, even in a full bucket. A test of variance would pass a bucket that is a tenth garbage.
+- **Sizes travel in the figures.** The server scales a bucket by its phones' mean clipped norm and mean weight. Those figures now decide the step, so one that too few holders bear out makes the server ask the rest.
+- **Rows and columns that hold only rounding are zeroed.** The sketch zeroed every line under a threshold. That would starve a tensor that is faint all over, so faint lines stay if over three quarters of them are above the rounding's median.
+- **Zeros are left out,** and prices do not scale a delta. Random filler in place of zeros was rejected: a projection removed it, to a cosine of 0.995.
+- **The terms name the kit and the comparison's precision.** Phones sign whether they used a kit, and holders add only phones that agree on it.
+- **A phone has one report.** Its slot is the set of parts that it has. The sketch had four kinds, and the client's interface also allows a comparison with no score of the base, so there are eight.
+- **Each layer's codes have a checksum,** so a damaged body is refused before its receipt.
+- **Under a budget** the arithmetic stays. The grain suits a quarter more than the whole goal, and a maker is held to that many. All makers share a fixed range of losses.
+
+A round that 0.5.0 left open is opened by `migrations/old_buckets.py`, under its own plan rules, since holders may have voted.
+
+## Why not the exact weighted mean
+
+An exact weighted mean lets whoever sets the weights hush a phone, and whoever sets the clip or the model do so by lengths. Any bound on their spread is a bound on the mean's exactness.
+With a quarter of the phones at 25 times the others' examples, the sketch's versions were 100% from the mean weighted by examples. So `learning.weights=examples` is refused under masks.
+
+## What it costs
+
+An upload of four Tallow layers grows from 7.5 to 11.3 MB. Apps and key holders must be updated.

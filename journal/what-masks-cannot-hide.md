@@ -1,0 +1,40 @@
+# What masks cannot hide without noise
+
+[Terms of format 2](masks-one-length.md) take away every way that we know to make a phone *quiet*. They cannot make a phone *unpredictable*. An opened sum is nearly exact, so whoever can predict all of its parts but one has that one.
+This entry has the leaks that are left, what was tried against each, and why the manual states them as limits of rounds without a budget.
+
+## Two layers that differ by one phone
+
+The operator builds a model whose blocks get one gradient. Ten phones train three blocks, an eleventh reaches only two, and one block's sum less another's is the eleventh's update, at a cosine of 1.0.
+
+[`experiments/overlapping_buckets.py`](experiments/overlapping_buckets.py) counts the honest layers that two rules would drop. The phones are the simulator's, on 24 layers, with no steering.
+
+| Phones a round | Today | A bucket for each set of layers | No two crowds differ by under ten |
+|---|---|---|---|
+| 1,000 | 7.9% | 95.5% | 9.3% |
+| 5,000 | 0.9% | 88.6% | 0.9% |
+| 50,000 | 0.0% | 62.4% | 0.0% |
+
+- **A bucket for each set of layers** is sound: any two sums then have the same phones or none in common. It drops most acknowledged updates. It could work only if servers chose each phone's layers, and phones choose them by their own gradients and means.
+- **The rule on pairs** is cheap in large rounds, and stops that very case. It closes nothing. Put ten phones on layers 0 and 2, ten on 1 and 2, and the target on 2 alone. Any two crowds then differ by eleven or more, and the third sum less the other two is the target. Prices let the operator arrange that. In a small round, where most phones train the same layers, the rule would also drop honest layers for one phone's short reach. We left it out.
+- **Phones could refuse deltas that are alike across layers.** A permutation between the blocks defeats that, and the operator knows its own permutation. This was not built.
+
+Even the first rule would not help against the same operator, because of the next leak.
+
+## A crafted model or kit
+
+A model can give one known gradient unless the text has some trigger. Every phone signs the same terms and sends its full length. The operator subtracts the known parts, and has the rest.
+A phone sees only its own gradient, so it cannot tell whether the others' are predictable, and a holder sees no gradient at all. So no rule for phones or holders separates this from an honest round.
+Noise that the operator does not know does, and that is [a budget](holders-noise.md).
+
+Leaving out a layer of zeros has a price of the same kind. A crafted model can make a layer's gradient zero unless the text has a trigger, and the envelope's list of layers then shows that bit. Gradient importance already showed it, by the choice of layers.
+Sending the zeros instead would let nine such phones count as cover for a whole update.
+
+## Exact sums of squares
+
+A bucket of scores gives a sum and a sum of squares, which are two equations. An operator with eight of its ten phones solves them for the two other losses, though not for whose they are. A layer's two sums of norms are alike.
+A margin needs the spread, and any spread that is right to a tenth gives those two losses to a tenth of their distance. Coarser squares have not been tried yet.
+
+## Which scores a phone has
+
+Holders must know which phones have a score, or one phone's could be opened among nine blanks. The operator may have a holder on its side, so it knows too. Padding all reports to one length would hide this only from the network.
