@@ -1,6 +1,7 @@
 """A body that was whole on a server before closing began is counted, and the close is still bounded."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -376,3 +377,16 @@ async def test_an_aggregator_that_dies_at_each_start_does_not_hold_a_close(world
     await close_round(world, leader)
     await world.published(1, within_s=35)
     dying.cancel()
+
+
+@simulated
+async def test_a_phone_that_asks_while_no_ticket_can_be_checked_is_still_awaited(world):
+    _, server = servers = await world.start(goal=1)
+    update, core = await lose_a_folded_body(world, *servers), server.core
+    text = core.notary.issue(core.tracker.state.view, update.ticket)
+    with mock.patch.object(core.notary, "ticket", side_effect=Unavailable("no ledger")):
+        for _ in range(6):
+            with pytest.raises(Unavailable):
+                await core.uploads.look_up(text, update.digest)
+            await asyncio.sleep(5)
+    await counted(server, update)

@@ -126,6 +126,10 @@ class Uploads:
             receipt = await self._looking.run(find)
         except Late as late:
             raise self._in_progress_if_late(late, key) from None
+        finally:
+            # Without the ledger no ticket is checked, but a close must know that its phone is still there.
+            if not key[1] and (signed := self._notary.signed_ticket(credential)):
+                self._awaited.heard(_key_of(signed), now_s())
         return self._notary.receipt(receipt) if receipt else key
 
     # The steps, in their order
