@@ -107,3 +107,18 @@ def test_slow_searches_for_missing_files_delay_no_current_file_and_leave_no_queu
             assert {error.reason.value for error in await asking} == {"not_found", "overloaded"}
 
     simulate(main)
+
+
+def test_a_released_file_that_is_larger_than_all_the_room_is_sent_alone(monkeypatch):
+    monkeypatch.setattr(
+        file_cache, "room", lambda tracker, usual=file_cache.room: usual(tracker)._replace(others_bytes=1)
+    )
+
+    async def main(world):
+        cache, files = await six_versions(world)
+        downloading = await cache.get(files[1].name)
+        with pytest.raises(Refusal, match="no room"):
+            await cache.get(files[4].name)
+        assert cache.may_stay(files[1].name) and downloading
+
+    simulate(main)

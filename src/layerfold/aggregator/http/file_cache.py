@@ -134,20 +134,21 @@ class FileCache:
         bundle = names.parse_bundle(name)
         return self._tracker.state is None or (bundle.manifest if bundle else name) in current
 
-    def _others_bytes(self, training: set[str]) -> int:
+    def _others_sizes(self, training: set[str]) -> list[int]:
         current, held = self._current(), set(self._alive).union(*self._coming.values())
-        return sum(current.get(name, 0) for name in held - training)
+        return [current.get(name, 0) for name in held - training]
 
     def _is_crowded(self) -> bool:
-        """By current files alone."""
+        """By current files alone. One that could never fit, as another frozen file, is let by."""
         training, most_bytes = room(self._tracker)
-        return self._others_bytes(training) > most_bytes
+        sizes = self._others_sizes(training)
+        return sum(sizes) - max((size for size in sizes if size > most_bytes), default=0) > most_bytes
 
     def _is_over_budget(self) -> bool:
         """Older files have a little room of their own, and whatever the current ones leave."""
         (training, most_bytes), current = room(self._tracker), self._current()
         older_bytes = sum(len(file.data) for name, file in self._alive.items() if name not in current)
-        return older_bytes > memory.OLDER_FILES_BYTES + max(0, most_bytes - self._others_bytes(training))
+        return older_bytes > memory.OLDER_FILES_BYTES + max(0, most_bytes - sum(self._others_sizes(training)))
 
     async def _list_the_bundled(self) -> None:
         manifests = list(filter(None, bundled(state))) if (state := self._tracker.state) else []
