@@ -111,12 +111,17 @@ async def test_the_plain_port_gives_nothing_readable_and_nothing_else(start_clus
     assert sealed_files.cipher(name).update(body) == data
     assert name.rpartition(".")[2].encode() not in head
     assert np.mean(np.frombuffer(body, np.uint8) == np.frombuffer(data, np.uint8)) < 0.01
+    for as_proxies_ask in (wanted.replace("/1.1", "/1.0"), ""), (wanted, "Via: 1.1 a\r\nVia: 1.1 b\r\n"):
+        assert (await ask(as_proxies_ask)).partition(b"\r\n\r\n")[2] == body
+    head, _, body = (await ask((wanted.replace("GET", "HEAD"), ""))).partition(b"\r\n\r\n")
+    assert b"Content-Length: %d" % len(data) in head and not body
     bearer = f"Authorization: Bearer {phone.token}\r\n"
     for line in (
         f"GET /v1/files/{name} HTTP/1.1",
         f"GET /v1/files/{name} HTTP/1.0",
         f"GET /v1/sealed/{name} HTTP/1.1",
         f"GET /v1/sealed/../files/{name} HTTP/1.1",
+        f"GET /v1/sealed/../files/{name} HTTP/1.0",
         "GET /v1/info HTTP/1.1",
         "GET /v1/versions/latest HTTP/1.1",
         "GET /metrics HTTP/1.1",

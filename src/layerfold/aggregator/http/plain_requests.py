@@ -16,6 +16,9 @@ from layerfold.protocol.reasons import Refusal
 _UPLOADS = (b"PUT /v1/updates/", b"PATCH /v1/updates/")
 _OPENINGS = b"POST /v1/check-in ", b"GET /v1/", *_UPLOADS
 _HEAD = re.compile(rb"(\w+) ([\w./~-]+)(?:\?([\w.~=&%+-]*))? HTTP/1\.1\r\n((?:[\w-]+:[ -~]*\r\n)+)\r\n")
+_FROM_A_PROXY = re.compile(
+    rb"(GET|HEAD) (/v1/sealed/[\w./~-]+)(?:\?\S*)? HTTP/1\.[01]\r\n((?:[^\r\n]+\r\n)*)\r\n"
+)
 _MOST_BYTES = 8000
 """Less than aiohttp allows one line. An upload's body does not count."""
 _ODD_HEADERS = frozenset([b"transfer-encoding", b"upgrade", b"proxy-connection"])
@@ -72,6 +75,15 @@ def parse(data: bytes) -> Call | None:
     token = headers.get(b"authorization", b"").partition(b" ")[2].strip().decode()
     asked = dict(reversed(parse_qsl(query.decode(), keep_blank_values=True))) if query else {}
     return Call(method.decode(), path.decode(), asked, headers, token, body, keeps_alive and not is_upload)
+
+
+def parse_sealed(data: bytes) -> Call | None:
+    """For the plain port, which has no other parser. Nothing may follow, so it need not agree with one."""
+    if not (head := _FROM_A_PROXY.match(data)):
+        return None
+    fields = (line.partition(b":") for line in reversed(head[3].splitlines()))
+    headers = {name.lower(): value.strip() for name, _, value in fields}
+    return Call(head[1].decode(), head[2].decode(), {}, headers, "", b"", False)
 
 
 def lines_of(headers: Mapping[str, str]) -> bytes:

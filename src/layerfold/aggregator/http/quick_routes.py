@@ -9,6 +9,8 @@ from collections import Counter
 from collections.abc import Callable, Coroutine
 from email.utils import formatdate
 
+from msgspec.structs import replace
+
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http import plain_requests as plain
 from layerfold.aggregator.http.answers import as_refusal, note_refusal
@@ -123,23 +125,34 @@ class QuickRoutes:
         self._hand_over(connection)
 
     def _hand_over(self, connection: Connection) -> None:
-        if connection.is_from_plain_port:
-            self._refuse(
+        if not connection.is_from_plain_port:
+            return connection.attach(self._make_full())
+        call = plain.parse_sealed(connection.held)
+        routed = call and self._phones.route(replace(call, method="GET"), connection)
+        if not (call and routed) or isinstance(routed.got, ComeBack):
+            return self._refuse(
                 connection, Refusal(Reason.NOT_FOUND, "this port serves only GET /v1/sealed/"), False
             )
-        else:
-            connection.attach(self._make_full())
+        connection.held = b""
+        self._start(
+            connection, self._answer(connection, routed.got, False, routed.refusals, call.method == "HEAD")
+        )
 
     async def _answer(
-        self, connection: Connection, work: Work, keeps_alive: bool, refusals: Counter[str]
+        self,
+        connection: Connection,
+        work: Work,
+        keeps_alive: bool,
+        refusals: Counter[str],
+        is_head: bool = False,
     ) -> None:
         try:
             if not isinstance(found := await work(), Found):
                 return connection.answer(plain.message(found, self._date, keeps_alive), keeps_alive)
             lines = plain.lines_of(found.headers) + self._date
             head = plain.head(found.status, lines, found.size_bytes, keeps_alive)
-            if found.is_small:
-                return connection.answer(b"".join([head, *found.parts]), keeps_alive)
+            if found.is_small or is_head:
+                return connection.answer(head if is_head else b"".join([head, *found.parts]), keeps_alive)
             self._phones.first.downloads.require_room(found, connection)
         except Exception as error:
             return self._refuse(connection, error, keeps_alive, refusals)
