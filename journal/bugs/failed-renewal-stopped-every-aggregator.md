@@ -9,6 +9,6 @@
 **Fix.** One context is loaded at the start, for all models. Only a `Fatal` error ends an aggregator: a ledger gone back, another cluster, spoiled counts or a later format.
 Chores that nobody awaits outlive even those, since it would end only the chore, and unseen.
 
-**Test.** The last three tests of `tests/aggregator/test_containment.py`.
+**Test.** Three tests in `tests/aggregator/test_containment.py`.
 
 **Cost.** One more TLS context at each start. Not measured.

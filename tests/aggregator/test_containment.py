@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import os
+import signal
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -13,6 +15,8 @@ from layerfold.holder.link import Link, Transport
 from layerfold.local.ports import Ports
 from layerfold.protocol.reasons import Refusal
 from layerfold.trust.authority import Authority
+from tests.aggregator.connection import connect
+from tests.aggregator.phones import Phones, until
 from tests.simulation.world import counted, simulate
 
 
@@ -77,3 +81,26 @@ async def test_holders_are_first_called_with_the_last_sound_certificate(tmp_path
     await of_a_later_model.close()
     ports.release()
     assert "connect" in link.trouble
+
+
+async def test_a_status_that_is_under_way_at_a_stop_can_still_call_the_holders(start_cluster):
+    cluster = await start_cluster(holders=3)
+    await cluster.status()
+    phones, node = Phones(cluster, None), cluster.aggregators[0]
+
+    async def has_stopped_listening():
+        with contextlib.suppress(ConnectionError):
+            async with connect(phones):
+                return False
+        return True
+
+    async with connect(phones) as asking:
+        cluster.storage[0].pause()
+        await asking.head("GET", "/v1/admin/status", cluster.operator_token, {})
+        await phones.ask("GET", "/healthz")
+        os.kill(node.pid, signal.SIGTERM)
+        await until(has_stopped_listening)
+        cluster.storage[0].resume()
+        await asking.is_closed_by_the_server()
+    await node.stop()
+    assert "Session is closed" not in node.log_path.read_text()

@@ -19,6 +19,7 @@ from layerfold.aggregator.rhythm import Rhythm
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import Placement
 from layerfold.operator import models
+from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.protocol import model_ids, receipts, tickets, tokens
 from layerfold.protocol.keyring import is_signed
@@ -306,6 +307,7 @@ async def test_metrics_and_the_list_tell_of_every_model_though_nobody_serves_the
     await until(has_both)
     rows = (await Phones(cluster, None).insist("GET", "/v1/models", cluster.operator_token, 1)).json
     assert [row["state"] for row in rows] == ["stalled", "training"]
+    assert await OperatorClient(cluster.urls[1:], cluster.operator_token).holders() == []
 
 
 async def test_a_model_that_is_added_during_a_drain_drains_too(start_cluster, tiny_checkpoint, tiny_settings):

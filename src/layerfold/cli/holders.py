@@ -61,7 +61,7 @@ def _show_after(
     async def work(client: "OperatorClient") -> list["HolderHealth"]:
         if change:
             await change(client)
-        return (await client.status(history=0)).holders
+        return await client.holders()
 
     holders = with_aggregators(config, work)
     show(as_json, holders, *(holder_lines(holders) if holders else ["There are no key holders."]))

@@ -20,7 +20,15 @@ from layerfold.protocol.channels import Order, Standing
 from layerfold.protocol.makers import MakerFigures
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import Manifest, Receipt, Release, ServerInfo, Unhonoured, VersionRef
-from layerfold.protocol.operator import REACHES_HEADER, Deletions, Evaluation, ModelRow, Overview, Status
+from layerfold.protocol.operator import (
+    REACHES_HEADER,
+    Deletions,
+    Evaluation,
+    HolderHealth,
+    ModelRow,
+    Overview,
+    Status,
+)
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision, ReleasePrecision
@@ -71,6 +79,10 @@ class OperatorClient:
 
     async def status(self, history: int = 50) -> Status:
         return await self._get(f"/v1/admin/status?history={history}", Status)
+
+    async def holders(self) -> list[HolderHealth]:
+        """The models share them, so any that is served may answer."""
+        return (await self._get("/v1/admin/status?history=0&any_model=1", Status)).holders
 
     async def overview(self) -> Overview:
         return await self._get("/v1/admin/models", Overview)

@@ -130,7 +130,7 @@ class _ByModel:
 
     async def _handle(self, at: int, request: web.Request) -> web.StreamResponse:
         named = request.query.get("model", "")
-        is_for_all = not named and request.path == "/metrics"
+        is_for_all = not named and (request.path == "/metrics" or "any_model" in request.query)
         aggregator = request[AGGREGATOR] = (
             self._host.spokesman if is_for_all else await self._host.named(named)
         )
