@@ -41,6 +41,7 @@ It now compares the change that it noted.
 
 ## What remains
 
+At first nobody called a node that had lost its vote, so what follows [was false of those](bugs/a-retired-machine-served-its-old-ledger.md).
 The old ledger is served only while every later node, and every client that has seen one, is down or cannot reach it. A call that takes over a second counts as none.
 It is believed only by a client with settings as old and no note. Those parties are then exactly the cluster as it once was, and no rule could refuse them without refusing that cluster its own restart.
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import fcntl
 import os
 import re
 import signal
@@ -18,7 +20,7 @@ from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import database, inspection, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
-from tests.kit.node_faults import flip_a_bit, flipped, write_over
+from tests.kit.node_faults import flip_a_bit, flipped, one_node_in_this_process, value_at, write_over
 from tests.storage.rig import Node, Rig, until
 
 KEPT = b'"a value to keep"'
@@ -309,6 +311,46 @@ async def test_a_log_that_is_damaged_while_its_member_runs_is_replaced(tmp_path)
             os.pwrite(file.fileno(), b"!", file.read().index(b"a value to keep"))
         await until_every_tree_is_sound(rig, rotten)
         assert not any("ledger_set_aside" in node.log.read_text() for node in rig.nodes[1:])
+
+
+def a_flipped_bit(buffer):
+    buffer[:] = bytes(buffer).replace(KEPT, flipped(KEPT))
+
+
+def a_bad_sector(_):
+    raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+
+@pytest.mark.skipif(not hasattr(os, "O_DIRECT"), reason="needs Linux")
+@pytest.mark.parametrize("fault", [a_flipped_bit, a_bad_sector])
+async def test_a_database_that_is_damaged_under_the_page_cache_is_replaced(tmp_path, monkeypatch, fault):
+    preadv = os.preadv
+
+    def from_a_bad_disk(descriptor, buffers, offset):
+        count = preadv(descriptor, buffers, offset)
+        is_direct = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT
+        if is_direct and os.path.sameopenfile(descriptor, bad.fileno()) and KEPT in bytes(buffers[0]):
+            fault(buffers[0])
+        return count
+
+    async with Rig(tmp_path, 3, scrub_interval_s=1) as rig, one_node_in_this_process(rig, rig.nodes[0]):
+        await rig.ready()
+        await rig.set({"x": KEPT})
+        with (rig.nodes[0].data / "etcd/member/snap/db").open("rb") as bad, monkeypatch.context() as disk:
+            disk.setattr(os, "preadv", from_a_bad_disk)
+            await until(lambda: not os.fstat(bad.fileno()).st_nlink)
+        await rig.ready()
+        assert await value_at(rig.nodes[0], "x") == KEPT
+
+
+async def test_a_snapshot_that_is_damaged_while_its_member_runs_is_replaced(tmp_path):
+    async with Rig(tmp_path, 3, scrub_interval_s=1) as rig:
+        rotten = await miss_a_snapshot(rig, away := rig.nodes[2])
+        await rig.start(away)
+        assert not any("ledger_set_aside" in node.log.read_text() for node in rig.nodes)
+        write_over(max(rotten.data.glob("etcd/member/snap/*.snap")), b"peerURLs", flipped(b"peerURLs"))
+        await until(lambda: "ledger_set_aside" in rotten.log.read_text())
+        await rig.ready()
 
 
 async def test_a_log_is_checked_across_its_files(tmp_path):

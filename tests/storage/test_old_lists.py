@@ -148,6 +148,60 @@ async def test_an_old_disk_with_old_settings_is_told_before_it_starts(tmp_path, 
             await asyncio.wait([serving])
 
 
+async def replace_the_only_voter(rig, name):
+    old = rig.nodes[-1]
+    rig.nodes.append(new := Node(rig, name))
+    new.start(listed=[old, new])
+    await new.says("not in the cluster")
+    await membership.replace(rig.cluster, old.name, new.name, new.url)
+    old.kill()
+
+
+async def replaced_twice(rig):
+    """The last node has never been listed beside the first, and has only its disk to go by."""
+    await replace_the_only_voter(rig, "s1")
+    await replace_the_only_voter(rig, "s2")
+    (last := rig.nodes[-1]).kill()
+    last.start(listed=[last])
+    await rig.ready(last)
+
+
+async def relieved_of_the_ledger(rig):
+    rig.nodes.append(new := Node(rig, "l0", is_ledger_node=True))
+    new.start()
+    await new.says("not in the cluster")
+    await membership.move_ledger(rig.cluster, {new.name: new.url})
+
+
+@pytest.mark.parametrize("change", [replaced_twice, relieved_of_the_ledger])
+async def test_an_image_of_a_former_voter_is_told_and_remembers(tmp_path, monkeypatch, change):
+    async with Rig(tmp_path, 1) as rig:
+        put_back = (first := rig.nodes[0]).copy_disk()
+        await change(rig)
+        lists = await rig.storage()
+        put_back()
+
+        def has_noted_them():
+            memory = read_memory(first.data)
+            return (memory.heard or memory.listing).map == lists
+
+        monkeypatch.setattr(outgrown, "LISTEN_S", 600)  # Until the call, however loaded the machine.
+        monkeypatch.setattr(NodeState, "called_by", lambda *_: None)  # Other calls come only by chance.
+        serving = asyncio.create_task(serve(load(StorageSettings, tmp_path / "s0.toml", {})))
+        try:
+            await until(has_noted_them)
+        finally:
+            serving.cancel()
+            await asyncio.wait([serving])
+
+
+def test_a_disk_of_an_earlier_release_knows_former_voters_by_the_addresses_that_it_has_seen():
+    noted = {"name": "b", "ledger": "etcd", "known_urls": frozenset("abc"), "epoch": 9}
+    assert Memory(**noted, nodes={"b": "b"}, reshaped=5).former_voters == {"a", "c"}
+    assert Memory(**noted, nodes={"a": "a"}, ledger_nodes={"b": "b"}).former_voters == {"a", "c"}
+    assert not Memory(**noted, nodes={"a": "a"}, ledger_nodes={"b": "b"}, reshaped=0).former_voters
+
+
 async def test_a_restarted_aggregator_refuses_an_old_ledger_and_stops_it_for_good(tmp_path):
     async with Rig(tmp_path, 1) as rig:
         urls, note = [(first := rig.nodes[0]).url], tmp_path / last_cluster.FILE_NAME

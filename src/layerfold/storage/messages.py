@@ -167,6 +167,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The rescues that its ledger has marked."""
     reached: Reached | None = None
     """Only under `start_without_silent_s`."""
+    former_voters: frozenset[str] = frozenset()
+    """Their URLs, which newcomers take over. See `node/herald.py`."""
 
     @property
     def map(self) -> StorageMap:

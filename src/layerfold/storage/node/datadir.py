@@ -16,6 +16,7 @@ from layerfold.protocol.records import StorageMap
 from layerfold.storage.listing import Listing, Newness
 from layerfold.storage.messages import Position
 from layerfold.storage.node.disk import MOVED
+from layerfold.storage.roles import MOST_WITH_LEDGER
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import files
 
@@ -39,6 +40,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """Releases up to 0.4.0 did not note it. No change had come since `epoch`, which does as well."""
     known_urls: frozenset[str] = frozenset()
     """All that its ledger has listed, and those in its settings when it first read that."""
+    left_urls: frozenset[str] | None = None
+    """See `former_voters`. Releases up to 0.5.0 did not note it."""
     heard: Listing | None = None
     """Lists that outgrow those above, until it has read them in its own ledger."""
     is_refilling: bool = False
@@ -58,6 +61,14 @@ class Memory(Struct, frozen=True, kw_only=True):
     def listing(self) -> Listing:
         newness = Newness(self.rescued, self.epoch if self.reshaped is None else self.reshaped, self.epoch)
         return Listing(StorageMap(self.nodes, self.ledger_nodes), newness)
+
+    @property
+    def former_voters(self) -> frozenset[str]:
+        """The URLs that have ever left the list of voters, though some may have come back."""
+        if self.left_urls is not None or not self.listing.newness.reshaped:
+            return self.left_urls or frozenset()
+        never_voted = list(self.nodes.values())[MOST_WITH_LEDGER:]
+        return self.known_urls.difference(self.listing.map.voters.values(), never_voted)
 
 
 class _Envelope(Struct):

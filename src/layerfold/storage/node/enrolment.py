@@ -72,11 +72,13 @@ class Enrolment:
         state.listing = read  # Whatever else it has heard may be of a history that a rescue left behind.
         if not self._is_guest:  # The start-up rule takes a voter's epoch to say how far its own log has come.
             known_urls = memory.known_urls or frozenset(state.settings.map.everyone.values())
+            left = set(memory.listing.map.voters.values()).difference(read.map.voters.values())
             with contextlib.suppress(OSError):  # A full disk needs its sweep most.
                 state.data.remember(
                     nodes=read.map.nodes,
                     ledger_nodes=read.map.ledger_nodes,
                     known_urls=known_urls.union(read.map.everyone.values()),
+                    left_urls=memory.former_voters | left,
                     heard=None,
                     **read.newness._asdict(),
                 )

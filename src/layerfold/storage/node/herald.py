@@ -1,6 +1,6 @@
-"""Keeps telling a grown cluster's first nodes that it has grown.
+"""Keeps telling a changed cluster's first voters, and all former ones, who the voters are now.
 
-One that gets back its disk and its settings from before then knows of no other node to ask.
+One that gets back its disk and its settings from before the change knows of no other node to ask.
 """
 
 import asyncio
@@ -15,8 +15,8 @@ UNCHANGED_EVERY_S = 2.0
 
 async def keep_telling(state: NodeState, peers: Peers) -> None:
     while True:
-        elders = [url for url in state.listing.elders if url != state.settings.url]
-        if elders and state.is_member and peers.cluster:
-            await asyncio.gather(tick(EVERY_S), *(peers.tell(url, state.listing, EVERY_S) for url in elders))
+        urls = state.data.memory.former_voters.union(state.listing.elders) - {state.settings.url}
+        if urls and state.is_member and peers.cluster:
+            await asyncio.gather(tick(EVERY_S), *(peers.tell(url, state.listing, EVERY_S) for url in urls))
         else:
             await tick(UNCHANGED_EVERY_S)

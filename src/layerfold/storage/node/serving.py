@@ -23,12 +23,13 @@ from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, progress
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
-from layerfold.storage.node.etcd.upkeep import SETTLED_POLL_S, keep_up
+from layerfold.storage.node.etcd.upkeep import SETTLED_POLL_S, keep_up, watch_files
 from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import descriptors, heap, logs
+from layerfold.support.serving import resolve_names_apart
 from layerfold.support.supervisor import Supervisor
 from layerfold.support.threads import Pool
 
@@ -43,6 +44,7 @@ async def serve(settings: StorageSettings) -> None:
     settings.check()
     if settings.ledger == "etcd":
         child.require_safe_etcd(settings)
+    resolve_names_apart()  # Former voters' names may be gone, with their name server.
     listed = None
     while True:
         listed = (await _serve_once(settings, listed)).listing
@@ -126,6 +128,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             loops["the care of etcd"] = Member(state, peers).run
             loops["the calls to the first nodes"] = partial(herald.keep_telling, state, peers)
             loops["the upkeep of etcd"] = partial(keep_up, state, peers)
+            loops["the watch on etcd's files"] = partial(watch_files, state)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
             if settings.start_without_silent_s:
                 loops["noting the members' progress"] = partial(progress.keep_noted, state, peers)

@@ -9,6 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Mapping
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -200,11 +201,22 @@ class NodeState:
             self.data.remember(formed=True, learner=is_learner or self.data.memory.learner)
             self.is_guest = True
 
-    def has_sound_tree(self) -> bool:
-        with contextlib.suppress(OSError):
-            if self.watch.look(folder.database_of(self.data)):
-                self.is_doubted = True
-        return not self.watch.is_damaged
+    def has_sound_tree(self, reads_disk: bool = False) -> bool:
+        return self.passes(partial(self.watch.look, folder.database_of(self.data), reads_disk))
+
+    def passes(self, finds_damage: Callable[[], bool]) -> bool:
+        """A check of its member's files. The finding stays with that folder, if another takes its place."""
+        watch = self.watch
+        try:
+            is_damaged = finds_damage()
+        except FileNotFoundError:  # etcd has just replaced or purged it.
+            is_damaged = False
+        except OSError as error:
+            logs.event(log, "ledger_unread", logging.WARNING, node=self.settings.name, reason=str(error))
+            is_damaged = error.errno == errno.EIO
+        if is_damaged:
+            watch.is_damaged = self.is_doubted = True
+        return not watch.is_damaged
 
     def invited_to(self, cluster: str) -> None:
         """The operator's word, which counts where the addresses in its settings cannot decide."""
@@ -371,4 +383,5 @@ class NodeState:
             etcd_version=self.etcd_version,
             follows=memory.follows,
             reached=self.reached,
+            former_voters=memory.former_voters,
         )

@@ -13,6 +13,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from layerfold.storage.node import page_cache
+
 _PAGE = struct.Struct("=QHHI")
 """Its number, its kind, its elements and the further pages that it takes."""
 _META = struct.Struct("=8xI4xQ16xQQQ")
@@ -59,16 +61,22 @@ class Watch:
     def is_due(self) -> bool:
         return time.monotonic() >= self._due_s
 
-    def look(self, path: Path) -> bool:
+    def look(self, path: Path, reads_disk: bool) -> bool:
         began_s = time.thread_time()
-        self.is_damaged |= is_damaged(path)
-        self._due_s = time.monotonic() + max(WALK_EVERY_S, REST_PER_WALK * (time.thread_time() - began_s))
-        return self.is_damaged
+        try:
+            return is_damaged(path, reads_disk) or self.is_damaged
+        finally:
+            if reads_disk:
+                rest_s = max(WALK_EVERY_S, REST_PER_WALK * (time.thread_time() - began_s))
+                self._due_s = time.monotonic() + rest_s
 
 
-def is_damaged(path: Path) -> bool:
-    """False if there is none yet. `OSError` if it cannot be read."""
-    return applied_entry(path) is None
+def is_damaged(path: Path, reads_disk: bool = False) -> bool:
+    """False if there is none yet. `OSError` if it cannot be read.
+
+    With `reads_disk`, the disk must also hold every page as the page cache has it. That costs a seek a page.
+    """
+    return _value_of(path, _APPLIED, reads_disk=reads_disk) is None
 
 
 def applied_entry(path: Path) -> int | None:
@@ -82,7 +90,7 @@ def cluster_version(path: Path) -> str:
     return (_value_of(path, b"clusterVersion", checks_all=False) or b"").decode()
 
 
-def _value_of(path: Path, key: bytes, checks_all: bool = True) -> bytes | None:
+def _value_of(path: Path, key: bytes, checks_all: bool = True, reads_disk: bool = False) -> bytes | None:
     """None if the tree is damaged.
 
     A running member reuses the pages of a tree two commits later, so damage counts only if it made none
@@ -92,16 +100,20 @@ def _value_of(path: Path, key: bytes, checks_all: bool = True) -> bytes | None:
         return b""
     wanted, sound_leaves = {key: b""}, set[_Child]()
     with path.open("rb") as file:
+        read = functools.partial(os.pread, file.fileno())
+        read_disk = functools.partial(page_cache.read_past, file.fileno())
 
-        def read(count: int, offset: int) -> bytes:
-            return os.pread(file.fileno(), count, offset)
+        def read_page(count: int, offset: int) -> bytes:
+            data = read(count, offset)
+            _require(not reads_disk or count == _PAGE.size or data == read_disk(count, offset))
+            return data
 
         for _ in range(_TRIES):
-            if not (head := _head(read)):
+            if not (head := _head(read)) or (reads_disk and not _head(read_disk)):
                 return None
             pages = min(head.pages, os.fstat(file.fileno()).st_size // head.page_bytes)
             try:
-                _walk(read, head._replace(pages=pages), wanted, sound_leaves, checks_all)
+                _walk(read_page, head._replace(pages=pages), wanted, sound_leaves, checks_all)
                 break
             except (_Damage, struct.error):
                 if _head(read) == head:

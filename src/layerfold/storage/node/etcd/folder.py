@@ -108,10 +108,19 @@ def can_stand_alone(data: DataDir) -> bool:
 
 def has_damaged_log(data: DataDir) -> bool:
     """Of a member that runs: it could not start again. Its database may be ahead of its log for a moment."""
-    applied = database.applied_entry(database_of(data))
+    applied, bad_snapshot = database.applied_entry(database_of(data)), _bad_snapshot(data)
     time.sleep(_APPLIED_AHEAD_S)
+    if bad_snapshot and bad_snapshot == _bad_snapshot(data):  # It was not being written.
+        return True
     page_cache.drop(data.etcd.glob("member/wal/*.wal"))
     return bool(applied and applied > (wal.sound_position(data.etcd) or Position(0, 0)).entry)
+
+
+def _bad_snapshot(data: DataDir) -> bytes:
+    """The file from which the log is replayed, if its checksum fails."""
+    page_cache.drop(newest := sorted(data.etcd.glob("member/snap/*.snap"))[-1:])
+    content = b"".join(map(Path.read_bytes, newest))
+    return content if content and not wal.is_sound_snapshot(content) else b""
 
 
 def mentioned(data: DataDir, texts: Collection[str]) -> set[str]:

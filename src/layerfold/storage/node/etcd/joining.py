@@ -59,6 +59,7 @@ def step(turn: Turn, state: Starting) -> Next:
                 return start.start_empty(state)
             case Confirming():
                 return start.confirm()
+        outgrown.note(turn)  # One that has lost its vote gets no further than the survey.
         return Next(Stopped(state.record)) if turn.me.only_stores else start.look()
     except Unavailable as error:
         return start.wait_for(Obstacle(str(error), error.cause if isinstance(error, Blocked) else None))

@@ -3,7 +3,9 @@
 Its settings may be as old, so it may know only from a call: see `node/herald.py`.
 """
 
-from layerfold.storage.messages import majority
+from collections.abc import Iterable
+
+from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.node.etcd import folder
 from layerfold.storage.node.etcd.turn import Blocked, Me, Turn
 
@@ -25,6 +27,11 @@ def note(turn: Turn) -> None:
     """Whoever told it may be gone by its next start."""
     if is_suspected(turn.me) and turn.me.memory.heard != turn.me.listing:
         turn.remember(heard=turn.me.listing)
+
+
+def inherit_former_voters(turn: Turn, others: Iterable[NodeInfo]) -> None:
+    """So that they are still called when no node is left that was listed beside them."""
+    turn.remember(left_urls=turn.me.memory.former_voters.union(*(info.former_voters for info in others)))
 
 
 def lacks_the_lists(turn: Turn) -> bool:

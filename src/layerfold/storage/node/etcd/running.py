@@ -250,6 +250,7 @@ class _Watch:
         cluster = next((i.cluster for i in others.values() if i.formed and i.cluster), memory.cluster)
         marked = memory.follows | turn.etcd(self._url, EtcdAdmin.marked_rescues)
         turn.remember(formed=True, learner=False, cluster=cluster, in_rescue=False, follows=marked)
+        outgrown.inherit_former_voters(turn, others.values())
         turn.node(NodeState.amend_report, formed=True, learner=False, in_rescue=False)
         self.state = replace(state, record=Record())
         turn.node(NodeState.set_serving, True)

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage.messages import Obstacle, majority
-from layerfold.storage.node.etcd import folder, hearing, joining, running
+from layerfold.storage.node.etcd import folder, hearing, joining, outgrown, running
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.states import (
     Attached,
@@ -83,6 +83,7 @@ def _attach(turn: Turn) -> Next:
         turn.say(hearing.no_majority(turn.me, [info.name for info in serving]))
         return Next(Stopped(Record()), ATTACH_S)
     turn.remember(formed=True, learner=False, cluster=serving[0].cluster)
+    outgrown.inherit_former_voters(turn, serving)
     turn.disk(folder.delete_both)  # from before the ledger moved
     turn.node(NodeState.attach, True)
     return Next(Attached(), RETIRED_S)

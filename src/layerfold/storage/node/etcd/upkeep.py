@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+from functools import partial
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import roles
@@ -24,7 +25,6 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
     while True:
         if life != state.life:
             life, tidied_epoch, space_due_s, reach_due_s = state.life, 0, 0.0, 0.0
-            scrubbed_s = time.monotonic()  # etcd has just read its log.
         if state.serving:
             with contextlib.suppress(LayerfoldError):
                 if tidied_epoch != (epoch := state.epoch):
@@ -35,19 +35,22 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
                     space_due_s = await space.make_room(state, own) + time.monotonic()
             if time.monotonic() >= reach_due_s:
                 reach_due_s = await _look_at_peer_ports(state, peers) + time.monotonic()
-            if state.watch.is_due:
-                await asyncio.to_thread(state.has_sound_tree)
-            if time.monotonic() - scrubbed_s > state.settings.scrub_interval_s:
-                await _scrub_log(state, life)
-                scrubbed_s = time.monotonic()
         await tick(SETTLED_POLL_S if state.is_settled else POLL_S)
 
 
-async def _scrub_log(state: NodeState, life: str) -> None:
-    """Nothing else reads the log before the next start, when this copy may be needed."""
-    with contextlib.suppress(OSError):
-        if await asyncio.to_thread(folder.has_damaged_log, state.data) and state.life == life:
-            state.watch.is_damaged = state.is_doubted = True
+async def watch_files(state: NodeState) -> None:
+    """Nothing else reads them from the disk before the next start, when this copy may be needed."""
+    life = ""
+    while True:
+        if life != state.life:
+            life, scrubbed_s = state.life, time.monotonic()  # etcd has just read its log.
+        is_scrub_due = time.monotonic() - scrubbed_s > state.settings.scrub_interval_s
+        if state.serving and (state.watch.is_due or is_scrub_due):
+            await asyncio.to_thread(state.has_sound_tree, reads_disk=True)
+        if state.serving and is_scrub_due:
+            await asyncio.to_thread(state.passes, partial(folder.has_damaged_log, state.data))
+            scrubbed_s = time.monotonic()
+        await tick(SETTLED_POLL_S)
 
 
 async def _remove_retired(own: EtcdAdmin) -> None:

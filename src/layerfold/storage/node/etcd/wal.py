@@ -48,6 +48,14 @@ def sound_position(folder: Path) -> Position | None:
     return position
 
 
+def is_sound_snapshot(content: bytes) -> bool:
+    try:
+        numbers, payload = _fields(memoryview(content))
+    except LookupError:
+        return False
+    return numbers.get(1) == _crc32c(payload, 0)
+
+
 def commit_all(folder: Path, began_from: Position) -> None:
     """Note in the log that all of it is committed, and move to a term that no other member has reached.
 
