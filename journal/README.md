@@ -78,6 +78,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A member's decisions as one pure step](member-as-a-step.md)
 - [Who can tell an old disk that the cluster has grown](telling-an-old-disk.md)
 - [Starting without a silent node](start-without-silent.md)
+- [Who has a vote when the ledger starts](who-has-a-vote.md)
 - [One of four starts beside two that ran on](one-of-four.md)
 - [Moving and storing blobs](blob-transport.md)
 - [Keeping the ledger alive on full links](full-storage-links.md)

@@ -1,11 +1,11 @@
-"""The decisions of release 0.4.0 that lost data or stalled, each to be planted in today's `step`."""
+"""The decisions of earlier releases that lost data or stalled, each to be planted in today's `step`."""
 
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from layerfold.storage.listing import Listing
-from layerfold.storage.node.etcd import hearing, joining, outgrown, running, silence, startup
+from layerfold.storage.node.etcd import hearing, joining, outgrown, running, silence, startup, votes
 from layerfold.storage.node.etcd.hands import Hands
 
 
@@ -54,6 +54,9 @@ PLANTS = {
     "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
     "no log, no disk": [patch.object(startup, "_not_awaited", awaiting_a_log_that_was_given_up)],
     "any history": [patch.object(joining._Start, "_possible_guides", guides_of_any_history)],
+    "any learner's word": [patch.object(votes, "believed", dict)],
+    "every listed node votes": [patch.object(votes, "still_counted", lambda voters, *_: voters)],
+    "a learner may run on": [patch.object(startup, "_may_outvote", lambda *_: [])],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
     # Nor these, which are weaker forms of `start_without_silent_s`.

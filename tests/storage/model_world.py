@@ -14,7 +14,7 @@ from layerfold.protocol import records
 from layerfold.storage import messages, roles
 from layerfold.storage.interfaces import Entry, Snapshot
 from layerfold.storage.listing import Listing, Newness
-from layerfold.storage.messages import NodeInfo, Position, Report, majority
+from layerfold.storage.messages import NodeInfo, Position, Report, Roll, majority
 from layerfold.storage.node.datadir import Memory
 from layerfold.storage.node.etcd import hearing, states
 from layerfold.storage.node.etcd.admin import EtcdMember
@@ -185,15 +185,27 @@ class World:
             return running >= majority(self._model.grown_from)
         return self._ledger.has_quorum and self._nodes[j].standing == "voter"
 
-    def _report_of(self, node):
-        if node.unreadable:
+    def _report_of(self, j):
+        if (node := self._nodes[j]).unreadable:
             return None
         is_empty = node.blank or node.record.is_outgrown
         is_spared = node.standing == "learner" and (node.phase == "running" or not node.blank)
         is_learner = node.has_no_vote if is_empty and node.phase != "running" else is_spared
         is_damaged = node.record.is_outgrown or (node.phase == "running" and node.says_damaged)
         position = None if is_empty else Position(0, 1) if node.ranks_last else position_of(node)
-        return Report(node.phase, node.formed, position, is_learner, damaged=is_damaged, is_spared=is_spared)
+        report = Report(
+            node.phase, node.formed, position, is_learner, damaged=is_damaged, is_spared=is_spared
+        )
+        roll = None if node.phase == "running" or is_empty else self._roll_of(node)
+        return structs.replace(report, peer_url=url(j, 7402), roll=roll)
+
+    def _roll_of(self, node):
+        voters = frozenset(
+            url(k, 7402)
+            for k, one in enumerate(self._nodes)
+            if one.standing == "voter" and not (node.is_outgrown and one.role == "later")
+        )
+        return None if node.blank else Roll(position_of(node), voters, voters)
 
     def _info(self, j):
         node, (listed, newness) = self._nodes[j], self._heard_by(self._nodes[j])
@@ -218,7 +230,7 @@ class World:
             launched_in="" if node.stale or node.is_outgrown else generation,
             cluster=self._memory_of(node).cluster,
             formed=node.formed,
-            report=self._report_of(node),
+            report=self._report_of(j),
             reached=self._reached(node),
             **newness._asdict(),
         )
@@ -235,6 +247,9 @@ class World:
         if route == messages.LIFE_OF:
             return LIFE if body in self._heard_by(self._nodes[j]).map.nodes else ""
         return route != messages.WALK or not self._nodes[j].is_damaged
+
+    def roll_at(self, at):
+        return self._roll_of(self._nodes[self._at[at]])
 
     def frozen(self, peer_urls):
         return [at for at in peer_urls if self._nodes[self._at[at]].phase == "frozen"]
@@ -305,6 +320,9 @@ class World:
 
     def read(self):
         return self._log().position
+
+    def read_roll(self):
+        return self._roll_of(self.node)
 
     def walk(self):
         self._change(knows_of_damage=self.node.is_damaged)

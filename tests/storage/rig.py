@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import glob
 import itertools
 import os
 import shutil
@@ -33,6 +34,11 @@ async def until(condition, timeout_s=90):
 
 def a_sum(data, sequence=1, layer=0, round=1, incarnation="aa"):
     return names.sum_file(names.SumName(round, incarnation, sequence), layer, 0, data)
+
+
+def blobs_in(data, folders="[sv]*"):
+    """`Path.glob` fails if the node sweeps a folder meanwhile."""
+    return {(data / path).name: data / path for path in glob.glob(f"blobs/{folders}/*", root_dir=data)}
 
 
 class Node:
@@ -84,7 +90,7 @@ class Node:
         return put_back
 
     def blobs(self):
-        return {path.name: path for path in self.data.glob("blobs/[sv]*/*")}
+        return blobs_in(self.data)
 
     def files(self, blob):
         """Its copy or its pieces."""

@@ -3,7 +3,7 @@
 import pytest
 
 from layerfold.storage.node.etcd import startup
-from tests.storage import model_rescuing, model_retiring, pieces_model
+from tests.storage import model_members, model_rescuing, model_retiring, pieces_model
 from tests.storage.model import Model, Node
 from tests.storage.model_plants import PLANTS
 from tests.storage.model_world import Ledger, World
@@ -87,6 +87,31 @@ def test_the_model_breaks_weaker_rules(model):
 def test_the_steps_hold_where_earlier_decisions_failed(model, planted, how_it_fails):
     assert model.check()[1] is None
     assert how_it_fails in model._replace(rule=planted).check()[1][-1]
+
+
+A_THIRD = model_members.Model(added=1, entries=3, losses=2)
+A_FOURTH = model_members.Model(4, added=1, entries=2)
+
+
+@pytest.mark.parametrize("model", [A_THIRD, A_FOURTH, model_members.Model()], ids=["third", "fourth", "anew"])
+def test_no_order_of_events_breaks_the_start_up_rule_while_members_change(model):
+    states, counter_example = model.check()
+    assert counter_example is None
+    assert states > 50_000
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        A_THIRD._replace(rule="any learner's word"),
+        A_THIRD._replace(rule="a learner may run on"),
+        A_FOURTH._replace(rule="every listed node votes"),
+        model_members.Model(4, entries=3, rule="one of four"),
+    ],
+    ids=lambda model: model.rule,
+)
+def test_a_change_of_members_breaks_weaker_rules(model):
+    assert model.check()[1][-1] == "a member is elected without a committed entry"
 
 
 @pytest.mark.parametrize("size", [3, 4])

@@ -46,8 +46,10 @@ def starters(lost="", **reports):
 
 
 def test_a_learner_takes_no_place():
-    learner = Report("running", True, learner=True)
+    learner = Report("running", True, learner=True, is_spared=True)
     assert starters(a=RUNNING, b=waiting(5), c=learner) == "b"
+    may_vote = {"a": RUNNING, "b": waiting(5), "c": Report("running", True, learner=True)}
+    assert startup.decide("b", may_vote, may_vote, ()).action == "stop others"
     assert starters(a=waiting(5), b=waiting(5), c=waiting(6, learner=True)) == "ab"
     assert starters(a=waiting(5), b=waiting(5, learner=True)) == "ab", "it may have a vote and not know"
 

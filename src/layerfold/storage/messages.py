@@ -16,6 +16,7 @@ GROWN = "/v1/grown"  # POST a Listing: the node takes it if that outgrows its ow
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
+ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
@@ -90,6 +91,16 @@ class Position(NamedTuple):
     entry: int
 
 
+class Roll(NamedTuple):
+    """Who has a vote by one member's log, as peer URLs."""
+
+    end: Position
+    voters: frozenset[str]
+    """At its end."""
+    counted: frozenset[str]
+    """With those whose removal it does not know to be committed, which its etcd still counts."""
+
+
 class Report(Struct, frozen=True):
     """What the start-up rule knows of one node."""
 
@@ -105,9 +116,12 @@ class Report(Struct, frozen=True):
     damaged: bool = False
     """If its member runs, it votes and does not serve, until the others can spare it."""
     is_spared: bool = False
-    """It passed the barrier to become a learner, and has not served since. So no write rests on it."""
+    """It passed the barrier to become a learner, and has yet to ask for a vote. No write rests on it."""
     in_rescue: bool = False
     """Its log may be from a rescue's first steps, when etcd had so few voters that one was a quorum."""
+    peer_url: str = ""
+    roll: Roll | None = None
+    """A member that runs gives its own only at ROLL, since its log grows."""
 
 
 class Word(Struct, frozen=True):

@@ -48,6 +48,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """It began with an empty disk, and has not caught up since."""
     learner: bool = False
     """Its etcd member may have no vote."""
+    may_vote: bool = False
+    """With `learner`: it has yet to see its old vote removed, or has asked for a new one."""
     in_rescue: bool = False
     """It has taken part in a rescue, and not served since."""
     rescued_from: Position | None = None

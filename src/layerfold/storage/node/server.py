@@ -19,6 +19,7 @@ from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
 from layerfold.storage.node.disk import BadBlob, WrongBytes
+from layerfold.storage.node.etcd.folder import read_roll
 from layerfold.storage.node.listener import Listener
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
@@ -117,6 +118,8 @@ class _Handler:
             self._reply_json(state.frozen_members())
         elif self.path == messages.WALK:
             self._reply_json(state.has_sound_tree())
+        elif self.path == messages.ROLL:
+            self._reply_json(read_roll(state.data))
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())
         elif self.path == messages.MANIFESTS:

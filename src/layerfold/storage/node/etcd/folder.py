@@ -1,6 +1,7 @@
 """etcd's folder, and the one that it replaced. Every call here may wait for the disk."""
 
 import contextlib
+import logging
 import os
 import secrets
 import shutil
@@ -9,11 +10,13 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
-from layerfold.storage.messages import Position
+from layerfold.storage.messages import Position, Roll
 from layerfold.storage.node import page_cache
 from layerfold.storage.node.datadir import DataDir
-from layerfold.storage.node.etcd import database, wal
-from layerfold.support import files
+from layerfold.storage.node.etcd import database, roll, wal
+from layerfold.support import files, logs
+
+log = logging.getLogger(__name__)
 
 _LOG_FILE_BYTES = 64 << 20
 _SLACK_BYTES = 12 << 20
@@ -47,6 +50,15 @@ def read(data: DataDir) -> Position | None:
             _delete(data.etcd)
             _rename(data.etcd_set_aside, data.etcd)
     return position
+
+
+def read_roll(data: DataDir) -> Roll | None:
+    """None also if that is unknown. The start-up rule then takes every node for a voter."""
+    try:
+        return roll.read(data.etcd)
+    except (OSError, LookupError, ValueError) as error:
+        logs.event(log, "voters_unread", logging.WARNING, reason=repr(error))
+        return None
 
 
 def set_aside(data: DataDir) -> None:

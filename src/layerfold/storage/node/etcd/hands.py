@@ -6,11 +6,12 @@ import itertools
 import logging
 import secrets
 from collections.abc import Collection
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.storage import messages
 from layerfold.storage.client.peers import Down, Peers
-from layerfold.storage.messages import NodeInfo
+from layerfold.storage.messages import NodeInfo, Roll
 from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
@@ -22,6 +23,8 @@ from layerfold.support.sharing import tick
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+READ_LOG_S = 20.0
 
 
 class Ending(NamedTuple):
@@ -53,6 +56,9 @@ class Hands:
 
     async def members_at(self, peer_url: str) -> list[EtcdMember]:
         return [one.member for one in await self.call(peer_url, "/members", None, list[PeerMember])]
+
+    async def roll_at(self, url: str) -> Roll | None:
+        return await self.call(url, messages.ROLL, None, cast(type[Roll], Roll | None), READ_LOG_S)
 
     async def frozen(self, peer_urls: Collection[str]) -> list[str]:
         found = await asyncio.gather(*(is_frozen(self._peers, url) for url in peer_urls))

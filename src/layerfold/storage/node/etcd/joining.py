@@ -3,12 +3,14 @@
 import contextlib
 from dataclasses import replace
 
+from msgspec import structs
+
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup
+from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup, votes
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -46,7 +48,7 @@ def read_log(turn: Turn) -> Log:
         return Log(unreadable=str(error))
     if position:  # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
         turn.do(Hands.walk)
-    return Log(position)
+    return Log(position, roll=turn.disk(folder.read_roll) if position else None)
 
 
 def step(turn: Turn, state: Starting) -> Next:
@@ -261,11 +263,12 @@ class _Start:
         if me in voters and len(voters) < len(self._me.voters) and not state.is_rescue:
             awaited = listed(self._me.voters.keys() - {member.name for member in voters})
             raise Blocked(f"waiting for {awaited} to join first, or to be retired")
-        turn.remember(learner=True)
-        self._set_folder_aside()
+        turn.remember(learner=True, may_vote=me in voters or bool(me and self._me.memory.may_vote))
         for member in members:
             if member is me or member.is_learner or member.name == self._name:
                 turn.etcd(url, EtcdAdmin.remove, member)
+        turn.remember(may_vote=False)
+        self._set_folder_aside()  # Not sooner: while it has a vote, that would be one more lost disk.
         return self._launch(self._beside(turn.etcd(url, EtcdAdmin.add_learner, self._peer_url)))
 
     def _give_way(self, others: Survey) -> None:
@@ -390,7 +393,7 @@ class _Start:
             log = log._replace(is_outgrown=outgrown.lacks_the_lists(self._turn), judged_by=newness)
             self._wait = replace(self._wait, log=log)
         self._require_one_history(others)
-        decision = self._decision(others)
+        decision = self._decision(self._with_rolls(others))
         if decision.action == "stop others":
             self._stop([info for info in others.values() if info.running])
         if decision.reason:
@@ -402,6 +405,24 @@ class _Start:
             ):
                 raise Blocked(f"waiting for {name} to give up its rescue")
         return decision.action
+
+    def _with_rolls(self, others: Survey) -> Survey:
+        """Of the members that run too, if those can decide anything. Each has to read its whole log."""
+        me, found = self._me, dict(others)
+        reports = [self._report("waiting"), *(info.report for info in others.values() if info.report)]
+        awaited = me.voters.keys() - {self._name, *others, *self._excused}
+        if (awaited and not me.settings.start_without_silent_s) or votes.are_plain(len(me.voters), reports):
+            return others
+        for name, info in others.items():
+            if info.report and info.running and not info.in_rescue:
+                try:
+                    roll = self._turn.do(Hands.roll_at, info.url)
+                except Unavailable as error:
+                    if name in self._excused:
+                        continue
+                    raise Blocked(f"waiting for {name} to say who has a vote: {error}") from None
+                found[name] = structs.replace(info, report=structs.replace(info.report, roll=roll))
+        return found
 
     def _members(self, others: Survey) -> list[EtcdMember]:
         members = self._turn.do(Hands.members_at, min(i.peer_url for i in others.values() if i.running))
@@ -504,8 +525,10 @@ class _Start:
             is_learner,
             original=False,
             damaged=self._is_broken,
-            is_spared=memory.learner,
+            is_spared=memory.learner and not memory.may_vote,
             in_rescue=memory.in_rescue,
+            peer_url=self._peer_url,
+            roll=self._wait.log.roll if position and phase != "running" else None,
         )
 
     def _announce(self, phase: messages.Phase, launched_in: str = "") -> None:

@@ -10,7 +10,7 @@ from layerfold.protocol.operator import Cause
 from layerfold.storage import listing
 from layerfold.storage.client.identity import is_stranger
 from layerfold.storage.messages import Obstacle, majority
-from layerfold.storage.node.etcd import folder, hearing, outgrown, startup
+from layerfold.storage.node.etcd import folder, hearing, outgrown, startup, votes
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -136,7 +136,7 @@ class _Watch:
             if (own := own_member(turn.etcd(url, EtcdAdmin.members), self._peer_url)) and own.is_learner:
                 self._ask_for_vote(url, own)
         turn.etcd(self._url, EtcdAdmin.ping)  # A learner fails this. The guide's list may be old.
-        turn.remember(learner=False)
+        turn.remember(learner=False, may_vote=False)
         turn.node(NodeState.amend_report, learner=False, is_spared=False)
         if state.must_mark:
             self._mark_rescue(state, others)
@@ -149,6 +149,8 @@ class _Watch:
                 return
             self._turn.etcd(url, EtcdAdmin.claim_place, self._me.settings.url)
             self.state = replace(self.state, has_claimed=True)
+        self._turn.remember(may_vote=True)
+        self._turn.node(NodeState.amend_report, is_spared=False)
         self._turn.etcd(url, EtcdAdmin.promote, own)
 
     def _is_only_waiting(self, others: Survey) -> bool:
@@ -169,8 +171,10 @@ class _Watch:
 
     def _is_needless(self, others: Survey, is_unmarked: bool) -> bool:
         own = self._me.memory.follows
-        left = [one.report for one in others.values() if one.report and (is_unmarked or one.follows != own)]
-        return not startup.may_go_back(len(self._me.voters), left)
+        left = {
+            n: one.report for n, one in others.items() if one.report and (is_unmarked or one.follows != own)
+        }
+        return not startup.may_go_back(len(self._me.voters), votes.believed(left).values())
 
     def _mark_rescue(self, state: Joining, others: Survey) -> None:
         """The others then give up their logs."""

@@ -12,7 +12,8 @@ as a start from an old disk, and takes one of two ways in:
 This module decides the second. A node that is told to start says "starting", asks everyone again, and starts
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
 
-A learner has no vote, so it takes no place. A node that cannot read its log gives no report: it is down.
+A learner has no vote, so it takes no place. Nor does a node that etcd lacks. `votes.py` says which those are.
+A node that cannot read its log gives no report: it is down.
 
 From five nodes up, a candidate can keep old votes and later win with this node's. So by the first way, every
 running member must have seen the barrier, or else this node moves to a term beyond every such candidate's.
@@ -29,6 +30,7 @@ from typing import Literal, NamedTuple
 
 from layerfold.protocol.operator import Cause
 from layerfold.storage.messages import Position, Report, majority
+from layerfold.storage.node.etcd import votes
 
 STALE_CAMPAIGNS_FROM = 5
 NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new folders"
@@ -58,18 +60,20 @@ def decide(
         return Decision("wait", awaited_words) if silent else Decision("found")
     if not passes_over and (awaited := [name for name in silent if name not in lost]):
         return Decision("wait", f"no ledger majority: waiting for {_listed(awaited)}")
+    reports = votes.believed(reports)
     if may_go_back(len(nodes), reports.values()):
         return _rescue(me, nodes, reports, lost)
 
     reports = {name: _outside_a_rescue(report) for name, report in reports.items()}
     voters = [name for name in nodes if not (name in reports and reports[name].learner)]
+    voters = votes.still_counted(voters, _counted(voters, reports, lost), reports)
     counted = _counted(voters, reports, lost)
     active = {name for name, report in counted.items() if report.phase != "waiting" and name != me}
     places = majority(len(voters)) - len(active)
     logs = {name: report.position for name, report in counted.items() if name not in active}
     empty = sorted(name for name, position in logs.items() if position is None)
     # A learner can leave an allowed loss with half of the voters. The other half then has every write.
-    spared = {name for name, report in reports.items() if report.is_spared}
+    spared = {name for name, report in reports.items() if _is_spared(report)}
     is_allowed = spared and len({*empty, *silent} - spared) <= len(nodes) - majority(len(nodes))
     excused = _not_awaited(reports, lost)
     able = [name for name in logs if name not in empty or name in excused or is_allowed]
@@ -80,8 +84,10 @@ def decide(
         return _too_few([*silent, *empty])
     able.sort(key=lambda name: (logs[name] or Position(-1, 0), name), reverse=True)
     chosen = able[: max(0, places)]
+    if me in chosen and (unaware := _may_outvote(voters, reports, lost)):
+        return Decision("stop others", f"waiting for {_listed(unaware)} to restart etcd")
     # A learner may have got its vote and not know. Among an even number, the others would then need it.
-    if me in chosen or (reports[me].learner and reports[me].position and len(nodes) % 2 == 0):
+    if me in chosen or (reports[me].learner and reports[me].position and len(voters) % 2 == 1):
         return Decision("start")
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
 
@@ -93,7 +99,7 @@ def may_go_back(size: int, reports: Collection[Report]) -> bool:
     that has only found itself unlisted did not.
     """
     usable = [one for one in reports if not one.in_rescue]
-    voters = size - sum(one.is_spared or (one.learner and _has_log(one)) for one in usable)
+    voters = size - sum(map(_is_spared, usable))
     logs = sum(_has_log(one) and not one.learner for one in usable)
     return logs + majority(voters) <= voters
 
@@ -148,8 +154,20 @@ def _has_log(report: Report) -> bool:
     return bool(report.position) or report.phase == "running"
 
 
+def _may_outvote(voters: Collection[str], reports: Mapping[str, Report], lost: Collection[str]) -> list[str]:
+    """Learners that run and may have a vote. Beside one, a bare majority could do without its best log."""
+    running = (name for name, one in reports.items() if one.phase == "running" and name not in lost)
+    asked = sorted(name for name in running if reports[name].learner and not reports[name].is_spared)
+    return asked if len(voters) % 2 == 0 else []
+
+
+def _is_spared(report: Report) -> bool:
+    """Clients believe only members that serve, so nothing rests on one that has yet to hear of its vote."""
+    return report.is_spared or (report.learner and _has_log(report))
+
+
 def _outside_a_rescue(report: Report) -> Report:
-    return Report(report.phase, report.formed) if report.in_rescue else report
+    return votes.as_empty(report) if report.in_rescue else report
 
 
 def _too_few(awaited: Collection[str]) -> Decision:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from layerfold.storage.listing import Newness
-from layerfold.storage.messages import NodeInfo, Obstacle, Position
+from layerfold.storage.messages import NodeInfo, Obstacle, Position, Roll
 from layerfold.storage.node.etcd.admin import EtcdMember
 
 Survey = Mapping[str, NodeInfo]
@@ -48,6 +48,7 @@ class Log(NamedTuple):
     is_outgrown: bool = False
     """It lacks the lists of `judged_by`. It ranks last, since its term may come from running on alone."""
     judged_by: Newness | None = None
+    roll: Roll | None = None
 
 
 class Launch(NamedTuple):

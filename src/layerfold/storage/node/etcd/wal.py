@@ -5,6 +5,7 @@ import itertools
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from layerfold.storage.messages import Position
 
@@ -12,6 +13,23 @@ _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
 _SECTOR_BYTES = 512
 _FENCE_TERMS, _ATTEMPT_TERMS, _RESCUE_TERMS = 1 << 10, 1 << 24, 1 << 52
 """A rescue must pass every fence that its log has missed."""
+_OF_MEMBERS = 1
+
+
+class Change(NamedTuple):
+    """Of the members: Raft's `ConfChange`."""
+
+    entry: int
+    kind: int
+    member_id: int
+    context: bytes
+
+
+class Tail(NamedTuple):
+    end: Position
+    committed: int
+    """By the log's own note, which is as far as etcd applies it without a leader."""
+    changes: list[Change]
 
 
 def last_position(folder: Path) -> Position | None:
@@ -54,6 +72,39 @@ def is_sound_snapshot(content: bytes) -> bool:
     except LookupError:
         return False
     return numbers.get(1) == _crc32c(payload, 0)
+
+
+def last_snapshot(folder: Path) -> tuple[Position, bytes] | None:
+    """Where it was taken, and its list of members. As for etcd, a damaged one does not count."""
+    for path in sorted(folder.glob("member/snap/*.snap"), reverse=True):
+        if is_sound_snapshot(content := path.read_bytes()):
+            store = _fields(snapshot := _fields(memoryview(content))[1])[1]
+            numbers = _fields(_past_first_field(_fields(_past_first_field(snapshot))[1]))[0]
+            return Position(numbers[3], numbers[2]), bytes(store)
+    return None
+
+
+def tail_after(folder: Path, snapshot: Position) -> Tail:
+    """A file's name ends in the number of its first entry. An entry replaces any from its own number on."""
+    starts = {path: int(path.stem[-16:], 16) for path in sorted(folder.glob("member/wal/*.wal"))}
+    first = max((start for start in starts.values() if start <= snapshot.entry), default=None)
+    if starts and first is None:
+        raise LookupError("the log begins after its last sound snapshot")
+    end, committed, changes = snapshot, snapshot.entry, list[Change]()
+    for path in (path for path, start in starts.items() if start >= (first or 0)):
+        log = path.read_bytes()
+        for numbers, payload in map(_fields, _records(memoryview(log)[: _whole_part(log)[0]])):
+            if numbers.get(1) == _STATE:
+                committed = max(committed, _fields(payload)[0].get(3, 0))
+            elif numbers.get(1) == _ENTRY:
+                entry, data = _fields(payload)
+                end = max(snapshot, Position(entry[2], entry[3]))
+                while changes and changes[-1].entry >= entry[3]:
+                    changes.pop()
+                if entry.get(1) == _OF_MEMBERS and entry[3] > snapshot.entry:
+                    change, context = _fields(data)
+                    changes.append(Change(entry[3], change[2], change[3], bytes(context)))
+    return Tail(end, committed, changes)
 
 
 def commit_all(folder: Path, began_from: Position) -> None:
@@ -151,6 +202,12 @@ def _fields(message: memoryview) -> tuple[dict[int, int], memoryview]:
             return numbers, message[offset : offset + value]
         numbers[tag >> 3] = value
     return numbers, message[:0]
+
+
+def _past_first_field(message: memoryview) -> memoryview:
+    """Which is a run of bytes."""
+    size_bytes, offset = _varint(message, 1)
+    return message[offset + size_bytes :]
 
 
 def _varint(message: memoryview, offset: int) -> tuple[int, int]:
