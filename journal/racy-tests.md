@@ -68,4 +68,21 @@ could show it. The run lost its tracebacks, and the clue was five failures in a 
 and the order of sets of strings. With the first two seeded and the last fixed, 11 tests still differed. HPKE was the last, so the tests have their own sender, and holders open its
 boxes with the real library. None of the 17 was seen to fail. Real servers still draw their own hash seeds, since they must agree whatever the order of their sets.
 
-**Left as it is.** `test_rescue.py` gives a surviving node fixed waits of 1 and 3 s to catch up. `piece_too_few` has no witness: it needs one listed blob over 100 bytes.
+## Fixed waits
+
+A wait for something to happen fails on a slow machine. A wait in which nothing must happen passes there in vain. Those in the tests of storage and of the operator now have witnesses.
+
+| Test | Was | Now waits until |
+|---|---|---|
+| A rescue that is cut short | 3 s, then 1 s | All nodes hold the same whole files, and the survivor's own member answers a read. |
+| A rescue publishes nothing, and `resume` outwaits a close | 2 s, 1 s | Each aggregator's own beats span that long. |
+| An aggregator that has lost the ledger | 12 s | It refuses a request that needs the ledger. |
+| A failed scratch disk | 3 s and `idle_s`, of 60 allowed | Nothing. One byte is too slow for memory at once. A trickle was tried first, and stayed in memory past the limit. |
+| Half of a TLS file, the pacer, and an operator's old word | A few ticks | The code under test has looked that often. |
+| A ledger that is slow everywhere, and slow receipts | Real delays beside real time limits | Their clocks are the test's. |
+| Callers without a certificate | 5 s, to beat a limit of 10 | The limit is out of reach. |
+
+One more failed while these were being run: `Path.glob` raises if a node sweeps a folder that it has just listed. The tests now list blobs with `glob.glob`, which does not.
+[A closed peer port](bugs/a-test-took-a-joining-node-for-a-ready-one.md) had another cause.
+
+**Left as it is.** `piece_too_few` has no witness: it needs one listed blob over 100 bytes.

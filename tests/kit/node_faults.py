@@ -24,7 +24,9 @@ async def one_node_in_this_process(rig, node):
     """So that its disk can be given faults."""
     node.kill()
     nodes = {other.name: other.url for other in rig.nodes}
-    settings = StorageSettings(name=node.name, data_dir=str(node.data), nodes=nodes, **rig.settings)
+    settings = StorageSettings(
+        name=node.name, data_dir=str(node.data), nodes=nodes, cluster_tls=rig.identity, **rig.settings
+    )
     running = asyncio.create_task(serving.serve(settings))
     try:
         yield running

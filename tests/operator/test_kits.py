@@ -10,6 +10,7 @@ from layerfold.operator import kits
 from layerfold.protocol import keyring, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.storage import connect, transactions
+from tests.storage.rig import blobs_in
 from tests.trust.callers import call, until
 
 
@@ -38,7 +39,7 @@ async def offered(cluster, phone):
 async def test_a_kit_is_kept_by_every_node_until_it_is_replaced(cluster, train_round):
     async def each_holds_only(kit):
         async def probe():
-            held = ([path.name for path in node.data_dir.glob("blobs/*/*-kit.*")] for node in cluster.storage)
+            held = ([name for name in blobs_in(node.data_dir) if "-kit." in name] for node in cluster.storage)
             return all(names == [kit.name] for names in held)
 
         await until(probe)

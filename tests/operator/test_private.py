@@ -17,7 +17,7 @@ from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import membership
-from tests.kit.operating import manifest_of
+from tests.kit.operating import let_aggregators_work, manifest_of
 from tests.storage.rig import until
 from tests.trust.callers import call
 
@@ -302,7 +302,7 @@ async def test_resume_outwaits_a_close_that_waits_for_a_stopped_aggregators_phon
     await cluster.ready()
     async with phone_of(cluster, "a") as client:
         await invited(client)
-    await asyncio.sleep(1)  # for each aggregator to hear the other's beat
+    await let_aggregators_work(cluster, 1)  # for each aggregator to hear the other's beat
     await (public := cluster.aggregators[1]).stop()
     public.config_path.write_text("proxy_ends_tls = true\n" + public.config_path.read_text())
     await public.start()

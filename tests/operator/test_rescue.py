@@ -18,11 +18,12 @@ from layerfold.protocol.privacy import Loss
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, membership, messages, salvage, transactions
+from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.datadir import DataDir, read_memory
 from layerfold.storage.settings import StorageSettings
-from tests.kit.operating import manifest_of, status_says, upload
-from tests.storage.rig import until
+from tests.kit.operating import let_aggregators_work, manifest_of, status_says, upload
+from tests.storage.rig import blobs_in, until
 from tests.trust.callers import call
 
 
@@ -51,15 +52,24 @@ async def lose(cluster, lost):
     await asyncio.gather(*(node.start() for node in lost))
 
 
+def all_hold_every_version_whole(nodes):
+    """Each file was on a majority, whole or in pieces, before its version was published."""
+    first, *others = (set(blobs_in(node.data_dir, "v*")) for node in nodes)
+    return all(first == other for other in others) and not any("~" in name for name in first)
+
+
 async def test_a_rescue_that_is_cut_short_serves_nothing_until_it_is_finished(cli, cluster, train_round):
     """The survivor and both aggregators run throughout, and the command dies once it has told the nodes."""
     cli.use(cluster)
     await train_round(cluster)
     survivor, *lost = cluster.storage
     await until(lambda: any(survivor.data_dir.glob("blobs/v1/*-published.*")))
-    await asyncio.sleep(3)  # for the rest of version 1
+    await until(lambda: all_hold_every_version_whole(cluster.storage))
     unlucky, trained = await upload(cluster, "unlucky", 0), await manifest_of(cluster)
-    await asyncio.sleep(1)  # for the survivor's ledger
+    async with connect(
+        cluster.storage_urls
+    ) as storage:  # A member answers once it has all that was committed.
+        await until(lambda: LedgerClient(storage.peers, only=survivor.url).read(records.ROUND))
     await lose(cluster, lost)
 
     async with connect(cluster.storage_urls) as storage:
@@ -153,7 +163,7 @@ async def test_a_rescue_publishes_nothing_before_the_operators_word(
     await status_says(cli, "--last-version N")
     for command in (["end-round"], ["revert", 0, "--yes"]):
         assert "--last-version N" in await cli.error(*command)
-    await asyncio.sleep(2)  # Long enough for a close.
+    await let_aggregators_work(cluster, 2)  # Long enough for a close.
     assert (await cluster.status()).version == before
     await cli.text("resume", "--without-privacy", "--last-version", 1)
     with pytest.raises(Refusal, match="not published"):

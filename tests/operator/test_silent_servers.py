@@ -1,4 +1,5 @@
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -43,9 +44,16 @@ async def test_a_command_goes_to_a_ready_aggregator_first(states, asked):
     assert paused == [asked]
 
 
-async def test_a_large_rounds_receipts_may_take_longer_than_another_answer():
+async def test_a_large_rounds_receipts_may_take_longer_than_another_answer(monkeypatch):
+    loop, asked_for_health = asyncio.get_running_loop(), asyncio.Event()
+    monkeypatch.setattr(loop, "time", clock := Mock(return_value=loop.time()))
+
     async def slowly(request):
-        await asyncio.sleep(1.5)
+        if request.path == "/healthz":
+            asked_for_health.set()
+        elif request.path.startswith("/v1/receipts/"):
+            clock.return_value += 1.5
+            await asked_for_health.wait()
         return web.json_response([])
 
     async with RawTestServer(slowly) as server:

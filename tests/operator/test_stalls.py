@@ -151,10 +151,7 @@ async def a_failed_scratch_disk(case):
     token = tokens.sign(case.cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="slow")
 
     async def stalling():
-        yield bytes(10)
-        await asyncio.sleep(3)
-        yield bytes(10)
-        await asyncio.Future()
+        yield bytes(1)  # So little that the body goes to a file without waiting for `idle_s`.
 
     async with aiohttp.ClientSession(case.server.url) as session, asyncio.timeout(60):
         asked, invitation = {"profile": {"budget": 2}}, {}
@@ -511,7 +508,10 @@ async def a_closed_peer_port(case):
     async with case.storage() as storage:
         (wall := first.directory / "firewall").write_text((await storage.peers.info(second.url)).peer_url)
     await case.restart_with(first)
-    await case.first_node_says("it cannot call the etcd peer port of storage-1", node_is_ready=True)
+    # It says the rest of this while it joins, too.
+    await case.first_node_says(
+        "ready, but it cannot call the etcd peer port of storage-1", node_is_ready=True
+    )
     wall.unlink()
 
 

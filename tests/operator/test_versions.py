@@ -188,7 +188,7 @@ async def test_retention_asks_through_a_server_that_has_just_started(cli, start_
     cli.use(cluster := await start_cluster(aggregators=2))
     await train_round(cluster)
     [entry] = (await cluster.operator.status(1)).history
-    await asyncio.sleep(3)
+    await asyncio.sleep(3)  # It waits for nothing: the round's age is the input, and any more will do.
     await cluster.aggregators[0].stop()
     await cluster.aggregators[0].start()
     await cluster.ready()

@@ -20,6 +20,8 @@ from layerfold.operator.settings import load
 from layerfold.protocol import tokens
 from layerfold.storage.node.listener import MAX_CONNECTIONS
 from tests.kit.operating import status_says
+from tests.storage.rig import until
+from tests.trust.callers import call
 
 DEPLOY = Path(__file__).parents[2] / "deploy"
 
@@ -73,7 +75,12 @@ async def test_status_advises_on_an_aggregator_that_has_lost_the_ledger_too(cli,
     await (other := cluster.add_aggregator()).start()
     await other.ready()
     (other.directory / "firewall").write_text(" ".join(cluster.storage_urls[1:]))
-    await asyncio.sleep(12)  # It believes for 10 s that a node serves the ledger.
+
+    async def has_lost_the_ledger():
+        """It believes for 10 s that a node serves it."""
+        return (await call(other.url + "/v1/admin/release", "GET", cluster.operator_token))[0] == 503
+
+    await until(has_lost_the_ledger)
     warnings = json.loads((await cli.run("status", "--json"))[1])["warnings"]
     assert "cannot reach storage-1, storage-2, though others can: mend its network" in " ".join(warnings)
 

@@ -152,9 +152,10 @@ class Model(NamedTuple):
             yield "give up", stopped(state, i)
             yield from self.join_anew(state, i, leaders)
         elif node.runs and me not in members:
-            if any(one.runs and ("remove", me) in state.history[: one.disk.applied] for one in state.nodes):
+            known = max(one.disk.applied for one in state.nodes if one.runs)
+            if leaders or ("remove", me) in state.history[:known]:
                 yield "hear of its removal", stopped(state, i, length=NO_LOG, applied=0, serial=0)
-        elif node.runs and leaders:
+        elif node.runs and any(self.commits(state, leaders)):
             caught_up = changed(changed(state, leaders[0], applied=end), i, length=end, applied=end)
             if members[me]:
                 yield "serve", changed(caught_up, i, phase="serving", learner=False, may_vote=False)

@@ -65,7 +65,9 @@ def echo(stream, recognise):
 
 
 @pytest.mark.parametrize("first_words", [b"", b"\x16"])
-async def test_callers_without_a_certificate_cannot_take_every_connection(tmp_path, first_words):
+async def test_callers_without_a_certificate_cannot_take_every_connection(tmp_path, monkeypatch, first_words):
+    for module in ("storage.node.listener", "support.wire.stream"):  # None may go merely for its age.
+        monkeypatch.setattr(f"layerfold.{module}.STRANGER_S", 600)
     identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
     with contextlib.ExitStack() as stack:
         stack.callback((ports := Ports()).release)
@@ -83,9 +85,8 @@ async def test_callers_without_a_certificate_cannot_take_every_connection(tmp_pa
         assert is_heard(earlier := call())
         for _ in range(200):
             stack.enter_context(socket.create_connection(at)).sendall(first_words)
-            await asyncio.sleep(0.005)
         assert is_heard(call()) and is_heard(earlier)
-        await until(lambda: threading.active_count() <= threads + 3 + 8, timeout_s=5)
+        await until(lambda: threading.active_count() <= threads + 3 + 8)
 
 
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")

@@ -1,9 +1,9 @@
 """What a node assumes of etcd: its version, its environment and its space."""
 
-import asyncio
 import os
 import subprocess
 from pathlib import Path
+from unittest.mock import AsyncMock, create_autospec
 
 import pytest
 
@@ -12,10 +12,11 @@ from layerfold.errors import LayerfoldError
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import certificates, child, database
+from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import tls
 from layerfold.trust.authority import Authority
-from tests.kit.node_faults import fill
+from tests.kit.node_faults import fill, one_node_in_this_process
 from tests.storage.rig import Rig, until
 
 needs_etcd = pytest.mark.skipif(not child.find_etcd(), reason="needs etcd")
@@ -145,13 +146,18 @@ async def test_the_quota_of_a_full_ledger_is_raised_one_node_at_a_time(tmp_path)
 
 @needs_etcd
 @pytest.mark.parametrize("file", ["cert", "key", "ca"])
-async def test_half_of_a_file_stops_no_member(tmp_path, file):
+async def test_half_of_a_file_stops_no_member(tmp_path, monkeypatch, file):
     theirs = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"], folder=tmp_path / "node")
     ours = Authority.open_or_create(tmp_path / "tls").issue("caller", ["127.0.0.1"])
-    async with Rig(tmp_path, 1, theirs) as rig:
+    looks = create_autospec(certificates.Copies.fill, side_effect=certificates.Copies.fill)
+    monkeypatch.setattr(certificates.Copies, "fill", looks)
+    monkeypatch.setattr(Hands, "log_stop", stops := AsyncMock())
+    async with Rig(tmp_path, 1, theirs) as rig, one_node_in_this_process(rig, rig.nodes[0]):
+        await rig.ready()
         (node,), path = rig.nodes, Path(getattr(theirs, file))
         path.write_bytes(path.read_bytes()[:100])
-        await asyncio.sleep(3 * tls.LOOK_EVERY_S)
+        looks.reset_mock()
+        await until(lambda: looks.call_count > 3)
         async with connect([node.url], ours) as cluster:
             await until(lambda: cluster.ledger.read("x"), 20)
-        assert "etcd_stopped" not in node.log.read_text()
+        assert not stops.called

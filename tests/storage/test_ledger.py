@@ -14,6 +14,7 @@ from layerfold.storage import connect, gateway, transactions
 from layerfold.storage.client import ledger
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
+from tests.simulation.world import simulated
 from tests.storage.rig import Rig, until
 
 
@@ -91,7 +92,9 @@ async def test_with_every_node_down_only_the_calls_fail():
     ports.release()
 
 
-async def test_a_ledger_that_is_slow_everywhere_gets_no_extra_copies(monkeypatch):
+@simulated
+async def test_a_ledger_that_is_slow_everywhere_gets_no_extra_copies(_, monkeypatch):
+    monkeypatch.setattr(ledger, "time", Mock(monotonic=asyncio.get_running_loop().time))
     monkeypatch.setattr(ledger, "PATIENCE_S", 0.02)
     peers = Mock(
         ledger_urls=list("abcde"), at=lambda url: Mock(is_silent=False, round_trip_s=0.05 * (url != "c"))

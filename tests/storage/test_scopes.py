@@ -17,7 +17,7 @@ from layerfold.storage import connect, garbage, membership, salvage, scopes
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.interfaces import Transaction, under
 from tests.aggregator.phones import Phones
-from tests.storage.rig import until
+from tests.storage.rig import blobs_in, until
 
 LAYERS = [(0, 1), (1, 2), (0, 3), (2, 3)]
 
@@ -60,7 +60,7 @@ class Pair:
 
     async def hold_exactly(self, files):
         def held(node):
-            return {path.name for path in node.data_dir.glob("blobs/[sv]*/*")}
+            return set(blobs_in(node.data_dir))
 
         await until(lambda: all(held(node) == files for node in self.cluster.storage if node.running))
 

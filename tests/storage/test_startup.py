@@ -16,7 +16,7 @@ from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.serving import serve
-from layerfold.storage.settings import StorageSettings
+from layerfold.storage.settings import StorageSettings, address
 from layerfold.support.config import load
 from tests.kit.node_faults import commit_on_two_then_forget_on_one, overwrite, value_at
 from tests.storage.rig import Rig, until
@@ -215,6 +215,17 @@ async def test_a_full_disk_delays_a_start_and_costs_no_ledger(tmp_path, monkeypa
             await asyncio.wait([serving])
 
 
+async def until_it_has_looked_for(dead, waiting, times):
+    heads = []
+
+    async def hang_up(reader, writer):
+        heads.append(await reader.read(4096))
+        writer.close()
+
+    async with await asyncio.start_server(hang_up, *address(dead.url)):
+        await until(lambda: sum(f"{waiting.name}={waiting.url}".encode() in head for head in heads) >= times)
+
+
 async def test_a_word_that_nodes_are_lost_does_not_reach_a_later_start(tmp_path):
     async with Rig(tmp_path, 3) as rig:
         behind, emptied, knows = rig.nodes
@@ -225,7 +236,7 @@ async def test_a_word_that_nodes_are_lost_does_not_reach_a_later_start(tmp_path)
         shutil.rmtree(emptied.data / "etcd")
         psutil.Process(emptied.process.pid).children()[0].kill()
         await emptied.says("no ledger majority: waiting for s2")
-        await asyncio.sleep(1)
+        await until_it_has_looked_for(knows, emptied, times=10)
         assert not psutil.Process(emptied.process.pid).children()
         await rig.start(knows)
         await rig.ready(behind, emptied)

@@ -7,6 +7,7 @@ import os
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import pytest
 
@@ -86,7 +87,8 @@ async def test_the_pacer_watches_until_the_kernel_has_sent_everything_and_no_lon
     ):
         with pacer.watching(sender, False):
             sent_bytes = sender.send(bytes(64 << 20), socket.MSG_DONTWAIT)
-        await asyncio.sleep(3 * pacing.TICK_S)
+        pacer._adjust = looks = Mock(wraps=pacer._adjust)
+        await until(lambda: looks.call_count > 3 or not pacer.watched)
         assert pacer.watched == {sender}
         receiver.recv(sent_bytes, socket.MSG_WAITALL)
         await until(lambda: not pacer.watched)
