@@ -27,6 +27,11 @@ The loss of the shipped weights at round 200, on a residual network of width 32 
 
 With the last, Muon's figures equal those of 0.5.0 to three places on every seed. `momentum` loses 0.003, probably because its floor now falls as the model's gradients grow.
 
+## Still open
+
+An optimiser that is first used on a trained model finds low anchors. After random changes the losses matched a twin's, but we also tried asking that steps, and then anchors, be within 5 times the twin's.
+One seed of eight failed the first and three the second, with anchors up to 10 times lower. The test asks only for the losses.
+
 ## Cost
 
 The narrow transformer on real text, for 600 rounds. Both sides of a pair have the same weights, phones, text and samples for the votes. One pair each, with the makers' medians as the length.

@@ -10,6 +10,6 @@
 
 **Other ways.** A precision for each side in the invitation is plainer. But apps of 0.5.0 would ignore it, and their scores could not be told from the right ones, least of all under masks. It was not built.
 
-**Cost.** One more manifest for such a round. Apps of 0.4.0 do not know `int8`, and score both sides' raw weights, as in any 8-bit comparison.
+**Cost.** One more manifest for such a round.
 
 **Test.** `test_phones_score_the_trial_and_the_release_as_each_is_shipped`, in `tests/operator/test_verdicts.py`.

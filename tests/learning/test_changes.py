@@ -1,5 +1,7 @@
 """No ordinary change in mid-training makes the model diverge, stall or starve a layer."""
 
+import random
+
 import msgspec
 import numpy as np
 import pytest
@@ -52,6 +54,36 @@ def test_paces_that_were_stored_without_a_unit_go_on_and_follow_the_next_recipe(
     assert old.play(0, rate=1e-6).step_lengths(5) == pytest.approx(twin.step_lengths(5), rel=0.15)
 
 
+def test_the_floor_is_lower_for_as_long_as_rounds_are_thinner_than_in_the_search():
+    course = Course().play(150, phones=phones("abc", 15))
+    full = course.step_lengths(5)
+    assert max(course.play(60, phones=phones("abc", 1)).step_lengths(20) / full) < 0.5
+    assert course.play(10, phones=phones("abc", 15)).step_lengths(5)[:2] == pytest.approx(full[:2], rel=0.2)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_after_random_changes_the_model_does_about_as_well_as_a_twin_that_had_none(seed):
+    rng, course = random.Random(seed), Course(distances=10)
+    course.play(rng.choice([3, 30, 80]))
+    choices = {
+        "rate": [3e-6, 3e-5, 1e-3],
+        "steps": [1, 4, 64],
+        "optimiser": ["momentum", "adam", "muon"],
+        "phones": [phones(makers, each) for makers in ("ab", "abc", "cde") for each in (2, 5)],
+    }
+    for kind in rng.sample([*choices, "spell", "revert"], 6):
+        if kind == "spell":
+            optimiser = course.now["optimiser"]
+            course.play(3, optimiser="mean").play(0, optimiser=optimiser)
+        elif kind == "revert":
+            course.server.optimiser_states, course.server.steps = [{}, {}, {}], [0, 0, 0]
+        else:
+            course.play(rng.choice([1, 10, 40]), **{kind: rng.choice(choices[kind])})
+    twin = Course(distances=10).play(course.play(50).server.state.rounds, **course.now)
+    shipped, twins = (each.loss(each.server.shipped) for each in (course, twin))
+    assert 1 - shipped > 0.8 * (1 - twins) and shipped < course.loss() + 0.02
+
+
 def share_of_the_top_rate(course):
     """The bottom block's limit."""
     return course.server.policy.rules([])[0].most / max(course.server.rates[:-1])
@@ -86,8 +118,9 @@ def test_a_block_that_nearly_all_phones_reach_can_become_faster_than_the_top_one
 def test_blocks_that_were_hard_to_reach_in_their_search_get_a_floor_later():
     course = Course(kinds=["block"] * 9)
     course.play(55, phones=phones("abc", 1) + phones("abc", 2, Profile(9, 8)))
-    course.play(100, phones=phones("abc", 3))
-    *lower, top = (rule.least for rule in course.server.policy.rules([]))
+    server = course.play(100, phones=phones("abc", 3)).server
+    receipt = server.count("a", Profile(9), 4, dict(enumerate(np.ones((9, 128), np.float32))))
+    *lower, top = (rule.least for rule in server.policy.rules([receipt] * 9))
     assert min(lower) > top / 3
 
 

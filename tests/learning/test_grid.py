@@ -10,6 +10,7 @@ from layerfold.learning.state import initial_state
 from layerfold.learning.sums import OwnSum, RunningSum
 from layerfold.learning.total import Total
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CountedLayer, Profile
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.update import UpdateFormat, encode_update
@@ -26,10 +27,10 @@ def delta(rng, norm=1.0, quiet=1.0):
     return values * np.float32(norm / np.linalg.norm(values))
 
 
-def counted(deltas, wire="factored", **known):
+def counted(deltas, wire="factored", settings=None, **known):
     state = replace(initial_state(LAYOUT), median_norms=[1.0], median_examples=24, **known)
     policy, bodies = (
-        Policy(state, LAYOUT, RoundSettings()),
+        Policy(state, LAYOUT, settings or RoundSettings()),
         [encode_update(LAYOUT, {0: d}, 1, wire) for d in deltas],
     )
     terms = policy.weight("acme", Profile(2), 0, 24), policy.clip(0), None, policy.grid_exponent(0)
@@ -45,6 +46,14 @@ def quiet_error(policy, sent, updates):
     mean = total.mean(fixed_point.unit_exponent(policy.clip(0)), sum(one.counted.weight for one in updates))
     exact = np.mean(sent, axis=0, dtype=np.float64)[LOUD:]
     return np.linalg.norm(mean[LOUD:] - exact) / np.linalg.norm(exact), mean
+
+
+def test_a_plain_mean_keeps_a_tensor_that_is_a_thousand_times_quieter_than_the_rest():
+    plain = LearningSettings(optimiser="mean", weights="examples", clip_factor=0, first_clip=10)
+    deltas = [delta(np.random.default_rng(0), quiet=1000)]
+    policy, [sent], updates = counted(deltas, settings=RoundSettings(learning=plain))
+    mean = quiet_error(policy, [sent], updates)[1]
+    assert np.linalg.norm((mean - sent)[:LOUD]) < 0.05 * np.linalg.norm(sent[:LOUD])
 
 
 def test_a_sum_of_many_packed_updates_is_a_fraction_of_their_bodies():

@@ -9,6 +9,7 @@ from layerfold.protocol.scores import Comparison, ComparisonResult, Estimate, Fi
 from layerfold.protocol.shipping import Audience, Shipping, Trial
 from tests.aggregator.phones import until
 from tests.kit.several import phone, play
+from tests.simulation.world import simulated
 
 RELEASE, TRIAL = (VersionRef(number, f"v{number}", "") for number in (1, 2))
 DEFAULT = "--name=default"
@@ -48,6 +49,14 @@ async def test_phones_score_the_trial_and_the_release_as_each_is_shipped(
         assert scored[version].layer_files(invitation.compare.precision) == shipped
     await play(cluster, "default")
     assert "better for 1 of 1" in await cli.text("compare")
+
+
+@simulated
+async def test_an_app_that_knows_no_8_bit_files_is_not_asked_to_compare_them(world):
+    [server] = await world.start(servers=1, goal=20)
+    base = world.history.round.base
+    world.configure(comparison=Comparison(1, base, base, 9, "int8"))
+    assert (await server.check_in("old")).compare is None
 
 
 def test_only_a_comparison_as_they_ship_proves_a_trial():

@@ -124,7 +124,10 @@ class Policy:
             guess = self._phone_rate if learning.clip_factor and learning.optimiser != "mean" else 1.0
         return min(MAX_CLIP, max(MIN_CLIP, adaptive or learning.first_clip or guess))
 
-    def grid_exponent(self, layer: int) -> int:
+    def grid_exponent(self, layer: int) -> int | None:
+        """A plain mean has no grid, since that rounds a very quiet tensor to zeros."""
+        if self._learning.optimiser == "mean" and not self._learning.clip_factor:
+            return None
         state, clip = self._state, self.clip(layer)
         examples = min(state.median_examples or 1, self._max_examples)
         weight = examples * (1 if self._learning.weights == "examples" else self._weight_per_example)
@@ -200,6 +203,7 @@ class Policy:
                 unit=units[index][0],
                 rescaling=units[index][1],
                 is_linear=is_linear,
+                phones=len(cohort),
             )
             for index, (pace, within, (lowest, highest)) in enumerate(
                 zip(current, ranges, pushes.believed.tolist(), strict=True)
@@ -228,9 +232,13 @@ class Policy:
         """The reach limit may have held a block's own search back, so it can borrow the top blocks'."""
         anchors, blocks = [pace.anchor for pace in paces], self._blocks
         top = rates.usual_anchor([paces[index] for index in blocks[2 * len(blocks) // 3 :]])
-        supply = steering.supply(weighting.usual_trainers(self._state.coverage, cohort)[blocks])
+        trainers = weighting.usual_trainers(self._state.coverage, cohort)
+        supply = steering.supply(trainers[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
+        ample = min(1.0, float(trainers[blocks].max(initial=0)) / steering.AMPLE_PHONES)
+        for index, pace in enumerate(paces):
+            anchors[index] *= max(ample, rates.fullness(pace, len(cohort)))
         plenty = self._plenty(cohort, rates.FLOOR_ROUNDS)
         return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
 

@@ -55,6 +55,8 @@ SMALLEST_RATE = 1e-30
 """No limit goes lower. Rates change by factors, so one of 0 would stay there."""
 FADE_POWER = 2.0
 """From then on, the limit of a block that few phones reach falls as this power of its steps."""
+FULL_ROUND = 0.8
+"""Of the search's rounds. In smaller ones the floor falls as the mean's noise grows."""
 RELEASE_POWER = 16
 """The limit then passes the fastest rate where 98% of phones reach a block, and hardly changes under 95%."""
 HELD_ANCHOR = 0.25
@@ -128,6 +130,11 @@ def floor(layer: Layer, pace: Pace, anchor: float, plenty: float) -> float:
     return anchor * multiple * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
 
 
+def fullness(pace: Pace, phones: int) -> float:
+    """How much of its floor a layer can bear in a round of this size. The anchor suits the search's noise."""
+    return min(1.0, math.sqrt(phones / (FULL_ROUND * pace.phones))) if pace.phones else 1.0
+
+
 def held_back(freedom: float, pace: Pace) -> float:
     """A block's most rate over the fastest block's, given its freedom from 0 to 1.
 
@@ -173,6 +180,8 @@ class Rule:
     rescaling: float = 1.0
     is_linear: bool = False
     """These three convert `pace`. `least` and `most` already suit the result."""
+    phones: int = 0
+    """In the whole round."""
 
     @property
     def shrinking(self) -> float:
@@ -204,7 +213,21 @@ class Rule:
             anchor = (anchor or rate) * (rate / (anchor or rate)) ** (
                 1 / (pace.steps + 1 - SEARCH_STEPS // 2)
             )
-        return replace(pace, rate=rate, square=square, steps=pace.steps + 1, anchor=anchor, probe=None)
+        return replace(
+            pace,
+            rate=rate,
+            square=square,
+            steps=pace.steps + 1,
+            anchor=anchor,
+            phones=self._anchors_phones(pace),
+            probe=None,
+        )
+
+    def _anchors_phones(self, pace: Pace) -> int:
+        counted = pace.steps - SEARCH_STEPS // 2
+        if counted < 0 or (pace.phones and pace.steps >= SEARCH_STEPS):
+            return pace.phones
+        return round((counted * (pace.phones or self.phones) + self.phones) / (counted + 1))
 
     def _bounded(self, rate: float, bearable: float = math.inf) -> float:
         """The floor gives way to a strong swing, or it would keep a layer swinging for good."""

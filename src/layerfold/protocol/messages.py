@@ -55,8 +55,9 @@ class CheckIn(Struct, frozen=True):
     profile: Profile
     seen_version: Annotated[int, Meta(ge=0)] = 0
     """The highest that the phone has seen. A server that knows no such version answers `behind`."""
-    masks: bool = False
-    """It can take part in a masked round, which invites no other phone."""
+    masks: bool | UnsetType = UNSET
+    """It can take part in a masked round, which invites no other phone. Send it even if it is false: an app
+    that leaves it out is taken to be too old for `int8` files, and is not asked to compare them."""
     last_turn: TurnReport | None = None
     """Send it until the phone is invited."""
     models: Annotated[tuple[Offer, ...], Meta(max_length=MOST_OFFERED)] | UnsetType = UNSET

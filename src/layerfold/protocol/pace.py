@@ -23,5 +23,7 @@ class Pace(Struct, frozen=True, omit_defaults=True):
     """The length of the phones' deltas that this and the optimiser's state suit. 0 up to release 0.5.0."""
     rescaling: float = 1.0
     """The factor by which its last step converted those."""
+    phones: int = 0
+    """The usual size of the rounds that `anchor` was found in. 0 up to release 0.5.0."""
     resumed_at: int = 0
     """Its `steps` when another optimiser last took over. Its trace and its variance are no older."""

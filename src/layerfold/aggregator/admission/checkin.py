@@ -10,6 +10,7 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from layerfold.aggregator import metrics
@@ -232,7 +233,7 @@ class Desk:
         guest = Guest(caller.maker, caller.subject, profile, list(book.toward_quorum), short)
         invited_s = self._admission.invited_s(tickets.phone_key(caller.maker, caller.subject))
         places = self._settings.places(view.model)
-        compare = await self._compare(state, caller.maker)  # Before any wait lets more phones be invited.
+        compare = await self._compare(state, caller.maker, request)  # Before a wait lets more be invited.
         draft = Invitation(
             ticket="",
             round=book.number,
@@ -267,12 +268,14 @@ class Desk:
             min(self._admission.rounds_s(rounds), _LONGEST_REST_S) if rounds and not request.models else 0.0
         )
 
-    async def _compare(self, state: State, maker: str) -> Compare | None:
+    async def _compare(self, state: State, maker: str, request: CheckIn) -> Compare | None:
         """Each maker's first phones are asked, since they have the most time for two more downloads."""
         view, book = state
         asked = view.comparison
         if asked is None or self._admission.invited_of(maker, view, book, now_s()) > asked.phones:
             return None
         given = asked.for_phones()
+        if given.precision == "int8" and request.masks is UNSET:
+            return None  # An app of 0.4.0 would score the float32 files, and not say so.
         refs = [await self._notary.version(view, ref) for ref in given.versions]
         return Compare(tuple(refs), given.precision)

@@ -144,7 +144,7 @@ class MaskedScheme(Scheme[CellTotals]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         if not (drawn := self._drawn) or (request.terms_format or 1) != drawn.round.terms.format:
             return False
-        return request.masks and caller.key_id in drawn.maker_keys.get(caller.maker, ())
+        return bool(request.masks) and caller.key_id in drawn.maker_keys.get(caller.maker, ())
 
     def require_readable(self, request: CheckIn) -> None:
         if (request.terms_format or 1) < (self._drawn.round.terms.format if self._drawn else TERMS_FORMAT):

@@ -52,7 +52,7 @@ class PlainScheme(IntegerScheme):
         return replace(receipt, scores=scores.pack(update.report)), layers
 
     @functools.cached_property
-    def _grids(self) -> list[int]:
+    def _grids(self) -> list[int | None]:
         return list(map(self.policy.grid_exponent, self.layers))
 
     @functools.cached_property
