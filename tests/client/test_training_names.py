@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import numpy as np
 import peft
 import pytest
 import torch
@@ -13,6 +14,7 @@ from transformers import core_model_loading
 from layerfold.client.training import Trainer
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import weights
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from tests.models.tiny import TOKENS, exported, opened, saved
 
 
@@ -165,3 +167,13 @@ def test_an_adapter_whose_head_is_a_view_of_its_embedding_must_freeze_both(tmp_p
     trainer = trainer_of(module, checkpoint)
     trainer.load(checkpoint.tensors)
     assert trainer.train([TOKENS], [0, 1]).keys() == {0, 1}
+
+
+def test_a_load_reaches_the_buffers_of_a_module_that_has_been_cast_since():
+    module = torch.nn.Linear(2, 2, bias=False)
+    module.register_buffer("mean", torch.zeros(2))
+    layout = Layout((Layer("only", (TensorSpec("weight", (2, 2)),)),), (TensorSpec("mean", (2,)),))
+    trainer = Trainer(module, layout, module)
+    module.bfloat16()
+    trainer.load({"weight": np.ones((2, 2), np.float32), "mean": np.ones(2, np.float32)})
+    assert module.mean.tolist() == [1, 1]

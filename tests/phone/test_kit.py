@@ -3,10 +3,14 @@
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
+from layerfold.client.training import load_weights
 from layerfold.errors import LayerfoldError
 from layerfold.kit.making import make_kit
 from layerfold.kit.plan import Product
+from layerfold.kit.reference import Reference
+from layerfold.protocol.layout import TensorSpec
 from layerfold.sim.standin import model as standin
 
 SHAPE = standin.Shape(width=16, blocks=3, words=40, context=12, heads=2)
@@ -112,3 +116,16 @@ def test_rounding_that_the_trainer_shares_is_allowed_and_nothing_more(is_wrong):
             made(before=in_a_block(coarse))
     else:
         assert 0.003 < made(before=in_a_block(coarse)).error < 0.03
+
+
+def test_a_stored_buffer_comes_from_the_version_and_not_from_the_kit():
+    module, name = standin.StandIn(SHAPE), "expert_bias"
+    checkpoint = standin.checkpoint(module)
+    module.register_buffer(name, torch.zeros(SHAPE.width))
+    in_a_block(lambda own, stream: stream + own.expert_bias)(module)
+    layout = replace(checkpoint.layout, frozen=(*checkpoint.layout.frozen, TensorSpec(name, (SHAPE.width,))))
+    old, new = ({**checkpoint.tensors, name: np.arange(SHAPE.width, dtype=np.float32) * n} for n in (0, 1))
+    kit, batch = make_kit(module, module, layout, old, window=SHAPE.context).kit, torch.arange(13)[None]
+    load_weights(module, layout, new)
+    loss = torch.nn.functional.cross_entropy(module(batch[:, :-1])[0], batch[0, 1:])
+    assert Reference(kit, new).run(batch.numpy())[0] == pytest.approx(float(loss), abs=1e-5)

@@ -103,6 +103,17 @@ class Binding:
         adapter = _adapter_tensors(inner)
         self._required, self._is_adapter = adapter or dict(module.named_parameters()), bool(adapter)
         self._links = list(_links(inner, list(specs.values()), own | adapter, source))
+        holders = {
+            each: (part, name)
+            for part in module.modules()
+            for name, each in part.named_buffers(recurse=False)
+        }
+        self._buffer_places = [
+            (link, key, *holders[each])
+            for link in self._links
+            for key, each in link.targets.items()
+            if each in holders
+        ]
         in_layers = {spec.name for layer in layout.layers for spec in layer.tensors}
         self.buffers = [
             link.sources[0].name
@@ -140,6 +151,8 @@ class Binding:
 
         A buffer that came rounded keeps the module's own values: a mask's zeros must stay zeros.
         """
+        for link, key, part, name in self._buffer_places:  # A cast or a move replaces a module's buffers.
+            link.targets[key] = part.get_buffer(name)
         links = [link for link in self._links if all(self._stored(spec) in tensors for spec in link.sources)]
         if names := self.unfilled(links):
             raise LayerfoldError(

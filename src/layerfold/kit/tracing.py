@@ -91,7 +91,17 @@ def _record(
     tokens: Tensor,
 ) -> tuple[fx.GraphModule, dict[str, Tensor]]:
     module, binding = trainer.module, trainer._binding
-    links = [x for x in binding._links if any(isinstance(each, nn.Parameter) for each in x.targets.values())]
+    # Frozen buffers are inputs too, since an adopted or a compared version may have other values.
+    frozen = {spec.name for spec in trainer.layout.frozen if spec.dtype in tensor_files.TRAINABLE}
+    links = [
+        link
+        for link in binding._links
+        if any(isinstance(each, nn.Parameter) for each in link.targets.values())
+        or (
+            frozen.issuperset(map(binding._stored, link.sources))
+            and all(each.is_floating_point() for each in link.targets.values())
+        )
+    ]
     stored = dict.fromkeys(binding._stored(spec) for link in links for spec in link.sources)
     linked = {target for link in links for target in link.targets.values()}
     base = {each: BASE_PREFIX + name for name, each in module.named_parameters() if each not in linked}
@@ -105,6 +115,9 @@ def _record(
             made = link.to_module([given[binding._stored(spec)] for spec in link.sources])
             new |= {link.targets[name]: value for name, value in made.items()}
         named = {name: new[each] for name, each in module.named_parameters(remove_duplicate=False)}
+        named |= {
+            name: new[each] for name, each in module.named_buffers(remove_duplicate=False) if each in new
+        }
         with _reparametrize_module(module, named):
             return logits_of(tokens).float()
 
