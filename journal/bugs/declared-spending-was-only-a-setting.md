@@ -19,8 +19,11 @@
 Every close states it, with or without a budget, and before an adopted part is added. `adopt`, `init --from` and `export` read their version through it.
 `adopt` also judges by the round's cost when the fleet is out of turns, since such a round is paid for though it releases nothing. That case was found by reading, and has no test.
 
+My first version stated the larger of the declaration and the closing round's account, as 0.5.0 did a round later. Random histories against a tally failed in 4 of 30 seeds: the round that was open at the declaration came free.
+Its cost is now added. That can pass the budget by one round, if the declaration alone nearly fills it, and the account then says so.
+
 I weighed keeping it in the list of models, which already outlasts a restore. But each change of a model's settings would then write a key of the whole cluster, and an empty list is how a cluster knows that it has only ever had one model.
 
-**Test.** `tests/operator/test_one_account.py`, the first four.
+**Test.** `tests/operator/test_one_account.py`, the first four, and `tests/operator/test_account_histories.py`.
 
 **Cost.** One optional field in the ledger. A mistyped `spent_at_least` can no longer be taken back within its round.

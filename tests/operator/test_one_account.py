@@ -58,7 +58,7 @@ async def test_privacy_off_and_on_forgets_no_declaration(cli, start_cluster, tin
         await cli.text("settings", f"--set={change}")
         assert [await in_all(cli), (await cluster.status()).privacy.epsilon] == pytest.approx([8, 8])
     await play(cluster, "default")
-    assert await stated(cluster, "default") == pytest.approx(8)
+    assert 8.1 < await stated(cluster, "default") < 10
 
 
 async def test_a_declaration_goes_with_the_weights_and_counts_once(

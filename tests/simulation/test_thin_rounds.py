@@ -134,17 +134,20 @@ async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, 
         assert (await full_round(world, server, "a")).privacy.rounds == 5
 
 
+@pytest.mark.parametrize("phones", [QUORUM - 1, QUORUM, LEAST - 1])
 @simulated
-async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_idles_too(world):
-    """Only the first round's phones have a turn in the fourth, and one of them is gone."""
+async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_goes_on_with_any_layer_at_q(world, phones):
+    """Only the first round's phones have a turn in the fourth, and some of them are gone."""
     server, _ = await start(world, goal=30, fleet=79, privacy=replace(BUDGET, rounds=6, turns=2))
     with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, (name, count) in enumerate((("a", LEAST), ("b", 30), ("c", 30)), 1):
             await send(world, server, name, count)
             await world.published(number)
-        await send(world, server, "a", LEAST - 1)
+        await send(world, server, "a", phones)
         idle = await world.published(4)
-        assert idle.privacy.rounds == 4 and idle.layers == world.history.manifests[3].layers
+        assert idle.privacy.rounds == 4
+        assert (idle.layers == world.history.manifests[3].layers) == (phones < QUORUM)
+        assert [layer.applied for layer in idle.round.layers[1:]] == [phones >= QUORUM] * 2
         assert (await full_round(world, server, "b")).privacy.rounds == 5
 
 

@@ -36,10 +36,11 @@ def parts_of(manifest: Manifest, at_least: float = 0.0) -> Parts:
     return inherited | {manifest.model or "": own if own > whole * _ROUNDING else 0.0}
 
 
-def _after_a_round(base: Manifest, budget: Budget | None) -> float:
+def _after_a_round(base: Manifest, budget: Budget | None, declared_rho: float) -> float:
     """The most that is spent once the round after `base` has let anything out."""
+    before = max(_rho(base), declared_rho)
     period = budget and accounting.plan(budget, base.privacy, base.layout, base.version + 1)
-    return max(_rho(base), period.rho_before) + accounting.round_rho(period) if period else _rho(base)
+    return max(before, period.rho_before) + accounting.round_rho(period) if period else before
 
 
 def all_of(*budgets: Budget | None) -> float:
@@ -53,9 +54,12 @@ def declared(opened: Round | None, config: Config) -> float:
     return max([config.declared_rho, *(accounting.rho_before(one, None) for one in budgets)])
 
 
-def standing(manifest: Manifest, opened: Round | None, config: Config) -> Manifest:
-    """A version of that model, with its account as it now stands: whatever reads or carries it uses this."""
-    if (rho := declared(opened, config)) <= _rho(manifest):
+def standing(manifest: Manifest, opened: Round | None, config: Config, round_rho: float = 0.0) -> Manifest:
+    """A version of that model, with its account as it now stands: whatever reads or carries it uses this.
+
+    `round_rho` is the cost of the round that is publishing it, which no declaration can have included.
+    """
+    if (rho := declared(opened, config) + round_rho) <= _rho(manifest):
         return manifest
     budget = config.settings.budget
     return carrying(manifest, parts_of(manifest, rho), budget.delta if budget else DEFAULT_DELTA)
@@ -65,7 +69,9 @@ def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
     """The most that a model can have spent, if it is deleted now."""
     if config.loss and not choice.is_about_choice(config.loss):  # Its lost rounds are not paid for.
         return all_of(config.loss.open_budget, config.loss.next_budget, config.settings.budget)
-    return _after_a_round(base, opened.settings.budget if opened.phase == "sealed" else None)
+    return _after_a_round(
+        base, opened.settings.budget if opened.phase == "sealed" else None, declared(opened, config)
+    )
 
 
 def merged(listed: Models, *others: Models) -> Models:
@@ -150,7 +156,7 @@ def require_affordable(
     rise = sum(
         max(0.0, rho * (1 - _ROUNDING) - before.get(model, 0.0)) for model, rho in parts_of(source).items()
     )
-    rho = max(_after_a_round(base, unspared), declared_rho) + rise
+    rho = _after_a_round(base, unspared, declared_rho) + rise
     for budget in filter(None, budgets):
         if record.unprotected(source) and not without_privacy:
             raise LayerfoldError(

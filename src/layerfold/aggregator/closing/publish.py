@@ -15,7 +15,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Missing
 from layerfold.migrations import old_runs
-from layerfold.privacy import across_models, lost_rounds, record
+from layerfold.privacy import accounting, across_models, lost_rounds, record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import (
     CountedLayer,
@@ -75,7 +75,7 @@ def version_files(
         lost.append(Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in layers]))
         for one in layers:
             honoured[one.layer] += records.Count(-1, -one.weight)
-    quorum = max(book.quorum, book.least_phones) if book.lacking else book.quorum
+    quorum = max(book.quorum, book.least_phones) if book.lacking and not book.is_enough else book.quorum
     outcomes = tuple(
         msgspec.structs.replace(
             scheme.outcome(book.final, layer, count, results.get(layer), quorum),
@@ -89,6 +89,8 @@ def version_files(
     else:
         spent, files = scheme.spending(book.sealed(view))
         blobs |= files
+    budget = book.settings.budget
+    round_rho = spent.rho - accounting.rho_before(budget, book.base.privacy) if spent and budget else 0.0
     learning = scheme.learnt(listing.learning, results) if listing.learning else scheme.learning
     failed = [f"layer {layer}" for layer in sorted(results) if results[layer].failed]
     failed += ["scores"] * listing.lacks_scores + ["learning"] * (listing.learning is None)
@@ -114,7 +116,10 @@ def version_files(
             outcomes,
             listing.shards,
             listing.list_hashes,
-            ended=view.is_ended or book.is_spent or book.is_idle or (scheme.has_terms and not book.receipts),
+            ended=view.is_ended
+            or book.is_spent
+            or (book.is_idle and not book.is_enough)
+            or (scheme.has_terms and not book.receipts),
             unhonoured=add("receipts", msgspec.json.encode(lost)) if lost else None,
             scores=add("scores", msgspec.json.encode(scored)) if scored else None,
             failed=tuple(failed),
@@ -126,7 +131,7 @@ def version_files(
     )
     if (paid := lost_rounds.paid_with(loss, book.base)) and paid.carried:
         manifest = across_models.carrying(manifest, paid.carried)
-    manifest = across_models.standing(manifest, view.round, view.config)
+    manifest = across_models.standing(manifest, view.round, view.config, round_rho)
     ref, data = sign_manifest(revert.reverted(manifest, older) if older else manifest, view.secrets)
     return ref, blobs | {ref.manifest: data}
 

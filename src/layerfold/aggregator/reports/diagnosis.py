@@ -114,7 +114,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         case "phones" if book.is_idle:
             return (
                 f"{book.scheme.resting:,} of the fleet's {settings.fleet:,} phones rest between turns, which "
-                "leaves too few for the privacy budget. Rounds pass idle until their turns are back."
+                "leaves too few for the privacy budget. Until their turns are back, rounds pass idle unless "
+                "a layer has its quorum."
             )
         case "phones":
             full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker, now_s)]

@@ -158,13 +158,13 @@ class Book:
 
     @property
     def is_idle(self) -> bool:
-        """It is thin, and only passes the time until phones have a turn again."""
+        """It is thin, and is paid for all the same, so that phones get a turn again."""
         return bool(self.lacking) and self.scheme.is_out_of_turns
 
     @property
     def is_enough(self) -> bool:
         """A close now would change some layer."""
-        return not self.lacking and max(self.toward_quorum) >= self.quorum
+        return (not self.lacking or self.is_idle) and max(self.toward_quorum) >= self.quorum
 
     @property
     def is_withheld(self) -> bool:
