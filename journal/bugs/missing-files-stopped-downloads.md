@@ -6,7 +6,7 @@
 
 **Cause.** A read waited for the frozen node, although a majority had said that it has no copy. It held one of the file cache's four turns meanwhile. Such reads outlived their requests, and up to 1,024 queued before the round's own files.
 
-**Fix.** The current versions' files have their own turns. Any other name waits for a turn for 2 s at most. Its read ends once a majority is sure to have nothing of it and the remaining nodes are late. The same case then closed 45 rounds.
+**Fix.** The current versions' files have their own turns. Any other name waits for a turn for 2 s at most. Its read ends once a majority is sure to have nothing of it and the remaining nodes are late. The same case then closed 45, 40 and 42 rounds.
 
 **Test.** `test_slow_searches_for_missing_files_delay_no_current_file_and_leave_no_queue` in `tests/simulation/test_file_cache.py`, and `test_a_name_that_may_not_exist_waits_for_no_frozen_node` in `tests/storage/test_blobs.py`.
 

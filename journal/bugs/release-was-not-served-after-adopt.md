@@ -4,12 +4,12 @@
 
 **How it showed.** With `memory_gb` 1.2 and a cold cache, an idle server said `overloaded` for it, for good.
 
-**Cause.** The plan takes all versions to share one frozen file, and leaves room for the largest layer. A file larger than that room was refused even when nothing else was held.
+**Cause.** The plan took all versions to share one frozen file, and left room for the largest layer. A file larger than that room was refused even when nothing else was held.
 
-**Fix.** One such file at a time is let by.
+**Fix.** Such a file may use the 64 MiB of the older files too, and the plan keeps the rest of a second frozen file.
 
-**Test.** The last test of `tests/simulation/test_file_cache.py`.
+**Test.** The last test of `tests/simulation/test_file_cache.py`, and `test_the_least_plan_has_room_for_a_release_with_another_frozen_file` in `test_memory_plan.py` beside it.
 
-**Cost.** That file is outside `memory_gb`, and the manual says so.
+**Cost.** A model whose frozen file is over 64 MiB larger than its layers' download needs that excess in `memory_gb`.
 
-**Tries and wrong guesses.** Counting it in the least that a model needs would keep the bound. It was not tried, since a cluster that fits today would not start after the upgrade.
+**Tries and wrong guesses.** The first fix let the file by outside `memory_gb`, so that no cluster would need more. That weakened the bound, and was taken back.

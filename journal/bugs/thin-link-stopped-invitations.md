@@ -13,7 +13,7 @@
 - For such a proxy the link is not full while it moves under an eighth of its best rate. That record fades with each invitation, and not with time, so a lull does not lose it and a link that has really shrunk does.
 - A trial that is broken off gives its turn back, and one phone is invited every 10 s in any case.
 
-In the first case the host and the phones had one address. It then invited and counted 59.
+In the first case the host and the phones had one address. It then counted 59, 57 and 53.
 
 **Test.** `tests/aggregator/test_callers.py`.
 

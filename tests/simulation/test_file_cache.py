@@ -116,6 +116,7 @@ def test_a_released_file_that_is_larger_than_all_the_room_is_sent_alone(monkeypa
 
     async def main(world):
         cache, files = await six_versions(world)
+        monkeypatch.setattr(memory, "OLDER_FILES_BYTES", files[1].size_bytes)
         downloading = await cache.get(files[1].name)
         with pytest.raises(Refusal, match="no room"):
             await cache.get(files[4].name)

@@ -22,6 +22,16 @@ def test_room_is_kept_for_an_update_that_is_too_large_for_memory_mb():
     simulate(main)
 
 
+def test_the_least_plan_has_room_for_a_release_with_another_frozen_file():
+    async def main(world):
+        [server] = await world.start(servers=1)
+        book = server.core.tracker.state.book
+        book.base = replace(book.base, frozen=replace(book.base.layers[0].float32, size_bytes=10**9))
+        assert memory.plan(replace(server.core.settings, memory_gb=0.1), book).parts.files_bytes >= 2 * 10**9
+
+    simulate(main)
+
+
 @pytest.mark.parametrize("count", [3, 8])
 @pytest.mark.parametrize("borrowed", [0, 2])
 @pytest.mark.parametrize("dies", [False, True])

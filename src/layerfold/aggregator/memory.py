@@ -127,7 +127,8 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
     training_bytes = sum(file.size_bytes for file in training_files(book)) + kit_bytes + OLDER_FILES_BYTES
     one_body_bytes = min(transfers_bytes, math.ceil(any_body_bytes / _BODIES_SHARE) + (1 << 20))
     last_rounds_bytes = sum(file.size_bytes for file in training_files(book)[: len(sizes)])
-    files_bytes = training_bytes + max(last_rounds_bytes, *files)
+    frozen_bytes = book.base.frozen.size_bytes if book.base.frozen else 0  # A release may have another.
+    files_bytes = training_bytes + max(last_rounds_bytes, frozen_bytes - OLDER_FILES_BYTES, *files)
     least = Parts(1, 1, min(sums_bytes, needs.body_bytes), one_body_bytes, files_bytes, 1, 0)
     ample = Parts(
         # More than the cores, because a small layer spends most of its time waiting for the network.
@@ -135,7 +136,7 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
         fetches_at_once=min(16, max(4, 80_000_000 // sizes[0])),
         commit_bytes=sums_bytes,
         transfers_bytes=transfers_bytes,
-        files_bytes=training_bytes + _VERSIONS * sum(files),
+        files_bytes=max(files_bytes, training_bytes + _VERSIONS * sum(files)),
         logs_at_once=3,
         ahead_bytes=min(512 << 20, 2 * sum(files)),
     )

@@ -139,16 +139,16 @@ class FileCache:
         return [current.get(name, 0) for name in held - training]
 
     def _is_crowded(self) -> bool:
-        """By current files alone. One that could never fit, as another frozen file, is let by."""
+        """By current files alone. One that could never fit their room may use that of the older files too."""
         training, most_bytes = room(self._tracker)
         sizes = self._others_sizes(training)
-        return sum(sizes) - max((size for size in sizes if size > most_bytes), default=0) > most_bytes
+        return sum(sizes) > most_bytes + memory.OLDER_FILES_BYTES * (max(sizes, default=0) > most_bytes)
 
     def _is_over_budget(self) -> bool:
         """Older files have a little room of their own, and whatever the current ones leave."""
         (training, most_bytes), current = room(self._tracker), self._current()
         older_bytes = sum(len(file.data) for name, file in self._alive.items() if name not in current)
-        return older_bytes > memory.OLDER_FILES_BYTES + max(0, most_bytes - sum(self._others_sizes(training)))
+        return older_bytes > max(0, memory.OLDER_FILES_BYTES + most_bytes - sum(self._others_sizes(training)))
 
     async def _list_the_bundled(self) -> None:
         manifests = list(filter(None, bundled(state))) if (state := self._tracker.state) else []
