@@ -6,7 +6,15 @@ namespace layerfold {
 namespace {
 
 bool is_real(const Stored& stored) {
-    return stored.type != Stored::Type::bytes && stored.type != Stored::Type::other;
+    using Type = Stored::Type;
+    return stored.type != Type::bytes && stored.type != Type::int8 && stored.type != Type::other;
+}
+
+bool is_packed(const Stored& stored, size_t count) {
+    if (stored.type == Stored::Type::int8)
+        return stored.shape == Shape{pieces_of(count, INT8_VALUES), INT8_BYTES};
+    return stored.type == Stored::Type::bytes &&
+           stored.shape == Shape{pieces_of(count, INT6_VALUES), INT6_BYTES};
 }
 
 }  // namespace
@@ -27,9 +35,7 @@ void Model::add(const Manifest::Part& part, const std::shared_ptr<File>& file, s
         require(found != held.end(), LF_UNUSABLE, file->name() + " lacks " + name);
         const Stored& stored = found->second;
         if (!layer && !is_real(stored)) continue;
-        bool is_packed = stored.type == Stored::Type::bytes &&
-                         stored.shape == Shape{pieces_of(count_of(shape), INT6_VALUES), INT6_BYTES};
-        require(is_packed || (is_real(stored) && stored.shape == shape), LF_UNUSABLE,
+        require(is_packed(stored, count_of(shape)) || (is_real(stored) && stored.shape == shape), LF_UNUSABLE,
                 name + " has another shape or type in " + file->name() + " than in the manifest");
         auto [place, is_new] = tensors_.emplace(name, Tensor{name, shape, stored, layer});
         require(is_new, LF_UNUSABLE, "the manifest lists " + name + " twice");

@@ -13,11 +13,8 @@ struct Known {
     Type type;
     size_t value_bytes;
 };
-constexpr Known TYPES[] = {{"F64", Type::float64, 8},
-                           {"F32", Type::float32, 4},
-                           {"F16", Type::float16, 2},
-                           {"BF16", Type::bfloat16, 2},
-                           {"U8", Type::bytes, 1}};
+constexpr Known TYPES[] = {{"F64", Type::float64, 8},   {"F32", Type::float32, 4}, {"F16", Type::float16, 2},
+                           {"BF16", Type::bfloat16, 2}, {"U8", Type::bytes, 1},    {"I8", Type::int8, 1}};
 
 VECTORISED void from_bfloat16(float* out, const uint8_t* data, size_t count) {
     for (size_t i = 0; i < count; i++) out[i] = read_bfloat16(data + 2 * i);
@@ -28,6 +25,13 @@ VECTORISED void from_float16(float* out, const uint8_t* data, size_t count) {
         uint32_t half = data[2 * i] | data[2 * i + 1] << 8, size = half & 0x7fff;
         uint32_t rebiased = (size << 13) + (size < 0x7c00 ? 112 << 23 : 224 << 23);
         out[i] = float_of((size < 0x400 ? bits_of(int(size) * 0x1p-24f) : rebiased) | (half & 0x8000) << 16);
+    }
+}
+
+void from_int8(float* out, const uint8_t* data, size_t count) {
+    for (size_t i = 0; i < count; i++) {
+        const uint8_t* group = data + i / INT8_VALUES * INT8_BYTES;
+        out[i] = int8_t(group[2 + i % INT8_VALUES]) * read_bfloat16(group);
     }
 }
 
@@ -57,6 +61,7 @@ void Stored::read(float* out, size_t start, size_t count) const {
         case Type::float16: return in_groups(1, 2, from_float16);
         case Type::bfloat16: return in_groups(1, 2, from_bfloat16);
         case Type::bytes: return in_groups(INT6_VALUES, INT6_BYTES, lf_unpack6);
+        case Type::int8: return in_groups(INT8_VALUES, INT8_BYTES, from_int8);
         case Type::other: throw Failure(LF_UNUSABLE, file->name() + " has weights of an unknown type");
     }
 }

@@ -7,9 +7,11 @@
 
 namespace layerfold {
 
+constexpr size_t INT8_VALUES = 32, INT8_BYTES = 2 + INT8_VALUES;
+
 struct Stored {
-    /// `bytes` is a packed tensor in a layer's file, and a graph or the plan in a kit.
-    enum class Type { float64, float32, float16, bfloat16, bytes, other };
+    /// `bytes` is a 6-bit tensor in a layer's file, and a graph or the plan in a kit.
+    enum class Type { float64, float32, float16, bfloat16, bytes, int8, other };
 
     std::shared_ptr<File> file;
     Type type;

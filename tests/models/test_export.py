@@ -13,10 +13,10 @@ from layerfold.aggregator.closing.revert import reverted
 from layerfold.errors import LayerfoldError, Missing
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
-from layerfold.operator.export import export
+from layerfold.operator.export import _trained_layers, export
 from layerfold.operator.initialise import write_version_0
 from layerfold.protocol import weights
-from layerfold.protocol.messages import RoundRecord
+from layerfold.protocol.messages import Origin, RoundRecord
 from tests.models.tiny import Files, opened
 
 TOKENS = torch.tensor([[3, 1, 4, 1, 5]])
@@ -68,6 +68,15 @@ def train_first_layer(manifest, files, change):
     return replace(
         manifest, version=1, layers=(replace(trained, steps=1), *manifest.layers[1:])
     ), weights.split(layer, flat)
+
+
+@pytest.mark.parametrize(
+    ("version", "sources", "is_trained"), [(0, "a", False), (3, "a", True), (0, "ba", True)]
+)
+async def test_a_copy_is_untrained_only_if_its_source_was(tmp_path, version, sources, is_trained):
+    manifest, _ = await load("gpt2", tmp_path / "in")
+    copy = replace(manifest, taken_from=Origin("a", version), inherited=dict.fromkeys(sources, 0.0))
+    assert bool(_trained_layers(copy)) == is_trained
 
 
 @pytest.mark.parametrize("kind", MODELS)

@@ -9,7 +9,8 @@ import pytest
 import torch
 from aiohttp import web
 
-from layerfold.protocol import tensors, weights
+from layerfold.client import Client
+from layerfold.protocol import tensors, tokens, weights
 from layerfold.protocol.recipe import RecipeSettings
 from tests.client.front_end import front_end
 from tests.kit.apps import TEXTS, App, by_both_hosts, endorse, loss_of, model, publish_kit
@@ -105,6 +106,24 @@ async def test_it_scores_the_versions_of_a_comparison_and_keeps_none(phone_in, t
     old, new = (loss_of(each.tensors, TEXTS[:2]) for each in (model().checkpoint, trained))
     assert told == pytest.approx({"score": new, "score.0": old, "score.1": new}, abs=1e-4)
     assert len([*other.folder.glob("files/*-weights.*")]) == len(trained.manifest.layers) + 1
+
+
+async def test_it_scores_one_side_in_8_bits_and_the_other_as_released(phone_in, tmp_path):
+    (cluster, phone), bodies = await phone_in(sealed_files=True), []
+    await phone.check_round(await phone.turn())
+    await cluster.operator.release(0)
+    asked = await cluster.operator.compare(1, against=0, precision="int8")
+    other = await App.of(cluster, tmp_path, name="other")
+    async with front_end(cluster.urls[0], noting(bodies)) as url:
+        assert (await other.turn(urls=[url], texts=[], batches=BATCHES, held_out=BATCHES)).status == "ok"
+    told = tensors.view(bodies[0]).metadata
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="python")
+    async with Client(cluster.urls, token) as client:
+        for ref, precision in asked.sides:
+            score, errors = float(told[f"score.{ref.version}"][:9]), {}
+            for kind in "average", "int8":
+                errors[kind] = abs(loss_of((await client.download(ref, kind)).tensors, TEXTS[:2]) - score)
+            assert 5 * errors[precision] < max(errors.values())
 
 
 async def test_sealed_files_come_from_the_plain_port(phone_in):

@@ -130,7 +130,9 @@ def _trained_layers(manifest: Manifest) -> list[Layer]:
     """A file's name says which version made it. `steps` would not do, as a revert sets it to 0."""
     first = names.VersionFileName(0, "weights")
     shipped = zip(manifest.layout.layers, manifest.layer_files("average"), strict=True)
-    return [layer for layer, file in shipped if manifest.inherited or names.parse(file.name) != first]
+    source, ancestors = manifest.taken_from, len(manifest.inherited or ())
+    began_trained = ancestors and not (ancestors == 1 and source and source.version == 0)
+    return [layer for layer, file in shipped if began_trained or names.parse(file.name) != first]
 
 
 def _loaded_types(layout: Layout, config: bytes) -> set[str]:
