@@ -1,22 +1,27 @@
 """Real runs of the chaos tool: clean seeds pass, and each planted bug is caught."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from layerfold.sim.chaos import network
+from layerfold.sim.chaos import harm, network, run
+from layerfold.sim.chaos.bare_http import Stall
+from layerfold.sim.chaos.faults import models
 from layerfold.sim.chaos.launch import launch
 from layerfold.sim.chaos.node import LATE_LIVE_SUMS
 from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.planted import BUGS
 from layerfold.sim.chaos.record import OF_DELETED, Deletion, Exchange, Swept
 from layerfold.sim.chaos.run import judge
+from layerfold.sim.chaos.stage import Fault
 
 PATIENT = ("--stall-seconds", "120")
 
@@ -102,6 +107,29 @@ async def test_a_miscount_under_masks_is_caught_though_every_close_takes_its_sha
 async def test_a_planted_piece_too_few_is_caught(tmp_path):
     plan = Plan(seed=0, seconds=0, storage_nodes=3, faults=(), plant="piece_too_few", stall_s=120)
     assert "did not outlast the loss of a minority" in (await launch(False, plan, tmp_path)).stall
+
+
+async def test_a_piece_too_few_is_caught_though_the_first_loss_does_no_harm(tmp_path, monkeypatch):
+    losses = iter([AsyncMock()])
+    real = harm.destroy_largest_holders
+    monkeypatch.setattr(harm, "destroy_largest_holders", lambda *given: next(losses, real)(*given))
+    plan = Plan(seed=0, seconds=0, storage_nodes=3, faults=(), plant="piece_too_few", stall_s=120)
+    assert "did not outlast the loss of a minority" in (await run.run_local(False, plan, tmp_path)).stall
+
+
+async def test_a_stalled_run_still_checks_every_models_receipts(tmp_path, monkeypatch):
+    async def stall(stage, _):
+        running = stage.load.running
+        await stage.load.until(lambda: any(one.wire.acknowledged for one in running[1:]), "no second model")
+        await stage.kill(stage.aggregators)
+        stage.storage[0].pause()
+        raise Stall("planted")
+
+    monkeypatch.setattr(run, "FAULTS", [Fault("stall", "all", stall), *models.FAULTS])
+    report = await run.run_local(False, Plan(seed=0, seconds=300, storage_nodes=1, stall_s=120), tmp_path)
+    assert re.fullmatch(r"stall, in which the run's cores were \d+% idle: planted", report.stall)
+    assert report.acknowledged > 0 and not report.passed
+    assert (report.receipts_unchecked, report.violations) == (0, 0), report
 
 
 @pytest.mark.parametrize("option", ["--fault", "--plant"])

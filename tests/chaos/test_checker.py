@@ -110,6 +110,8 @@ async def test_a_running_cluster_passes_and_no_falsified_record_does(start_clust
     for words, events in forgeries(Record(directory).events()):
         details = [violation.detail for violation in check(Forged(directory, events)).violations]
         assert any(re.search(words, detail) for detail in details), (words, details[:5])
+    unread = check(Forged(directory, [one for one in Record(directory).events() if not isinstance(one, End)]))
+    assert unread.receipts_unchecked >= report["acknowledged"] and report["receipts_unchecked"] == 0
 
 
 def test_its_arithmetic_gives_the_protocols_test_vectors():

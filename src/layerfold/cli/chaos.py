@@ -115,6 +115,7 @@ def _tell(report: "Report") -> None:
     ]
     notes = {
         "stall": report.stall,
+        "receipts that could not be checked": report.receipts_unchecked,
         "not seen to fire": ", ".join(report.faults_unconfirmed),
         "left out": ", ".join(report.faults_left_out),
         "layer steps whose optimiser state the checker cannot know": report.layers_not_recomputed,

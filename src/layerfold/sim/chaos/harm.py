@@ -13,6 +13,7 @@ from layerfold.sim.chaos.checker.history import History
 from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.stage import Stage
+from layerfold.storage.coding import pieces
 
 _TRIES = 20
 """Each takes at least a round."""
@@ -30,8 +31,6 @@ async def cause(stage: Stage, bug: str) -> None:
             await load.until(lambda: switches.marks(planted.OPENED_TWICE), "no second plan was opened")
         await load.progress()
         await load.progress()
-        if bug == planted.PIECE_TOO_FEW:
-            await destroy_largest_holders(stage, rng)
 
 
 async def _until_harmed(stage: Stage, bug: str) -> None:
@@ -84,9 +83,29 @@ async def _goes_back(stage: Stage) -> bool:
     )
 
 
+def _is_on_the_disks(stage: Stage, blob: str) -> bool:
+    found = {path.name for node in stage.blob_nodes for path in node.data_dir.glob(f"blobs/sums/{blob}*")}
+    left = [piece for name in found if (piece := pieces.parse(name))]
+    return blob in found or any(sum(other.k == one.k for other in left) >= one.k for one in left)
+
+
+async def _loses_a_blob(stage: Stage) -> bool:
+    """A small blob is stored whole, and nodes may have made the missing piece of a large one."""
+    lost: list[str] = []
+    await stage.ready(stage.storage + stage.aggregators)
+    await stage.load.progress()
+    await destroy_largest_holders(
+        stage,
+        Random(stage.plan.seed),
+        lambda listed: lost.extend(blob for blob in listed if not _is_on_the_disks(stage, blob)),
+    )
+    return bool(lost)
+
+
 _ATTEMPTS: dict[str, Callable[[Stage], Awaitable[bool]]] = {
     **dict.fromkeys(planted.MISCOUNTS, _publishes_a_wrong_sum),
     "stale_update": _counts_a_stale_update,
     "skipped_quorum": _steps_below_quorum,
     "version_going_back": _goes_back,
+    planted.PIECE_TOO_FEW: _loses_a_blob,
 }

@@ -76,6 +76,7 @@ def _new_folder(parent: Path | None, seed: int) -> Path:
 def summary(reports: Sequence[Report]) -> dict[str, object]:
     counts = (
         "acknowledged",
+        "receipts_unchecked",
         "versions",
         "faults_fired",
         "violations",

@@ -41,6 +41,8 @@ class Report(Struct, kw_only=True):
     seed: int = 0
     storage_nodes: int = 0
     acknowledged: int = 0
+    receipts_unchecked: int = 0
+    """Their model's last reading could not be finished."""
     versions: int = 0
     faults_fired: int = 0
     violations: int = 0
@@ -67,4 +69,4 @@ class Report(Struct, kw_only=True):
 
     @property
     def passed(self) -> bool:
-        return not self.violations and not self.stall
+        return not (self.violations or self.stall or self.receipts_unchecked)

@@ -50,7 +50,6 @@ class Reader:
         """Download every version, and get a last word on every update that can have one."""
         wire, began_s = self._wire, self._wire.recorder.now_s()
         last = await self._latest()
-        wire.recorder.add(End(last, began_s))
         names: set[str] = set()
 
         async def read_version(number: int) -> None:
@@ -69,6 +68,7 @@ class Reader:
             if upload.update.round <= last or upload.update.digest in wire.acknowledged
         ]
         await _in_parallel(partial(wire.insist, request) for request in requests)
+        wire.recorder.add(End(last, began_s))
 
     async def _latest(self) -> int:
         exchange = await self._wire.insist(partial(self._wire.latest, token=self._token))

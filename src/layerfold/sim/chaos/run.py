@@ -4,8 +4,8 @@ import asyncio
 import dataclasses
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import AsyncExitStack, contextmanager
 from fnmatch import fnmatch
 from pathlib import Path
 from random import Random
@@ -16,6 +16,7 @@ from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.sim.chaos import checker, harm, model, planted, switches
 from layerfold.sim.chaos.bare_http import Stall
+from layerfold.sim.chaos.cores import Cores
 from layerfold.sim.chaos.crowd import Load, open_load
 from layerfold.sim.chaos.faults import FAULTS
 from layerfold.sim.chaos.faults.disasters import DISASTERS
@@ -34,6 +35,7 @@ def judge(directory: Path, report: Report) -> Report:
     report.acknowledged, report.versions = verdict.acknowledged, verdict.versions
     report.layers_stepped, report.layers_carried_over = verdict.layers_stepped, verdict.layers_carried_over
     report.layers_not_recomputed, report.answers = verdict.layers_not_recomputed, verdict.answers
+    report.receipts_unchecked = verdict.receipts_unchecked
     deleted, sweeps = [], Record(directory).swept()
     for other in sorted([*directory.glob(f"{_AFTER}*"), *directory.glob(f"{MODELS}/*")]):
         if report.stall and not Record(other).has_begun():
@@ -45,6 +47,7 @@ def judge(directory: Path, report: Report) -> Report:
         deleted += [other.name] * more.is_deleted
         report.answers = dict(Counter(report.answers) + Counter(more.answers))
         report.acknowledged += more.acknowledged
+        report.receipts_unchecked += more.receipts_unchecked
         report.versions += more.versions
     verdict.violations.extend(checker.models.of_sweeps(sweeps, deleted))
     report.files_swept = sum(one.files for one in sweeps)
@@ -85,19 +88,20 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
                 if time.monotonic() > end_s:
                     return
                 stage.note(f"> {fault.name}")
+                cores = Cores()
                 try:
                     if await fault.inject(stage, rng):
                         fired[fault.name] += 1
                     else:
                         report.faults_unconfirmed.append(fault.name)
-                    stage.note(f"healed {fault.name}")
+                    stage.note(f"healed {fault.name}, in which {cores}")
                     healed_s = time.monotonic()
                     await stage.ready(stage.storage if role == "storage" else ())
                     await stage.ready(stage.aggregators if fault.role in ("aggregator", "all") else ())
                     await stage.ready(stage.cluster.holders if role == "holder" else ())
                     await stage.load.progress()
                 except Stall as stall:
-                    raise Stall(f"{fault.name}: {stall}") from None
+                    raise Stall(f"{fault.name}, in which {cores}: {stall}") from None
                 stage.note(f"< {fault.name}")
                 recovery = round(time.monotonic() - healed_s, 1), fault.name
                 report.slowest_recovery = max(report.slowest_recovery, recovery)
@@ -113,16 +117,40 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
         report.faults, report.faults_fired = dict(sorted(fired.items())), fired.total()
 
 
-@asynccontextmanager
-async def _running(load: Load, plan: Plan, report: Report) -> AsyncIterator[None]:
-    load.start(plan.check_ins_per_s)
+@contextmanager
+def _noting_a_stall(load: Load, report: Report) -> Iterator[None]:
+    """The run has failed, and goes on to check what it can."""
     try:
         yield
     except Stall as stall:
-        report.stall = str(stall)
+        report.stall = f"{report.stall}\nThen: {stall}" if report.stall else str(stall)
         load.wire.recorder.note(f"stall: {stall}")
+
+
+async def _finish_a_round(load: Load, report: Report) -> None:
+    with _noting_a_stall(load, report):
+        await load.progress()
     await load.stop()
     report.longest_gap_s = round(load.longest_gap_s, 2)
+
+
+async def _read_everything(stage: Stage, report: Report) -> None:
+    """With no cache to hide behind, and the largest minority gone, everything must still be there."""
+    may_lose_more = not report.stall
+    if report.stall:
+        await stage.revive()
+        with _noting_a_stall(stage.load, report):
+            await stage.ready(stage.storage)
+            may_lose_more = True
+    await _finish_a_round(stage.load, report)
+    await stage.kill(stage.aggregators)
+    await stage.wipe(stage.aggregators)
+    for group in stage.groups if may_lose_more else ():
+        await stage.kill(Random(stage.plan.seed).sample(group, (len(group) - 1) // 2))
+    await stage.start(stage.aggregators)
+    with _noting_a_stall(stage.load, report):
+        await stage.ready(stage.aggregators)
+        await stage.load.audit()
 
 
 async def _go_through(disaster: str, stage: Stage, plan: Plan, directory: Path) -> None:
@@ -162,25 +190,20 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
         faults = [fault for fault in faults if not fault.name.endswith("_seats")]  # Nobody would take any.
     if not plan.logs:
         faults = [fault for fault in faults if not fault.name.endswith(("_log", "_replay"))]
-    async with open_stage(directory, plan, isolated) as stage, _running(stage.load, plan, report):
-        await stage.load.progress()
-        if plan.plant:
-            await harm.cause(stage, plan.plant)
-        await _inject(stage, plan, faults, report)
-        await stage.load.progress()
-        await stage.load.stop()
-        # With no cache to hide behind, and the largest minority gone, everything must still be there.
-        await stage.kill(stage.aggregators)
-        await stage.wipe(stage.aggregators)
-        for group in stage.groups:
-            await stage.kill(Random(plan.seed).sample(group, (len(group) - 1) // 2))
-        await stage.start(stage.aggregators)
-        await stage.ready(stage.aggregators)
-        await stage.load.audit()
+    async with open_stage(directory, plan, isolated) as stage:
+        stage.load.start(plan.check_ins_per_s)
+        with _noting_a_stall(stage.load, report):
+            await stage.load.progress()
+            if plan.plant:
+                await harm.cause(stage, plan.plant)
+            await _inject(stage, plan, faults, report)
+        if not (report.stall and plan.plant == planted.PIECE_TOO_FEW):  # That one leaves little to read.
+            await _read_everything(stage, report)
         for name in DISASTERS if plan.masked else ():
-            if any(fnmatch(name, pattern) for pattern in plan.faults):
-                await _go_through(name, stage, plan, directory)
-                report.faults[name], report.faults_fired = 1, report.faults_fired + 1
+            if not report.stall and any(fnmatch(name, pattern) for pattern in plan.faults):
+                with _noting_a_stall(stage.load, report):
+                    await _go_through(name, stage, plan, directory)
+                    report.faults[name], report.faults_fired = 1, report.faults_fired + 1
     return judge(directory, report)
 
 
@@ -200,14 +223,12 @@ async def run_existing(config: Path, init: bool, plan: Plan, directory: Path) ->
     if status.round.settings != status.next_settings:
         raise LayerfoldError("the round settings are about to change: wait for the next round")
     report = Report(seed=plan.seed, storage_nodes=len(status.storage))
-    async with (
-        open_load(
-            directory, cluster.aggregators, keys, status.next_settings, plan.seed, plan.stall_s, tls
-        ) as load,
-        _running(load, plan, report),
-    ):
+    async with open_load(
+        directory, cluster.aggregators, keys, status.next_settings, plan.seed, plan.stall_s, tls
+    ) as load:
+        load.start(plan.check_ins_per_s)
         await asyncio.sleep(plan.seconds)
-        await load.progress()
-        await load.stop()
-        await load.audit()
+        await _finish_a_round(load, report)
+        with _noting_a_stall(load, report):
+            await load.audit()
     return judge(directory, report)

@@ -62,6 +62,7 @@ class Stage:
     """The storage nodes and ledger nodes that have not been retired."""
     plan: Plan
     backups: dict[str, Path] = field(default_factory=dict)
+    at_the_end: AsyncExitStack = field(default_factory=AsyncExitStack)
 
     @property
     def seal_key(self) -> str:
@@ -140,6 +141,12 @@ class Stage:
         for node in nodes:
             await node.start(wait=False)
 
+    async def revive(self) -> None:
+        """A fault that was cut short may have left nodes dead or frozen."""
+        await self.start(nodes := [*self.storage, *self.aggregators, *self.cluster.holders])
+        for node in nodes:
+            node.resume()
+
     async def ready(self, nodes: Iterable[Node]) -> None:
         for node in nodes:
             try:
@@ -172,7 +179,7 @@ def _seal_key(cluster: LocalCluster, settings: RoundSettings) -> str:
 @asynccontextmanager
 async def _with_lasting_models(stage: Stage) -> AsyncIterator[Stage]:
     plan = stage.plan
-    async with AsyncExitStack() as stack:
+    async with stage.at_the_end as stack:
         for index in range(1, plan.models):
             settings = model.settings(seed := plan.seed + index, plan.private)
             ref = await stage.cluster.add_model(f"model-{index}", model.checkpoint(plan.seed), settings)

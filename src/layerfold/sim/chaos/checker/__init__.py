@@ -11,6 +11,7 @@ from layerfold.sim.chaos.record import Record
 class Verdict(NamedTuple):
     acknowledged: int
     """Updates with a receipt whose round was published and recomputed."""
+    receipts_unchecked: int
     versions: int
     layers_stepped: int
     layers_carried_over: int
@@ -34,6 +35,7 @@ def check(record: Record) -> Verdict:
     ]
     return Verdict(
         acknowledged=sum(history.updates[digest].round in audit.recomputed for digest in history.receipts),
+        receipts_unchecked=0 if history.end else len(history.receipts),
         versions=len(audit.recomputed),
         layers_stepped=audit.tally["stepped"],
         layers_carried_over=audit.tally["carried_over"],

@@ -41,7 +41,10 @@ async def _fill_volume(stage: Stage, rng: Random) -> bool:
     size_bytes = (space.f_blocks - space.f_bfree) * space.f_bsize + 2**27
     network.run("mount", "-o", f"remount,size={size_bytes}", str(node.data_dir))
     fired, progress = False, asyncio.ensure_future(stage.load.progress())
-    with filler.open("wb", buffering=0) as file:
+    with ExitStack() as healing, filler.open("wb", buffering=0) as file:
+        healing.callback(network.run, "mount", "-o", f"remount,{DISK_SIZE}", str(node.data_dir))
+        healing.callback(filler.unlink)
+        healing.callback(progress.cancel)
         while not progress.done():
             try:
                 while file.write(bytes(2**20)):
@@ -49,8 +52,6 @@ async def _fill_volume(stage: Stage, rng: Random) -> bool:
             except OSError:
                 fired = True
             await asyncio.sleep(0.01)
-    filler.unlink()
-    network.run("mount", "-o", f"remount,{DISK_SIZE}", str(node.data_dir))
     await progress
     return fired
 

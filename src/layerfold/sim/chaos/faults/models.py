@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import AsyncExitStack
 from random import Random
 
 from layerfold.errors import Unavailable
@@ -9,6 +10,7 @@ from layerfold.operator import models
 from layerfold.operator.new_model import add_model
 from layerfold.protocol import model_ids, records
 from layerfold.sim.chaos import model
+from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.faults.membership import operating
 from layerfold.sim.chaos.record import Deletion
 from layerfold.sim.chaos.stage import Fault, Stage
@@ -36,11 +38,17 @@ async def _add_then_delete(stage: Stage, rng: Random) -> bool:
     async with operating(stage) as cluster:
         model_id = (await add_model(cluster.ledger, cluster.blobs, *given, patience_s=plan.stall_s)).model
     stage.note(f"added {model_id}")
-    async with stage.open_load(model_id, settings, seed) as load:
+    async with AsyncExitStack() as stack:
+        load = await stack.enter_async_context(stage.open_load(model_id, settings, seed))
         load.start(plan.check_ins_per_s / 2)
-        await load.progress()
-        await asyncio.sleep(rng.uniform(0, 4))
-        await load.audit()
+        try:
+            await load.progress()
+            await asyncio.sleep(rng.uniform(0, 4))
+            await load.audit()
+        except (Stall, asyncio.CancelledError):  # It stays, and is read at the end with the others.
+            stage.load.lasting.append(load)
+            stage.at_the_end.push_async_exit(stack.pop_all())
+            raise
         stage.note(f"delete {model_id}")
         recorder = load.wire.recorder
         recorder.add(Deletion(recorder.now_s()))

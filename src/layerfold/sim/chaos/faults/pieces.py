@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from random import Random
 
@@ -37,7 +38,11 @@ async def _stop_after_a_receipt(stage: Stage, cluster: Cluster) -> set[str]:
     return set()
 
 
-async def destroy_largest_holders(stage: Stage, rng: Random) -> bool:
+async def destroy_largest_holders(
+    stage: Stage, rng: Random, witness: Callable[[set[str]], None] | None = None
+) -> bool:
+    """If nothing seems lost, `witness` is given the blobs that should be left, before any node returns."""
+
     def held(node: Node) -> int:
         files = (path.name for path in node.data_dir.glob("blobs/sums/*"))
         counts = Counter(name.partition("~")[0] for name in files)
@@ -52,6 +57,9 @@ async def destroy_largest_holders(stage: Stage, rng: Random) -> bool:
         try:
             async with asyncio.timeout(stage.load.wire.stall_s):
                 await each(sorted(listed), lambda name: _require(cluster, name))
+                if witness:
+                    with suppress(Unavailable):
+                        witness(listed & await _listed(cluster))
         except TimeoutError:
             raise Stall("the nodes that are left did not give every listed sum and log") from None
     await start_one_by_one(stage, rng, stage.aggregators + doomed)
