@@ -1,6 +1,5 @@
 """Cut uploads that fill the scratch disk must give way, as they do when `spool_mb` is reached."""
 
-import asyncio
 import contextlib
 import errno
 import os
@@ -11,6 +10,7 @@ from layerfold.aggregator.bodies import scratch
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
+from tests.aggregator.phones import until
 
 DISK_BYTES, BODY_BYTES = 16 << 20, 3 << 20
 
@@ -64,8 +64,12 @@ async def test_an_upload_that_resumes_onto_a_full_disk_keeps_its_start_and_ends(
 
 async def test_cut_uploads_that_fill_the_scratch_disk_do_not_keep_a_server_unready(bodies):
     keys = await cut(bodies, 8)
-    await asyncio.sleep(2.5)
-    trouble = bodies.disk.trouble
-    for key in keys:
-        bodies.spools.forget(key)
-    assert trouble is None
+
+    async def is_sound():
+        return bodies.disk.trouble is None
+
+    try:
+        await until(is_sound)
+    finally:
+        for key in keys:
+            bodies.spools.forget(key)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+import psutil
 import pytest
 
 from tests.aggregator.connection import begun, connect
@@ -73,8 +74,13 @@ async def test_a_cut_upload_resumes(phones, cuts):
 @pytest.mark.parametrize("ending", ["close", "abort"])
 async def test_an_upload_that_is_cut_before_the_server_wakes_resumes(phones, ending):
     upload, node = await phones.prepare("p", LARGE), phones.cluster.aggregators[0]
+
+    async def is_accepted():
+        own = connection.writer.get_extra_info("sockname")
+        return any(one.raddr == own for one in psutil.Process(node.pid).net_connections())
+
     async with connect(phones) as connection:
-        await asyncio.sleep(0.1)
+        await until(is_accepted)
         node.pause()
         await connection.head("PUT", upload.path, upload.ticket, {"Content-Length": len(upload.body)})
         await connection.send(upload.body[:20_000])

@@ -8,6 +8,7 @@ import sqlite3
 import ssl
 import subprocess
 import time
+from itertools import dropwhile
 
 import aiohttp
 import msgspec
@@ -131,19 +132,24 @@ async def test_a_vote_is_synced_before_it_is_sent(tmp_path):
         trace,
         *command,
     ]
+
+    def from_vote_to_answer():
+        after = list(dropwhile(lambda line: "\\xab" * 32 not in line, trace.read_text().splitlines()))
+        sent = (at for at, line in enumerate(after) if "send" in line and "\\x17\\x03\\x03" in line)
+        return after[: next(sent, 0)]
+
     try:
         await committee.start("h0")
         operator = await committee.operator()
         async with committee.connect() as holders:
             await holders.certify(operator.round, b"\xab" * 32, 60)
-        await asyncio.sleep(0.5)
+        async with asyncio.timeout(60):
+            while not (between := from_vote_to_answer()):
+                await asyncio.sleep(0.05)
     finally:
         await committee.kill("h0")
-    lines = trace.read_text().splitlines()
-    after = lines[next(at for at, line in enumerate(lines) if "\\xab" * 32 in line) :]
-    file = after[0].split("(")[1].split(",")[0]
-    answer = next(at for at, line in enumerate(after) if "send" in line and "\\x17\\x03\\x03" in line)
-    assert any(f"sync({file}" in line for line in after[:answer])
+    file = between[0].split("(")[1].split(",")[0]
+    assert any(f"sync({file}" in line for line in between)
 
 
 @pytest.mark.parametrize(
