@@ -6,7 +6,7 @@ FUZZ_RUNS ?= 300
 test test-quick test-newest-python: export PYTHONHASHSEED ?= 0
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-quick test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64
+.PHONY: setup demo test test-quick test-new-seeds test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -27,6 +27,13 @@ test: setup $(if $(wildcard build/phone),phone)
 test-quick: setup
 	.venv/bin/python -m compileall -q src
 	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal $$(tests/tiers.sh quick)
+
+# CI always draws the same cases. A failure here is a bug, and `make test-new-seeds SEED=N` repeats it.
+test-new-seeds: SEED := $(or $(SEED),$(shell date +%s))
+test-new-seeds: setup
+	LAYERFOLD_SEED=$(SEED) PYTHONHASHSEED=$(SEED) .venv/bin/pytest -q --hypothesis-seed $(SEED) \
+		--numprocesses auto --dist worksteal tests/simulation \
+		$$(grep -rlE 'from (hypothesis|tests.simulation.world)' tests --include 'test_*.py' --exclude-dir simulation)
 
 test-newest-python: setup
 	scripts/test-newest-python.sh --numprocesses 4 --dist worksteal $$(tests/tiers.sh servers)

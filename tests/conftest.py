@@ -1,6 +1,7 @@
 """Fixtures for every test: a tiny model, and real clusters that hold it."""
 
 import itertools
+import os
 import uuid
 from contextlib import AsyncExitStack
 
@@ -18,7 +19,10 @@ from layerfold.protocol.settings import RoundSettings
 pytest.register_assert_rewrite("tests.kit")
 # By default an example fails if it takes 200 ms, and each run draws others.
 hypothesis.settings.register_profile(
-    "steady", deadline=None, derandomize=True, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+    "steady",
+    deadline=None,
+    derandomize="LAYERFOLD_SEED" not in os.environ,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
 )
 hypothesis.settings.load_profile("steady")
 

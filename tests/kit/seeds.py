@@ -1,6 +1,12 @@
-"""The seeds that find planted bugs."""
+"""The seeds that find planted bugs, and new seeds for everything else."""
 
+import os
 import warnings
+
+import pytest
+
+SHIFT = int(os.environ.get("LAYERFOLD_SEED", 0))
+"""Added to every simulation's seed. `make test-new-seeds` sets it."""
 
 
 def hunt(run, recorded, among):
@@ -8,6 +14,8 @@ def hunt(run, recorded, among):
 
     Any change to the servers reshuffles a storm, so an outdated record costs time, and fails nothing.
     """
+    if SHIFT:
+        pytest.skip("a planted bug is hunted on the usual seeds")
     for seed in sorted(range(among), key=lambda seed: seed != recorded):
         try:
             run(seed)

@@ -34,7 +34,7 @@ from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.update import encode_update
 from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
-from tests.kit import senders
+from tests.kit import seeds, senders
 from tests.simulation.history import History
 from tests.simulation.link import Link, Weather
 from tests.simulation.loop import PROCESS, Process, VirtualLoop
@@ -251,6 +251,7 @@ class World:
 
 def simulate(main, seed=0):
     """Run `await main(world)`. An error that a server only logs fails it too."""
+    seed += seeds.SHIFT
     rng = random.Random(seed)
     random.seed(seed)  # The client draws its waits from there.
     loop, world = VirtualLoop(rng), World(rng)
