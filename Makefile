@@ -35,6 +35,11 @@ test-new-seeds: setup
 		--numprocesses auto --dist worksteal tests/simulation \
 		$$(grep -rlE 'from (hypothesis|tests.simulation.world)' tests --include 'test_*.py' --exclude-dir simulation)
 
+# Every open bug, as an expected failure. `ONLY=word` chooses by name.
+test-known-issues: setup
+	.venv/bin/pytest -q -rsX --numprocesses auto --maxprocesses 4 -k '$(ONLY)' \
+		tests/known_issues/test_*.py tests/known_issues/run_*.py
+
 test-newest-python: setup
 	scripts/test-newest-python.sh --numprocesses 4 --dist worksteal $$(tests/tiers.sh servers)
 

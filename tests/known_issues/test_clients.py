@@ -1,4 +1,4 @@
-"""Open bugs in the clients. docs/known-issues.md lists them."""
+"""Open bugs in the clients. The README lists them."""
 
 import asyncio
 import time

@@ -1,4 +1,4 @@
-"""Open bugs in learning. docs/known-issues.md lists them."""
+"""Open bugs in learning. The README lists them."""
 
 import numpy as np
 import pytest

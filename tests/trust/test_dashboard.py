@@ -2,45 +2,25 @@
 
 import asyncio
 import itertools
-import shutil
 
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from layerfold.client import Client
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.operator import Evaluation, Score
 from layerfold.protocol.scores import BASE
-from tests.kit import several
+from tests.kit import browser, several
 from tests.trust.callers import call, phone_of, published
 
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 MARKUP = "<img src=x onerror=alert(1)>"
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium")
+page = browser.page
 expect.set_options(timeout=60_000)
-
-
-@pytest.fixture
-async def page():
-    """Fails the test on any script error, or anything that the page's policy blocks."""
-    errors = []
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(
-            executable_path=CHROMIUM, args=["--disable-gpu", "--disable-quic"]
-        )
-        page = await browser.new_page()
-        page.on("pageerror", errors.append)
-        page.on(
-            "console", lambda message: "Content Security Policy" in message.text and errors.append(message)
-        )
-        yield page
-        await browser.close()
-    assert errors == []
 
 
 async def test_a_maker_signs_in_and_sees_only_its_own_figures(start_cluster, page):
