@@ -46,10 +46,9 @@ async def _publishes_a_wrong_sum(stage: Stage) -> bool:
         await load.until(lambda: switches.felt_by(planted.SPOIL_ONE), "no sum was spoiled")
     await load.progress()
     for doubled in switches.marks(planted.DOUBLED):
-        number, layer, cell = map(int, doubled.split("-"))
-        manifest = await load.reader.manifest(number)
-        dropped = manifest.round.layers[layer].dropped if manifest and manifest.round else None
-        if any(cell in one.cells for one in dropped or ()):
+        number, layer, true_hash = doubled.split("-")
+        manifest = await load.reader.manifest(int(number))
+        if manifest and manifest.round and manifest.round.layers[int(layer)].total_hash != true_hash:
             return True
     return bool(switches.marks(planted.WRONG) - switches.marks(planted.FROM_STORAGE))
 

@@ -53,7 +53,7 @@ SPOIL_ONE = "spoil_one"
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
 """Marks, each followed by a round, an owner and a layer."""
 DOUBLED = "doubled_cell-"
-"""A mark, followed by a round, a layer and a cell."""
+"""A mark, followed by a round, a layer and the hash of its true total."""
 OPENED_TWICE = "opened_twice"
 """A mark: holders gave shares for a second plan."""
 
@@ -107,7 +107,8 @@ def _miscount_one_cell(strikes: Switch, mark: Mark) -> None:
             return found
         cell = min(applied, key=cells._phones.get)
         cells._codes[cell] *= 2
-        mark(f"{DOUBLED}{round.terms.round}-{layer}-{cell}")
+        del cells._due[cell]  # Or the server's own check would find it, and make the sum again.
+        mark(f"{DOUBLED}{round.terms.round}-{layer}-{found.total_hash}")
         return real_unmask(round, layer, frame, buckets, cells, *more)
 
     patch.object(unmasking, "unmask", unmask).start()
