@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from layerfold.sim.chaos import model
 from layerfold.sim.chaos.checker import arithmetic, check
 from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
-from layerfold.sim.chaos.record import End, Exchange, Record, Start, Update
+from layerfold.sim.chaos.record import Deletion, End, Exchange, Record, Start, Update
 
 
 class Forged(Record):
@@ -68,6 +68,12 @@ def forgeries(events):
             next(a for a in answers if '"round":1,' in a.answer and a.ask == "check_in"), number=1
         ),
         "served with other bytes": replace(weights, answer="0" * 64),
+        "terms.* was not_found": refusal(
+            replace(weights, subject=f"v{end.last_version + 1}-terms.0", began_s=0, ended_s=0),
+            "not_found",
+            404,
+            True,
+        ),
         "version +1 was not_found": refusal(versions[1], "not_found", 404, True),
     }
     for words, event in added.items():
@@ -76,6 +82,11 @@ def forgeries(events):
     yield "holds a receipt twice", relisted(lambda listed: listed + listed[:1])
     yield "sent after the seal", resent(end.audit_began_s)
     yield "could not be read in the end", [e for e in events if getattr(e, "subject", "") != weights.subject]
+    open_round = replace(update, digest="f" * 64, round=end.last_version + 1)
+    early = edited(
+        replace(receipt, subject=open_round.digest, began_s=0, ended_s=0), digest=open_round.digest
+    )
+    yield "was not given in the end", [*events, open_round, early, Deletion(late.ended_s + 999)]
     others = [event for event in events if event is not start]
     yield (
         "bad signature",

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.sim.chaos.checker.history import Answer, History, Violation, describe
-from layerfold.sim.chaos.record import End
+from layerfold.sim.chaos.record import End, Exchange
 
 
 def public_files(manifest: Manifest) -> list[str]:
@@ -86,10 +86,21 @@ def _chain(
                 yield f"version {number} changed the layout, the frozen tensors or the assets"
 
 
+def _may_be_past_terms(history: History, asked: Exchange) -> bool:
+    """Terms last as long as their round. It was still open if `latest` was an earlier version afterwards."""
+    number, is_terms, _ = asked.subject.removeprefix("v").partition("-terms.")
+    return bool(is_terms) and not any(
+        one.exchange.ask == "latest"
+        and one.exchange.began_s > asked.ended_s
+        and one.said.version < int(number)
+        for one in history.references
+    )
+
+
 def _losses(history: History) -> Iterator[str]:
     for answer in history.refusals:
         exchange = answer.exchange
-        if answer.said in ("not_found", "no_longer_known") and "-terms." not in exchange.subject:
+        if answer.said in ("not_found", "no_longer_known") and not _may_be_past_terms(history, exchange):
             asked_by_number = exchange.ask in ("version", "receipts")
             if not asked_by_number or exchange.number <= history.version_known_at(exchange.began_s):
                 yield f"{exchange.ask} {exchange.subject} {exchange.number} was {answer.said} ({answer})"
@@ -111,5 +122,8 @@ def _unread(
             yield f"the receipts of round {number} could not be read in the end"
     for digest in history.receipts.keys() - subjects:
         # A model that is to be deleted has its audit under load.
-        if history.doomed_s == math.inf or history.updates[digest].round <= end.last_version:
+        came_later = min(one.exchange.ended_s for one in history.receipts[digest]) >= end.audit_began_s
+        if not (
+            history.doomed_s < math.inf and came_later and history.updates[digest].round > end.last_version
+        ):
             yield f"the receipt of {describe(history.updates[digest])} was not given in the end"
