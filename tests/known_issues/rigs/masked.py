@@ -36,9 +36,10 @@ NORM = 2e-5
 PLAIN_MEAN = {
     "max_maker_share": 1,
     "learning.optimiser": "mean",
-    "learning.weights": "examples",
+    "learning.weights": "device",
     "learning.clip_factor": 0,
 }
+"""Masks refuse weights by examples. All phones here have as many examples, and one class."""
 RNG = np.random.default_rng()
 
 

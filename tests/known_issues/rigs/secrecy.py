@@ -13,6 +13,7 @@ import tempfile
 import time
 import traceback
 from pathlib import Path
+from unittest import mock
 
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 os.environ.setdefault("HF_HUB_OFFLINE", "1")
@@ -28,7 +29,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.client import Client, Masking
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
-from layerfold.masks import vouchers
+from layerfold.masks import _native, vouchers
 from layerfold.models import tensor_files
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
@@ -339,7 +340,7 @@ def write_class(invitation, device_class):
 
 
 async def open_bucket(rig, terms, bodies, layout, clean=None):
-    """Asks the rig's holders for one bucket on layer 0, as an aggregator does. None if they refuse."""
+    """Asks the rig's holders for one bucket on layer 0, as an aggregator does. Gives it cleaned and raw, or None if they refuse."""
     from layerfold.holder import messages
     from layerfold.masks import arithmetic, body, committee, plan, sharing
     from layerfold.masks.terms import Round
@@ -388,14 +389,14 @@ async def open_bucket(rig, terms, bodies, layout, clean=None):
         arithmetic.fold(total, one.codes[0], round.terms.bits)
     frame = round.frame(layout, 0, b"")
     frame.unmask(plain := np.empty(arithmetic.padded(frame.values), "f4"), total, key)
-    return frame.restore(clean(plain) if clean else plain)
+    return [frame.restore(view) for view in ([clean(plain), plain] if clean else [plain])]
 
 
 async def bucket_under_terms(folder, change, phones, clean=None):
     """All phones get the same terms, after `change(terms)`. Returns the cosine of their opened sum with "target".
 
     A phone is (name, the class that it says, a class for its ticket or None, examples). Those named own* are the
-    operator's, and send zeros. None if a phone or the holders refuse.
+    operator's, and mask zeros whatever their client would do. A refusal is a failure to set up.
     """
     rng, told, bodies, updates = np.random.default_rng(0), {}, {}, {}
     async with running(folder) as rig:
@@ -415,20 +416,20 @@ async def bucket_under_terms(folder, change, phones, clean=None):
                     rng.normal(0, 0.01 * (not name.startswith("own")), 4096).astype("f4"),
                     None,
                 )
+                is_own = name.startswith("own")
+                zeros = mock.patch.object(_native, "rounded", lambda plain, *_: plain.fill(0))
                 try:
-                    await rig.send(name, updates[name], examples, profile=Profile(1, 0, said), url=front.url)
+                    with zeros if is_own else contextlib.nullcontext():
+                        update = updates[name] + np.float32(0.01 * is_own)
+                        await rig.send(name, update, examples, profile=Profile(1, 0, said), url=front.url)
                 except LayerfoldError as error:
                     why = error
-                if not front.bodies:
-                    return refused(f"{name} sent nothing: {why}")
+                need(front.bodies, f"{name} sent nothing: {why}")
                 bodies[name] = front.bodies.pop()
         seen = await open_bucket(rig, told["terms"], bodies, (await rig.model(0)).manifest.layout, clean)
-    if seen is None:
-        return None
-    say(
-        "cosine of the sum with each update:",
-        likeness := {name: cosine(seen, one) for name, one in updates.items()},
-    )
+    need(seen is not None, "the holders opened no bucket")
+    likeness = {name: max(cosine(view, one) for view in seen) for name, one in updates.items()}
+    say("cosine of the sum with each update:", likeness)
     return likeness["target"]
 
 
