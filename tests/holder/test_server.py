@@ -9,18 +9,21 @@ import ssl
 import subprocess
 import time
 from itertools import dropwhile
+from unittest import mock
 
 import aiohttp
 import msgspec
 import pytest
+from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.holder import client, core, disk, messages
+from layerfold.holder import client, core, disk, messages, server
 from layerfold.holder.settings import HolderSettings
 from layerfold.masks.committee import Vote
 from layerfold.masks.plan import digest_of_rolls, digest_of_slots
 from layerfold.masks.terms import Round
+from layerfold.protocol.masking import Seat
 from layerfold.protocol.reasons import Refusal
 from layerfold.support import config, tls
 from layerfold.trust.authority import Authority
@@ -82,20 +85,25 @@ async def test_it_adds_only_the_phones_of_keys_that_it_pins(one):
     operator.play("acme", 1).parties = invented
     operator.play("acme", 9).play("bolt", 10)
     async with one.connect() as holders:
-        usable = client.usable_keys((await holders.greetings("one")).values(), 1)
-        assert ("acme", *invented.makers["acme"]) not in usable and (
-            "bolt",
-            *invented.makers["bolt"],
-        ) in usable
+        listed = (await holders.greetings("one"))["h0"].maker_keys
+        assert [set(listed[maker]) >= set(invented.makers[maker]) for maker in ("acme", "bolt")] == [
+            False,
+            True,
+        ]
         plan = operator.plan()
         votes = await holders.certify(operator.round, plan.digest, 60)
         opened = (await open_layer(holders, operator, 0, votes))[1]
         assert (opened["acme"].buckets[0].fate, opened["bolt"].buckets[0].fate) == ("no_key", "opened")
 
         assert not await holders.greetings("two") and "do not have two" in holders.troubles["h0"]
-        for words, change in ("do not have two", {"cluster": "two"}), ("below 10", {"least_phones": 3}):
-            with pytest.raises(Unavailable, match=words):
-                await holders.certify(Round.of(replace(operator.round.terms, **change)), plan.digest, 60)
+        with pytest.raises(Unavailable, match="do not have two"):
+            await holders.certify(Round.of(replace(operator.round.terms, cluster="two")), plan.digest, 60)
+
+        lax = Operator(one.parties, Round.of(replace(operator.round.terms, least_phones=3)))
+        lax.play("acme", 9).play("bolt", 10)
+        votes = await holders.certify(lax.round, lax.plan().digest, 60)
+        opened = (await open_layer(holders, lax, 0, votes))[1]
+        assert (opened["acme"].buckets[0].fate, opened["bolt"].buckets[0].fate) == ("no_key", "opened")
 
 
 async def test_it_ends_when_its_disk_is_taken_away_and_goes_on_with_bad_settings(one, tmp_path):
@@ -208,6 +216,35 @@ def holder(tmp_path):
 
 def asking(round, plan):
     return messages.AskVote(terms_digest=round.digest, terms=round.data, plan=plan * 32)
+
+
+@pytest.mark.parametrize(
+    ("days", "is_finished", "is_kept"), [(30, False, True), (30, True, False), (92, False, False)]
+)
+async def test_an_open_rounds_key_outlasts_the_others_within_a_bound(
+    holder, monkeypatch, days, is_finished, is_kept
+):
+    (holder, operator), began_s = holder, time.time()
+    request = messages.Request(terms_digest=operator.round.digest, terms=operator.round.data)
+    await holder.keep(request)
+    for day in range(1, days + 1):
+        if is_finished and day == days:
+            await holder.finish(request)
+        monkeypatch.setattr(time, "time", lambda day=day: began_s + day * 86_401)
+        holder._key_made_s -= 86_400
+        await holder.tend()
+    assert (operator.round.terms.holders[0].box_key in holder.greet().box_keys) == is_kept
+    assert len(holder.greet().box_keys) == 2 + is_kept
+
+
+async def test_a_holder_whose_disk_takes_no_vote_is_not_ready(holder):
+    application = server._application(holder[0], mock.Mock(trouble="The disk: it is full"))
+    async with TestServer(application) as running:
+        seats = {"h0": Seat(str(running.make_url("")), tuple(holder[0].trust.publics.split()))}
+        async with client.connect(seats, None) as holders, asyncio.timeout(60):
+            while not holders.troubles:
+                assert not await holders.greetings(holder[1].round.terms.cluster)
+            assert holders.troubles == {"h0": "The disk: it is full"}
 
 
 async def test_old_keys_leave_the_disk_and_their_votes_stay(holder, tmp_path, monkeypatch):

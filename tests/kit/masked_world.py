@@ -37,7 +37,7 @@ from tests.simulation.storm import STORM_S, Storm
 MASKS = MaskSettings(bits=9, least_phones=3, most_phones=9)
 CODE_BYTES = 4096 // 8 * MASKS.bits
 ROUTES = dict(hear=messages.Hear, vote=messages.AskVote, release=messages.Release, finish=messages.Request)
-ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes)
+ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes, keep=messages.Request)
 
 
 def seeded_key():
@@ -54,11 +54,16 @@ class Disk:
     def keys(self):
         return [BoxKey(X25519PrivateKey.from_private_bytes(key), *rest) for key, *rest in self._keys]
 
-    def add_key(self, date_s, label, keep):
+    def add_key(self, date_s, label, *_):
         self._keys.append((os.urandom(32), date_s, label))
 
     def probe(self):
         """It takes every write."""
+
+    def note_open(self, *_):
+        """It keeps every key."""
+
+    note_finished = note_open
 
 
 class Holder:

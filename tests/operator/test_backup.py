@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.restore import fresh_number, restore
@@ -15,6 +15,7 @@ from layerfold.protocol import tokens
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect
+from layerfold.support.tasks import each
 from tests.aggregator.phones import until
 from tests.kit.operating import manifest_of
 from tests.trust.callers import call
@@ -134,6 +135,28 @@ async def test_a_backup_that_retention_overtakes_is_still_whole(start_cluster, t
         summary = await back_up(storage.ledger, Overtaken(), tmp_path / "safe")
     assert (summary.version, summary.versions_with_weights) == (1, 1)
     assert await Backup(tmp_path / "safe").verify() == summary
+
+
+async def test_a_backup_that_rounds_keep_overtaking_saves_all_but_the_optimisers_state(
+    start_cluster, train_round, tiny_settings, tmp_path, monkeypatch
+):
+    cluster = await start_cluster(replace(tiny_settings, learning=LearningSettings()))
+    await train_round(cluster)
+    monkeypatch.setattr("layerfold.operator.backup._ATTEMPTS", 1)
+    asked = []
+
+    class TooSlow:
+        async def get(self, name):
+            asked.append(name)
+            if "-state." in name:
+                raise Missing(name)
+            return await storage.blobs.get(name)
+
+    monkeypatch.setattr("layerfold.operator.backup.each", lambda items, work, at_once=1: each(items, work, 1))
+    async with connect(cluster.storage_urls) as storage:
+        summary = await back_up(storage.ledger, TooSlow(), tmp_path / "safe")
+    assert "-state." in next(name for name in asked if "-manifest." not in name)
+    assert summary.lacks_state and (await Backup(tmp_path / "safe").verify()).version == 1
 
 
 async def test_earlier_backups_lose_their_receipts_when_the_cluster_has(cli, start_cluster, train_round):

@@ -1,15 +1,24 @@
 """An update with a receipt is applied, whatever becomes of key holders, their links and makers' keys."""
 
 import asyncio
+import time
+from unittest import mock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from layerfold.protocol.messages import Receipt
+from layerfold.aggregator.reports.status import Reporter
+from layerfold.holder import core
+from layerfold.holder.client import Holders
+from layerfold.protocol import records
+from layerfold.protocol.messages import ComeBack, Receipt
+from layerfold.storage.interfaces import Transaction
 from tests.kit import noised_world
-from tests.kit.masked_scenes import fates, fill, stop
+from tests.kit.masked_scenes import check_in, fates, fill, stop
 from tests.kit.masked_world import simulated
 from tests.simulation.loop import PROCESS
-from tests.simulation.world import KEY, KEY_ID, counted
+from tests.simulation.world import KEY, KEY_ID, counted, why_late
 
 
 def cut_off(world, server, *holders):
@@ -143,3 +152,149 @@ async def test_under_a_budget_a_dropped_key_leaves_the_other_phones_with_the_noi
     pin(world, only_the_new_key(world))
     await fill(world, layers=(1, 2))
     assert fates(await world.published(1), 2) == (True, 4, [("acme", "no_key", 1)])
+
+
+async def warnings(server):
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    return " ".join(status.warnings)
+
+
+def raise_least_phones(holder):
+    holder.start(holder.trust._replace(settings=replace(holder.trust.settings, least_phones=4)))
+
+
+@simulated
+async def test_an_empty_round_whose_keys_are_gone_ends_before_it_counts_anybody(world):
+    await world.start()
+    for name in "h0", "h1", "h2":
+        world.holders[name].start(is_wiped=True)
+    assert not (await world.published(1)).round.phones
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
+@pytest.mark.parametrize("change", ["wiped", "dropped", "raised"])
+@simulated
+async def test_no_aggregator_counts_what_too_few_holders_would_open(world, change):
+    _, second = await world.start(goal=99, aggregator={"bookkeepers": 1})
+    await fill(world)
+    for name in "h0", "h1", "h2":
+        if change == "raised":
+            raise_least_phones(world.holders[name])
+        else:
+            pin(world, {}, name) if change == "dropped" else world.holders[name].start(is_wiped=True)
+    await asyncio.sleep(10)
+    assert isinstance(await check_in(second, "late"), ComeBack) and "sit out this round" in await warnings(
+        second
+    )
+    assert await second.upload(world.update("late")) == "unavailable"
+    if change == "raised":
+        world.configure(ended_round=1)
+        assert fates(await world.published(1, 120)) == (True, 4, [])
+
+
+@simulated
+async def test_a_key_is_taken_once_every_holder_lists_it_and_an_empty_round_then_makes_way(world):
+    [server] = await world.start(servers=1, holders=9, makers=("acme", "bolt"), deadline_s=40)
+    every = world.config.makers
+    pin(world, {"acme": every["acme"]}, "h0")
+    world.configure(ended_round=1)
+    await world.published(1)
+    await world.terms()
+    assert isinstance(await check_in(server, "b", "bolt"), ComeBack) and "of bolt (at h0)" in await warnings(
+        server
+    )
+    pin(world, every)
+    await world.published(2)
+    await world.terms()
+    assert (await check_in(server, "b", "bolt")).terms
+    await asyncio.sleep(200)
+    assert 3 not in world.history.manifests
+
+
+@simulated
+async def test_a_bucket_waits_for_silent_holders_that_could_open_it(world):
+    await world.start(holders=9)
+    await fill(world, 3)
+    pin(world, {}, "h0", "h1", "h2")
+    stop(world, "h7", "h8")
+    await fill(world, 1, "last")
+    await asyncio.sleep(60)
+    world.holders["h8"].is_up = True
+    assert fates(await world.published(1)) == (True, 4, [])
+
+
+@simulated
+async def test_a_removed_holder_is_asked_until_its_round_is_published(world):
+    [server] = await world.start(servers=1, holders=3, goal=99)
+    await fill(world)
+    server.crash()
+    world.configure(holders={name: seat for name, seat in world.config.holders.items() if name != "h0"})
+    world.configure(ended_round=1)
+    world.new_server(1)
+    assert fates(await world.published(1)) == (True, 4, [])
+    await world.terms()
+    assert list(world.rounds[2].positions) == ["h1", "h2"]
+
+
+@simulated
+async def test_first_terms_take_a_silent_holders_offer_from_what_the_server_has_heard(world):
+    [server] = await world.start(servers=1)
+    assert Holders(None, beside=server.core.tracker.holders).last_offers.keys() == world.holders.keys()
+    stop(world, "h0")
+    world.configure(ended_round=1, paused=True)
+    await world.published(1)
+    world.ledger.write(Transaction("test", {}, {}, [records.TERMS]))
+    world.configure(paused=False)
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
+@simulated
+async def test_no_terms_are_drawn_up_that_apps_would_refuse_for_a_holders_clock(world):
+    [server] = await world.start(servers=1, holders=3)
+    holder, greet = world.holders["h0"].core, world.holders["h0"].core.greet
+
+    def a_year_behind():
+        with mock.patch.object(core, "time", mock.Mock(time=lambda: time.time() - 365 * 86_400)):
+            return greet()
+
+    holder.greet = a_year_behind
+    world.configure(ended_round=1)
+    await asyncio.sleep(30)
+    assert 2 not in world.rounds and "h0: see to their clocks" in await why_late(server)
+    holder.greet = greet
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
+@simulated
+async def test_rounds_open_with_holders_that_answer_late(world):
+    await world.start(servers=1)
+    send = world.send
+
+    async def late(url, body):
+        await asyncio.sleep(3 * (url.split("/")[2] < "h2"))
+        return await send(url, body)
+
+    world.send = late
+    world.configure(ended_round=1)
+    await world.published(1)
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
+@simulated
+async def test_envelopes_get_through_a_link_that_needs_a_minute_for_them(world):
+    [server] = await world.start(servers=1, holders=3, goal=12)
+    send, links = world.send, {name: asyncio.Lock() for name in world.holders}
+
+    async def slowly(url, body):
+        if url.endswith("/hear"):
+            async with links[url.split("/")[2]]:
+                await asyncio.sleep(5 * len(msgspec.msgpack.decode(body)["parts"]))
+        return await send(url, body)
+
+    world.send = slowly
+    await asyncio.gather(*(counted(server, world.update(f"p{at}", (0, 1, 2))) for at in range(12)))
+    assert fates(await world.published(1, 150)) == (True, 12, [])

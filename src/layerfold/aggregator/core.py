@@ -82,7 +82,8 @@ class Aggregator:
         self._ledger = MonotonicLedger(ledger)
         self.supervisor = Supervisor(fatal=(Fatal,))
         process = secrets.token_hex(4)
-        holders, its = Holders(settings.cluster_tls), beside.tracker if beside else None
+        its = beside.tracker if beside else None
+        holders = Holders(settings.cluster_tls, its.holders if its else None)
         self.schemes = Schemes(blobs, seal_key, self._ledger, holders)
         self.tracker: Tracker = Tracker(
             self._ledger, blobs, settings, process, seal_key, holders, self.schemes.open, its
@@ -361,7 +362,7 @@ class Aggregator:
         beat = records.Beat(process=self.admission.process)
         with self.supervisor.containing("admission"):
             beat = self.admission.beat(*state, now_s())
-        awaits = self._impasses.of(state.book.number, Awaiting)
+        awaits, scheme = self._impasses.of(state.book.number, Awaiting), state.book.scheme
         return replace(
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
@@ -370,8 +371,9 @@ class Aggregator:
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),
             awaits=awaits,
+            shut_keys=scheme.shut_keys if scheme.found_shut is None else scheme.found_shut,
             silent_holders=tuple(
-                name for name in self.tracker.holders.silent if awaits or state.book.scheme.awaits(name)
+                name for name in self.tracker.holders.silent if awaits or scheme.awaits(name)
             ),
             failing=tuple(self.supervisor.failing),
             open_uploads=self.entrance.open,

@@ -44,6 +44,11 @@ def backup(
     from layerfold.operator.backup import back_up
 
     summary = with_storage(load(config), lambda ledger, blobs: back_up(ledger, blobs, folder, versions))
+    if summary.lacks_state:
+        print(
+            "Warning: rounds outran the copy, so it lacks the optimiser's state. Pause to get it.",
+            file=sys.stderr,
+        )
     show(
         as_json,
         summary,

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
@@ -26,7 +25,7 @@ from layerfold.support.sharing import spawn
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
-_GREETING_S, _HEARING_S = 2.0, 10.0
+_GREETING_S, _LONGEST_GREETING_S, _HEARING_S = 2.0, 9.0, 10.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
@@ -72,21 +71,29 @@ async def _gather(
 
 
 class Holders:
-    def __init__(self, identity: tls.Identity | None) -> None:
-        """`identity` is the cluster's."""
+    def __init__(self, identity: tls.Identity | None, beside: "Holders | None" = None) -> None:
+        """`identity` is the cluster's. `beside` serves another of its models."""
         self._transport = Transport(identity)
         self._links: dict[str, Link] = {}
         self._telling: dict[str, asyncio.Task[None]] = {}
         self._finishing: list[asyncio.Task[None]] = []
         self._voiding: list[asyncio.Task[None]] = []
+        self._of_the_round: Mapping[str, Seat] = {}
+        self._removed: set[str] = set()
         self.pins: committee.Pins = {}
         self.closed: messages.Certificate | None = None
         """Of the last round under a budget. A holder needs it to take that round's noise back."""
+        self.last_offers: dict[str, committee.Offer] = beside.last_offers if beside else {}
+        """Of any model. One keeps the seat of a holder that is down."""
 
-    def seat(self, seats: Mapping[str, Seat]) -> None:
+    def seat(self, seats: Mapping[str, Seat], of_the_round: Mapping[str, Seat] | None = None) -> None:
+        """A holder that has lost its seat is asked until the round that it has shares of is published."""
+        known = self._of_the_round or of_the_round or {}
+        self._of_the_round = {name: seats.get(name, seat) for name, seat in known.items()}
+        self._removed, seats = known.keys() - seats.keys(), {**self._of_the_round, **seats}
         for name in self._links.keys() - seats.keys():
-            del self._links[name]
-            self._telling.pop(name).cancel()
+            for task in self._telling.pop(name), *self._links.pop(name).lingering:
+                task.cancel()
         for name, seat in seats.items():
             if name not in self._links:
                 self._links[name] = Link(name, seat.url, self._transport)
@@ -95,7 +102,8 @@ class Holders:
         self.pins = {name: seat.keys for name, seat in seats.items()}
 
     async def close(self) -> None:
-        for task in (tasks := [*self._telling.values(), *self._finishing, *self._voiding]):
+        lingering = [task for link in self._links.values() for task in link.lingering]
+        for task in (tasks := [*self._telling.values(), *self._finishing, *self._voiding, *lingering]):
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
         await self._transport.close()
@@ -116,19 +124,23 @@ class Holders:
         return {name: link for name, link in self._links.items() if name in round.positions}
 
     def _waiting_for(self, names: set[str]) -> str:
-        return listed(
-            names, {name: "it has no seat" for name in names if name not in self._links} | self.troubles
-        )
+        unseated = self._removed | (names - self._links.keys())
+        return listed(names, self.troubles | dict.fromkeys(unseated, "no seat, see `layerfold holders add`"))
 
     async def greetings(self, cluster: str, least_phones: int | None = None) -> dict[str, messages.Greeting]:
         """Of the holders that answer soon, with a sound offer, and serve this cluster."""
         links = dict(self._links)
-        calls = {name: link.call("offer", None, messages.Greeting) for name, link in links.items()}
-        found, _ = await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
+        slowest_s = max((link.greeting_s for link in links.values()), default=0.0)
+        within_s = min(_LONGEST_GREETING_S, max(_GREETING_S, 2 * slowest_s))
+        found, _ = await _gather(
+            {name: link.greet() for name, link in links.items()}, within_s, lambda _: within_s
+        )
         for name, greeting in list(found.items()):
+            if is_sound := greeting.offer.holder == name and greeting.offer.is_sound(self.pins):
+                self.last_offers[name] = greeting.offer
             if greeting.offer.holder != name:
                 links[name].note(f"the holder at that address has the name {greeting.offer.holder}")
-            elif not greeting.offer.is_sound(self.pins):
+            elif not is_sound:
                 links[name].note("its offer is not signed by a key that is listed for it")
             elif greeting.clusters and cluster not in greeting.clusters:
                 links[name].note(f"its `clusters` do not have {cluster}")
@@ -136,6 +148,8 @@ class Holders:
                 links[name].note("it runs an earlier release, and its maker must upgrade it")
             elif least_phones and greeting.least_phones > least_phones:
                 links[name].note(f"it needs masks.least_phones to be {greeting.least_phones} at least")
+            elif greeting.trouble:
+                links[name].note(greeting.trouble[:300])
             else:
                 continue
             del found[name]
@@ -145,7 +159,13 @@ class Holders:
         """Once it is committed. It waits for nothing, and spares the close the work."""
         head = Head(round, envelope)
         for name in self._links.keys() & (round.positions if to_all else first_asked(round)):
-            self._links[name].tell(round, head.part(envelope, round.positions[name]))
+            self._links[name].tell(round, head.mark, head.part(envelope, round.positions[name]))
+
+    async def keep(self, round: Round, names: Iterable[str]) -> set[str]:
+        """Ask those holders to keep the round's box key while it is open. Returns those that will."""
+        request, links = messages.Request(terms_digest=round.digest, terms=round.data), self._seated(round)
+        calls = {name: links[name].call("keep", request, type(None)) for name in names if name in links}
+        return set((await _gather(calls, _HEARING_S, lambda _: _HEARING_S))[0])
 
     def flush(self) -> None:
         """When the round begins to close, and after each later commit."""
@@ -237,7 +257,7 @@ class Holders:
                 f"{', '.join(sorted(opposed))} voted for another plan of round {round.terms.round}"
             )
         missing = self._waiting_for(round.positions.keys() - votes)
-        raise (Unseated if len(votes) == len(calls) else Unavailable)(
+        raise (Unseated if calls.keys() - self._removed <= votes.keys() else Unavailable)(
             f"all key holders must vote, or {round.thresholds.votes} that have not restarted in this round "
             f"({len(restarted)} restarted). {missing}"
         )
@@ -295,14 +315,21 @@ class Holders:
 
         answers, _ = await _gather({name: ask(name) for name in links}, within_s, more_s)
         keyed = len(answers.keys() - keyless)
-        is_final = len(answers) == needed.holders or (shut is not None and keyed >= needed.votes)
-        is_final |= gives_up_unseated and len(answers) == len(links)
+        is_final = len(answers) == needed.holders
+        is_final |= gives_up_unseated and links.keys() - self._removed <= answers.keys()
         if not is_final and keyed < needed.shares:
             missing = self._waiting_for(round.positions.keys() - answers)
             raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
         rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
-        return Shares(earlier.rows | rows, earlier.settled.union(rows if is_final else ()))
+
+        def is_settled(given: int) -> bool:
+            """Not while the silent holders could bring a bucket up to enough shares."""
+            may_yet_open = given < needed.shares <= given + needed.holders - len(answers)
+            return is_final or (shut is not None and keyed >= needed.votes and not may_yet_open)
+
+        settled = (mark for mark, own in rows.items() if is_settled(len(own)))
+        return Shares(earlier.rows | rows, earlier.settled.union(settled))
 
     def void(self, round: Round) -> None:
         """Once a round that opened nothing is published: has the holders agree that it never will."""
@@ -318,6 +345,7 @@ class Holders:
 
     def leave(self, round: Round, tells_them: bool) -> None:
         """Once it is published. It waits for nothing."""
+        self._of_the_round = {}
         for link in self._links.values():
             link.forget(round)
         if tells_them:
@@ -353,14 +381,6 @@ def _by_bucket(
             if share and len(share) == sharing.WORD_BYTES * round.row_words(slot):
                 own[round.positions[name]] = share
     return rows
-
-
-def usable_keys(greetings: Iterable[messages.Greeting], needed: int) -> set[tuple[str, str]]:
-    """The makers and key ids that `needed` holders pin. Give the votes' threshold, as some may be down."""
-    pinned = Counter(
-        (maker, key_id) for each in greetings for maker, own in each.maker_keys.items() for key_id in set(own)
-    )
-    return {key for key, count in pinned.items() if count >= needed}
 
 
 @contextlib.asynccontextmanager

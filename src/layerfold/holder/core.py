@@ -87,7 +87,7 @@ class Holder:
             is_due = time.monotonic() - self._key_made_s >= min(settings.key_life_s, _LEAST_KEY_LIFE_S)
         if not is_due:
             return self._disk.probe()
-        self._disk.add_key(date_s, label, settings.kept_keys)
+        self._disk.add_key(date_s, label, settings.kept_keys, settings.open_round_keys)
         self._keys, self._key_made_s = self._disk.keys(), time.monotonic()
         logs.event(logger, "box_key_changed", box_key=_public_hex(self._keys[-1]))
 
@@ -96,7 +96,12 @@ class Holder:
         offer = committee.Offer(self._name, _public_hex(self._keys[-1]), self._voter.life, int(time.time()))
         pinned = {maker: tuple(own) for maker, own in makers.items()}
         return messages.Greeting(
-            offer.signed(identities), settings.clusters, pinned, settings.least_phones, TERMS_FORMAT
+            offer.signed(identities),
+            settings.clusters,
+            pinned,
+            settings.least_phones,
+            TERMS_FORMAT,
+            tuple(map(_public_hex, self._keys)),
         )
 
     def _accept(self, round: Round) -> None:
@@ -105,10 +110,6 @@ class Holder:
             raise Refusal(Reason.FORBIDDEN, f"this holder's `clusters` do not have {terms.cluster}")
         if self._name not in round.positions:
             raise Refusal(Reason.FORBIDDEN, f"the terms give {self._name} no seat")
-        if terms.least_phones < settings.least_phones:
-            raise Refusal(
-                Reason.FORBIDDEN, f"this holder opens no bucket below {settings.least_phones} phones"
-            )
 
     def _read(self, request: messages.Request) -> Round:
         if not request.terms:
@@ -126,14 +127,22 @@ class Holder:
         if shelf := self._shelves.get(request.terms_digest):
             self._accept(shelf.round)
             return shelf
-        round = self._read(request)
-        position = round.positions[self._name]
-        offered = round.terms.holders[position].box_key
-        shelf = Shelf(
-            round, position, next((key.private for key in self._keys if _public_hex(key) == offered), None)
-        )
-        self._shelves.add(shelf)
+        key = self._key_for(round := self._read(request))
+        self._shelves.add(shelf := Shelf(round, round.positions[self._name], key.private if key else None))
         return shelf
+
+    def _key_for(self, round: Round) -> BoxKey | None:
+        offered = round.terms.holders[round.positions[self._name]].box_key
+        return next((key for key in self._keys if _public_hex(key) == offered), None)
+
+    async def keep(self, request: messages.Request) -> None:
+        """The round has counted a phone, so its box key must last until it is finished."""
+
+        def work() -> None:
+            if key := self._key_for(round := self._read(request)):
+                self._disk.note_open(repr(round.model), round.digest, key.number)
+
+        await _on(self._disk_thread, work)
 
     async def _in_turn(self, request: messages.Request, work: Callable[[], T]) -> T:
         """Rounds take turns at the shares' thread, so a small close does not queue behind a large one."""
@@ -224,8 +233,10 @@ class Holder:
 
         shelf = await self._in_turn(request, check)
         await _on(self._disk_thread, lambda: self._commit(shelf.round, digest))
-        rolls = [request.rolls[at] for at in request.wanted]
-        answer = await self._in_turn(request, lambda: shelf.release(request.slot, rolls, self.trust.makers))
+        rolls, trust = [request.rolls[at] for at in request.wanted], self.trust
+        answer = await self._in_turn(
+            request, lambda: shelf.release(request.slot, rolls, trust.makers, trust.settings.least_phones)
+        )
         given = sum(share is not None for share in answer.shares)
         metrics.buckets.labels("released").inc(given)
         metrics.buckets.labels("withheld").inc(len(rolls) - given)
@@ -233,6 +244,7 @@ class Holder:
 
     async def finish(self, request: messages.Request) -> None:
         await self._in_turn(request, lambda: self._shelves.drop(request.terms_digest))
+        await _on(self._disk_thread, lambda: self._disk.note_finished(request.terms_digest))
         if request.closed:
             await _on(self._noise_thread, lambda: self._close_draw(request))
 

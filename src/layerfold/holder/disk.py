@@ -24,6 +24,7 @@ class BoxKey(NamedTuple):
     private: X25519PrivateKey
     made_s: float
     label: str
+    number: int = 0
 
 
 class Disk:
@@ -56,6 +57,7 @@ class Disk:
                 CREATE TABLE IF NOT EXISTS own (format INTEGER, holder TEXT, probes INTEGER);
                 CREATE TABLE IF NOT EXISTS keys (number INTEGER PRIMARY KEY, private, made_s, label);
                 CREATE TABLE IF NOT EXISTS votes (terms BLOB PRIMARY KEY, plan BLOB) WITHOUT ROWID;
+                CREATE TABLE IF NOT EXISTS open_rounds (model TEXT PRIMARY KEY, terms BLOB, key INTEGER);
             """)
             with self._database as database:
                 if (own := database.execute("SELECT format, holder FROM own").fetchone()) is None:
@@ -102,16 +104,25 @@ class Disk:
 
     def keys(self) -> list[BoxKey]:
         """Oldest first."""
-        rows = self._database.execute("SELECT private, made_s, label FROM keys ORDER BY number")
+        rows = self._database.execute("SELECT private, made_s, label, number FROM keys ORDER BY number")
         return [BoxKey(X25519PrivateKey.from_private_bytes(private), *rest) for private, *rest in rows]
 
-    def add_key(self, date_s: float, label: str, keep: int) -> None:
+    def add_key(self, date_s: float, label: str, keep: int, more_if_open: int = 0) -> None:
         """Old keys go by count and not by date, so that a clock's jump deletes at most one."""
         private = X25519PrivateKey.generate().private_bytes_raw()
+        newest, in_use = "(SELECT max(number) FROM keys)", "(SELECT key FROM open_rounds)"
         self._write(
             ("INSERT INTO keys VALUES (NULL, ?, ?, ?)", (private, date_s, label)),
-            ("DELETE FROM keys WHERE number <= (SELECT max(number) FROM keys) - ?", (keep,)),
+            (f"DELETE FROM open_rounds WHERE key <= {newest} - ?", (keep + more_if_open,)),
+            (f"DELETE FROM keys WHERE number <= {newest} - ? AND number NOT IN {in_use}", (keep,)),
         )
+
+    def note_open(self, model: str, terms: bytes, key: int) -> None:
+        """A model has one open round, so this also ends its last."""
+        self._write(("INSERT OR REPLACE INTO open_rounds VALUES (?, ?, ?)", (model, terms, key)))
+
+    def note_finished(self, terms: bytes) -> None:
+        self._write(("DELETE FROM open_rounds WHERE terms = ?", (terms,)))
 
     def probe(self) -> None:
         self._write(("UPDATE own SET probes = probes + 1", ()))

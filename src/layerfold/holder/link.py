@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import functools
 import io
+import itertools
 import logging
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
@@ -22,6 +23,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Problem, Reason, Refusal
 from layerfold.support import logs, tls
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import spawn
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -38,6 +40,8 @@ Order = Callable[[bytes], Any]
 _CALL_S, _CONNECT_S = 30.0, 2.0
 _RETRY_S, _LINGER_S, _MOST_ATTEMPTS = 0.25, 5.0, 5
 _MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
+_BATCH_S = 25.0
+"""A batch is lost whole if it is cut. One that takes longer makes the next ones smaller."""
 _REASONS = {reason.value: reason for reason in Reason}
 _context_of = functools.cache(tls.client_context)
 """From the process's start, so that a model which begins in a failed renewal has the last sound pair."""
@@ -87,7 +91,15 @@ class Link:
         self.name, self.url, self._transport = name, url, transport
         self.trouble: str | None = None
         self.unanswered_since_s = math.inf
-        self._waiting: deque[tuple[Round, bytes]] = deque()
+        self.greeting_s = 0.0
+        """How long the last one took that was answered."""
+        self._greeting: asyncio.Task[messages.Greeting] | None = None
+        self._sending: asyncio.Task[None] | None = None
+        self._batches, self._batch_bytes = 0, _MOST_BATCH_BYTES
+        self._sent: dict[bytes, int] = {}
+        """By an envelope's mark: the last batch that brought it to the holder."""
+        self._refused: set[bytes] = set()
+        self._waiting: deque[tuple[Round, bytes, bytes]] = deque()
         self._waiting_bytes = 0
         self.is_due, self._has_parts = asyncio.Event(), asyncio.Event()
 
@@ -132,6 +144,26 @@ class Link:
                 else:
                     await asyncio.sleep(_RETRY_S)
 
+    async def greet(self) -> messages.Greeting:
+        """One call at a time outlasts its caller, and so shows how long a far holder must be waited for."""
+
+        async def timed() -> messages.Greeting:
+            began_s, took_s = now_s(), 0.0
+            try:
+                greeting, took_s = await self.call("offer", None, messages.Greeting), now_s() - began_s
+                return greeting
+            finally:
+                self.greeting_s = took_s
+
+        if self._greeting and not self._greeting.done():
+            return await self.call("offer", None, messages.Greeting)
+        self._greeting = spawn(timed())
+        return await asyncio.shield(self._greeting)
+
+    @property
+    def lingering(self) -> list[asyncio.Task[Any]]:
+        return [task for task in (self._greeting, self._sending) if task]
+
     async def hear(self, round: Round, parts: list[bytes]) -> messages.Heard:
         request = messages.Hear(terms_digest=round.digest, parts=parts)
         heard = await self.ask(round, "hear", request, messages.Heard)
@@ -142,9 +174,9 @@ class Link:
             )
         return heard
 
-    def tell(self, round: Round, part: bytes) -> None:
+    def tell(self, round: Round, mark: bytes, part: bytes) -> None:
         if self._waiting_bytes < _MOST_WAITING_BYTES:
-            self._waiting.append((round, part))
+            self._waiting.append((round, mark, part))
             self._waiting_bytes += len(part)
             self._has_parts.set()
         if len(self._waiting) >= messages.MOST_PARTS:
@@ -152,7 +184,8 @@ class Link:
 
     def forget(self, round: Round) -> None:
         self._waiting = deque(each for each in self._waiting if each[0].digest != round.digest)
-        self._waiting_bytes = sum(len(part) for _, part in self._waiting)
+        self._waiting_bytes = sum(len(part) for *_, part in self._waiting)
+        self._sent, self._refused = {}, set()
 
     async def keep_telling(self) -> None:
         """In batches, since a request costs as much as a few envelopes. What fails is sent in the close."""
@@ -163,21 +196,46 @@ class Link:
                     await self.is_due.wait()
             self.is_due.clear()
             self._has_parts.clear()
-            rounds: dict[Round, list[bytes]] = {}
-            for round, part in self._waiting:
-                rounds.setdefault(round, []).append(part)
+            rounds: dict[Round, dict[bytes, bytes]] = {}
+            for round, mark, part in self._waiting:
+                rounds.setdefault(round, {})[mark] = part
             self._waiting, self._waiting_bytes = deque(), 0
             for round, parts in rounds.items():
-                with contextlib.suppress(Refusal, TimeoutError):
-                    for batch in _batches(parts):
-                        async with asyncio.timeout(_LINGER_S):
-                            await self.hear(round, batch)
+                with contextlib.suppress(Refusal):  # It is noted as the holder's trouble.
+                    await self._deliver(round, parts, self._batches)
+
+    async def _deliver(self, round: Round, parts: Mapping[bytes, bytes], since: int) -> None:
+        """By mark, but for those that a batch after that one has brought. Every slot wants the same ones."""
+        while left := [mark for mark in parts if self._sent.get(mark, 0) <= since]:
+            if self._sending and not self._sending.done():
+                await asyncio.wait([self._sending])
+                continue
+            ends = itertools.accumulate(len(parts[mark]) for mark in left[: messages.MOST_PARTS])
+            count = max(1, sum(end <= self._batch_bytes for end in ends))
+            self._sending = spawn(self._send(round, {mark: parts[mark] for mark in left[:count]}))
+            await asyncio.shield(self._sending)
+            parts = {mark: parts[mark] for mark in left[count:]}
+
+    async def _send(self, round: Round, batch: Mapping[bytes, bytes]) -> None:
+        began_s = now_s()
+        try:
+            async with asyncio.timeout(_BATCH_S):
+                refused = (await self.hear(round, list(batch.values()))).refused
+        except TimeoutError:
+            self._batch_bytes = sum(map(len, batch.values())) // 4
+            raise self.failed(self.trouble or "it takes envelopes slowly, or not at all") from None
+        if now_s() - began_s < _BATCH_S / 8:
+            self._batch_bytes = min(_MOST_BATCH_BYTES, 4 * self._batch_bytes)
+        self._batches += 1
+        self._sent |= dict.fromkeys(batch, self._batches)
+        self._refused.difference_update(batch)
+        self._refused.update(mark for place, mark in enumerate(batch) if place in refused)
 
     async def shares(self, round: Round, request: messages.Release, fetch: Fetch, order: Order) -> Answer:
         """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
         position, hopeless = round.positions[self.name], set[bytes]()
         for attempt in range(_MOST_ATTEMPTS):
-            answer = await self.ask(round, "release", request, messages.Released)
+            since, answer = self._batches, await self.ask(round, "release", request, messages.Released)
             asked = (mark for at in request.wanted for mark in split_marks(request.rolls[at].marks))
             lacking = (
                 sorted(set(split_marks(answer.unheard)).intersection(asked) - hopeless, key=order)
@@ -195,20 +253,7 @@ class Link:
                     heads = [(Head(round, each), each) for each in await fetch(wanted)]
                 except Unavailable as error:  # The other holders may do without.
                     raise self.failed(f"the envelopes that it lacks cannot be read: {error}") from None
-                parts = {head.part(each, position): head.mark for head, each in heads}
-                hopeless |= set(wanted) - set(parts.values())
-                for batch in _batches(parts):
-                    refused = (await self.hear(round, batch)).refused
-                    hopeless |= {parts[part] for place, part in enumerate(batch) if place in refused}
+                parts = {head.mark: head.part(each, position) for head, each in heads}
+                await self._deliver(round, parts, since)
+                hopeless |= {mark for mark in wanted if mark not in parts or mark in self._refused}
         raise self.failed("it keeps losing the envelopes that it is sent")
-
-
-def _batches(parts: Iterable[bytes]) -> list[list[bytes]]:
-    batches, size_bytes = list[list[bytes]](), 0
-    for part in parts:
-        if not batches or len(batches[-1]) == messages.MOST_PARTS or size_bytes > _MOST_BATCH_BYTES:
-            batches.append([])
-            size_bytes = 0
-        batches[-1].append(part)
-        size_bytes += len(part)
-    return batches

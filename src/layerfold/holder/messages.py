@@ -23,6 +23,10 @@ class Greeting(Struct, frozen=True):
     least_phones: int
     terms_format: int = 1
     """The latest that it reads."""
+    box_keys: tuple[str, ...] = ()
+    """All that it still has."""
+    trouble: str = ""
+    """Why it could not vote now."""
 
 
 class Certificate(Struct, frozen=True):

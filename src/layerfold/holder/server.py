@@ -109,7 +109,7 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
     async def greet(_: web.Request) -> web.Response:
-        return _packed(holder.greet())
+        return _packed(msgspec.structs.replace(holder.greet(), trouble=supervisor.trouble or ""))
 
     async def health(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -135,6 +135,7 @@ def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
             web.post("/v1/codes", _route(messages.AskCodes, holder.codes, 64)),
             web.post("/v1/vote", _route(messages.AskVote, holder.vote, 64)),
             web.post("/v1/release", _route(messages.Release, holder.release, 256)),
+            web.post("/v1/keep", _route(messages.Request, holder.keep, 64)),
             web.post("/v1/finish", _route(messages.Request, holder.finish, 64)),
         ]
     )

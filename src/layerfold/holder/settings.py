@@ -45,7 +45,9 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     key_life_s: Annotated[float, Meta(ge=1)] = 86_400
     """It then offers a new box key, as it does when `identity_keys` change."""
     kept_keys: Annotated[int, Meta(ge=2, le=1000)] = 14
-    """A round that stays open while this many keys come and go can no longer be opened."""
+    """Older box keys are deleted, unless a round that is still open has counted phones under them."""
+    open_round_keys: Annotated[int, Meta(ge=0, le=1000)] = 90
+    """Such a round's key lasts this many more changes. After that the round can no longer be opened."""
 
     def with_pins_in_hex(self, folder: Path) -> "HolderSettings":
         holders, makers = _in_hex("holders", self.holders, folder), _in_hex("makers", self.makers, folder)

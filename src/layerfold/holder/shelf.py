@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.messages import Released
 from layerfold.masks import committee, plan, sharing, vouchers
-from layerfold.masks.envelope import MARK_BYTES, Head, split_marks
+from layerfold.masks.envelope import MARK_BYTES, NOISE, Head, split_marks
 from layerfold.masks.terms import Model, Round
 from layerfold.masks.witnesses import Witness
 from layerfold.protocol.reasons import Reason, Refusal
@@ -62,7 +62,9 @@ class Shelf:
         self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
         return word
 
-    def release(self, slot: int, rolls: Sequence[plan.Roll], makers: vouchers.MakerKeys) -> Released:
+    def release(
+        self, slot: int, rolls: Sequence[plan.Roll], makers: vouchers.MakerKeys, least_phones: int = 0
+    ) -> Released:
         """Only for the rolls of a certified plan. One that breaks a rule costs the others nothing."""
         if self._key is None:
             return Released(has_key=False)
@@ -70,7 +72,9 @@ class Shelf:
         for roll in rolls:
             marks = split_marks(roll.marks)
             entries = list(filter(None, map(self._slots[slot].get, marks)))
-            if entries and len(entries) == len(marks):
+            if 0 < len(set(roll.phones) - {NOISE}) < least_phones:  # Its own rule, whatever the terms say.
+                shares.append(None)
+            elif entries and len(entries) == len(marks):
                 shares.append(self._share(slot, roll, entries, makers))
             else:
                 shares.append(None)

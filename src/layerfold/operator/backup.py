@@ -124,6 +124,7 @@ def _with_others(first: Summary, others: Sequence[Summary]) -> Summary:
         files=sum(one.files for one in every),
         size_bytes=sum(one.size_bytes for one in every),
         lost_files=tuple(name for one in every for name in one.lost_files),
+        lacks_state=any(one.lacks_state for one in every),
     )
 
 
@@ -230,9 +231,13 @@ async def _back_up(
 ) -> Summary:
     copier, missed = _Copier(blobs, folder), set[str]()
     sequence = 1 + max((other.sequence for other in listing.indexes.values()), default=0)
-    for _ in range(_ATTEMPTS):
-        index = await _read_ledger(ledger, newest)
+    for attempts_left in reversed(range(_ATTEMPTS)):
+        if (index := await _read_ledger(ledger, newest)) is None:
+            continue
         copied = await copier.copy(finish(replace(index, sequence=sequence)))
+        overtaken = not attempts_left and not missed.issuperset(copied.lost_files)
+        if is_stateless := overtaken and all(map(_is_state, copied.lost_files)):  # better than no backup
+            copied = replace(copied, lost_files=())
         # Retention may have overtaken us. A file is lost if the ledger names it after it was missed.
         if not missed.issuperset(copied.lost_files):
             missed.update(copied.lost_files)
@@ -245,11 +250,17 @@ async def _back_up(
             copied = replace(copied, versions=copied.versions or index.versions[-1:])
             done = summary(folder.write_index(copied), copied, copier.size_bytes(copied))
             await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
-            return done
-    raise Missing("retention keeps deleting versions before they are copied: keep more, or pause")
+            return replace(done, lacks_state=is_stateless)
+    raise Unavailable("retention keeps deleting versions before they are copied: keep more, or pause")
 
 
-async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
+def _is_state(name: str) -> bool:
+    """The cluster keeps such a file for only two rounds."""
+    return isinstance(file := names.parse(name), names.VersionFileName) and file.kind in ("state", "turns")
+
+
+async def _read_ledger(ledger: Ledger, newest: int | None) -> Index | None:
+    """None if retention dropped a version while it was being read."""
     snapshot = await ledger.read(
         records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS, records.RESCUE
     )
@@ -273,7 +284,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index:
     scores = await paging.by_version(ledger, records.EVALUATION)
     needed = {current.base, *release.shipped(), *channels.shipped(makers)}
     if not needed <= {entry.ref for entry in versions if entry.has_weights}:
-        raise Missing("retention dropped a version while the ledger was read: try again")
+        return None
     config = snapshot.required(records.CONFIG, records.Config)
     return Index(
         taken_at=time.time(),
@@ -318,7 +329,10 @@ class _Copier:
                 await self._fetch(name)
 
         await each(versions, list_files, at_once=8)
-        await each(sorted(wanted - self._sizes.keys(), key=garbage.number_in), copy_file, at_once=8)
+        lacking = sorted(
+            wanted - self._sizes.keys(), key=lambda name: (not _is_state(name), garbage.number_in(name))
+        )
+        await each(lacking, copy_file, at_once=8)
         files.sync_directory(self._folder.files)  # A run that was killed may have left names unsynced.
         whole = wanted & self._sizes.keys()
         if whole != wanted:

@@ -89,6 +89,8 @@ class Summary(Struct, frozen=True):
     other_models: tuple[str, ...] = ()
     left_out: tuple[str, ...] = ()
     lost_files: tuple[str, ...] = ()
+    lacks_state: bool = False
+    """Rounds kept overtaking the copy of some model's optimiser state."""
     lost_models: tuple[str, ...] = ()
     """A rescue left them with no records, so no backup has them."""
 

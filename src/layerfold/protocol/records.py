@@ -404,6 +404,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """Whose word this round's close needs and has not had."""
     silent_holders: tuple[str, ...] = ()
     """The key holders that it waits for and does not hear."""
+    shut_keys: tuple[str, ...] = ()
+    """Of makers: too few key holders could open their phones' buckets in this round."""
     failing: tuple[str, ...] = ()
     """The jobs of its own that have lately failed, and were started again."""
     process: str = ""

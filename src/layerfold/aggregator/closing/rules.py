@@ -27,7 +27,7 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "paused"
     if book.is_spent:  # Settings are fixed for a round, so a new budget needs the next.
         return "spent" if view.config.settings.privacy == book.settings.privacy else None
-    if book.scheme.is_outdated and view.is_booked and not book.counted:
+    if (book.scheme.is_outdated or book.scheme.is_void) and view.is_booked and not book.counted:
         return None
     if due_for_s is None:
         return "phones"

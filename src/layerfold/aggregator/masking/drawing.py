@@ -1,6 +1,7 @@
 """Draws up a masked round's terms, from what the holders offer and the last rounds showed. No I/O."""
 
 import os
+import statistics
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -14,13 +15,14 @@ from layerfold.holder.messages import Greeting
 from layerfold.learning.policy import Policy
 from layerfold.masks import lengths
 from layerfold.masks.committee import Offer, Thresholds
-from layerfold.masks.terms import WHOLE_FACTOR, LayerTerms, Portion, Terms
+from layerfold.masks.terms import OLDEST_OFFER_S, WHOLE_FACTOR, LayerTerms, Portion, Terms
 from layerfold.protocol import keyring, model_ids
 from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings, Seat
 from layerfold.protocol.records import Config, Kit
 
 _MOST_BYTES = 1_400_000
 """One transaction's."""
+_SPARE_S = 12 * 3600
 
 
 class Drawn(Struct, frozen=True):
@@ -31,18 +33,34 @@ class Drawn(Struct, frozen=True):
     """Those that may vouch in this round. Every aggregator's verdict on a body must be the same."""
     kit: Kit | None = None
     """The one that the terms name. A later one waits for the next round."""
+    seats: dict[str, Seat] = {}
+    """Its holders are asked there, even once they are removed."""
 
 
 def cluster_of(view: View) -> str:
     return keyring.cluster_id(view.secrets.keyring, view.secrets.first_key)
 
 
+def lacking(config: Config, greetings: Mapping[str, Greeting], maker: str, key_id: str) -> list[str]:
+    """The seated holders that answer, and do not list that key."""
+    seated = sorted(greetings.keys() & config.holders.keys())
+    return [name for name in seated if key_id not in greetings[name].maker_keys.get(maker, ())]
+
+
+def out_of_date(offers: Sequence[Offer], greetings: Mapping[str, Greeting], date_s: float) -> list[str]:
+    """The holders whose offers' dates would have apps refuse the terms. No one clock says what day it is."""
+    today_s = statistics.median_low([date_s, date_s, *(one.offer.date_s for one in greetings.values())])
+    off = [offer.holder for offer in offers if abs(offer.date_s - today_s) > OLDEST_OFFER_S - _SPARE_S]
+    return off if len(off) > len(offers) - Thresholds.of(len(offers)).votes else []
+
+
 def usable_keys(config: Config, greetings: Mapping[str, Greeting]) -> dict[str, dict[str, str]]:
-    """A key that too few holders pin would earn receipts for buckets that can never open."""
-    pinned = client.usable_keys(greetings.values(), Thresholds.of(len(config.holders)).votes)
+    """Those that every holder which answers lists. One that does not is as good as lost already."""
+    is_heard = len(greetings.keys() & config.holders.keys()) >= Thresholds.of(len(config.holders)).votes
     found = {
-        maker: {key_id: key for key_id, key in keys.items() if (maker, key_id) in pinned}
+        maker: {key_id: key for key_id, key in keys.items() if not lacking(config, greetings, maker, key_id)}
         for maker, keys in sorted(config.makers.items())
+        if is_heard
     }
     return {maker: keys for maker, keys in found.items() if keys}
 
@@ -52,6 +70,7 @@ def offers(
     greetings: Mapping[str, Greeting],
     earlier: Sequence[Offer],
     troubles: Mapping[str, str],
+    date_s: float,
 ) -> tuple[Offer, ...]:
     """A silent holder keeps its place with its last offer, since apps refuse a round with a seat empty."""
     if not seats:
@@ -61,12 +80,16 @@ def offers(
         offer.holder: offer for offer in earlier if offer.holder not in greetings and offer.is_sound(pins)
     }
     known |= {name: greeting.offer for name, greeting in greetings.items()}
-    if len(greetings) < needed:
+    if len(greetings.keys() & seats.keys()) < needed:
         silent = client.listed(seats.keys() - greetings.keys(), troubles)
         raise Awaiting(f"{needed} of the {len(seats)} key holders must answer. {silent}")
     if unheard := seats.keys() - known.keys():
         raise Awaiting(f"each key holder must have answered once. {client.listed(unheard, troubles)}")
-    return tuple(known[name] for name in sorted(seats))
+    if off := out_of_date(found := tuple(known[name] for name in sorted(seats)), greetings, date_s):
+        raise Awaiting(
+            f"apps would refuse the dates of the key holders {', '.join(off)}: see to their clocks"
+        )
+    return found
 
 
 def is_outdated(terms: Terms, maker_keys: Mapping[str, Mapping[str, str]], config: Config) -> bool:

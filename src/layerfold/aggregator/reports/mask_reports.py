@@ -37,19 +37,20 @@ async def survey(holders: Holders, view: View, date_s: float) -> tuple[list[Hold
         warnings.append(
             f"Key holders not ready: {listed(down)}. Masked rounds need {needed} of {len(health)}."
         )
-    usable = drawing.usable_keys(config, greetings)
     unpinned = [
-        f"{key} of {maker}"
+        f"{key} of {maker} (at {', '.join(lacking)})"
         for maker, keys in sorted(config.makers.items())
         for key in keys
-        if key not in usable.get(maker, ())
+        if (lacking := drawing.lacking(config, greetings, maker, key))
     ]
-    if unpinned and len(greetings) >= needed:
-        warnings.append(f"Too few key holders list these keys, so their phones sit out: {listed(unpinned)}.")
+    if unpinned:
+        warnings.append(
+            f"Some key holders do not list these keys, so their phones sit out: {listed(unpinned)}."
+        )
     if view.has_terms and date_s - view.round.opened_at > _OLD_ROUND_S:
         warnings.append(
-            "This masked round is over five days old. Apps refuse its terms after seven, and holders forget "
-            "its keys after fourteen: close it with `layerfold end-round`."
+            "This masked round is over five days old. Apps refuse its terms after seven: "
+            "close it with `layerfold end-round`."
         )
     return health, warnings
 

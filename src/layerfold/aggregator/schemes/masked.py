@@ -1,5 +1,6 @@
 """A round in which no server can read an update. `aggregator/masking/` has its parts."""
 
+import time
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.masking.vouching import Signers
+from layerfold.aggregator.masking.watch import Watch
 from layerfold.aggregator.state.commits import Commit
 from layerfold.aggregator.state.digest import Final
 from layerfold.aggregator.state.scheme import Compute, Guest, LayerSum, Released, Scheme, Sealed, Start
@@ -51,6 +53,7 @@ class _Terms:
         self.round, self.maker_keys, self.kit = terms.Round(drawn.terms), drawn.maker_keys, drawn.kit
         self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
         self.dealer, self.signers = Dealer(self.round.terms), Signers(drawn.maker_keys)
+        self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
 
 
 class Services(NamedTuple):
@@ -98,10 +101,13 @@ class MaskedScheme(Scheme[CellTotals]):
     async def prepare(self, view: View) -> bool:
         holders, last = self._services.holders, await self._last_terms()
         greetings = await holders.greetings(drawing.cluster_of(view), self._masks.least_phones)
-        earlier = last.round.terms.holders if last else ()
-        offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles)
+        earlier = sorted(
+            (*(last.round.terms.holders if last else ()), *holders.last_offers.values()),
+            key=lambda one: one.date_s,
+        )
+        offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles, time.time())
         keys = drawing.usable_keys(view.config, greetings)
-        drawn = await self._draw_up(view, offers, keys)
+        drawn = replace(await self._draw_up(view, offers, keys), seats=view.config.holders)
         await self._services.ledger.write(
             transactions.terms(view, _Terms(drawn).name, msgspec.msgpack.encode(drawn))
         )
@@ -119,6 +125,8 @@ class MaskedScheme(Scheme[CellTotals]):
             if (found := await self._last_terms()) is None or found.name != view.terms:
                 raise Unavailable(f"round {self.number} was published while its terms were being read")
             self._drawn, self.format.max_bytes = found, body.most_bytes(found.round)
+            for offer in found.round.terms.holders:
+                self._services.holders.last_offers.setdefault(offer.holder, offer)
 
     async def _last_terms(self) -> _Terms | None:
         entry = (await self._services.ledger.read(records.TERMS)).entries.get(records.TERMS)
@@ -128,15 +136,42 @@ class MaskedScheme(Scheme[CellTotals]):
         if view.round.phase != self._view.round.phase:
             self._services.holders.flush()
         self._view = view
-        self._services.holders.seat(view.config.holders)
+        self._services.holders.seat(view.config.holders, self._drawn.seats if self._drawn else None)
+        if (beat := view.beats.get(view.leader or "")) and beat.round == self.number:
+            self.shut_keys = beat.shut_keys
         if self._drawn:
             self._drawn.signers.follow(view.config.makers, now_s())
         if (drawn := self._drawn) and self._judged != (now := (drawn, view.revision_of(records.CONFIG))):
             self._judged = now
             self.is_outdated = drawing.is_outdated(drawn.round.terms, drawn.maker_keys, view.config)
 
+    def lead(self, view: View) -> None:
+        if not self._drawn or view.is_ended:
+            return
+        self._drawn.watch.look(view, self._services.holders, has_counted=bool(view.sequences))
+        if found := self._drawn.watch.finding:
+            is_idle = view.config.paused or view.round_age_s >= self.settings.deadline_s
+            self.found_shut = found.shut
+            self.is_void = found.is_void or (found.is_behind and (is_idle or self.is_void))
+
+    def warnings(self) -> list[str]:
+        drawn = self._drawn.maker_keys if self._drawn else self._view.config.makers
+        keys = [(maker, key) for maker, own in sorted(self._view.config.makers.items()) for key in own]
+        whys = {
+            "too few key holders could now open their buckets. Holders have lost their disks, dropped the "
+            "keys or raised `least_phones`": [one for one in keys if one[1] in self.shut_keys],
+            "its terms do not have them": [one for one in keys if one[1] not in drawn.get(one[0], ())],
+        }
+        return [
+            f"Phones of the keys {', '.join(f'{key} of {maker}' for maker, key in own[:9])} "
+            f"sit out this round, as {why}."
+            for why, own in whys.items()
+            if own
+        ]
+
     def end(self, leads: bool) -> None:
         if self._drawn:
+            self._drawn.watch.end()
             self._services.holders.leave(self._drawn.round, tells_them=leads)
 
     # Invite
@@ -144,7 +179,11 @@ class MaskedScheme(Scheme[CellTotals]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         if not (drawn := self._drawn) or (request.terms_format or 1) != drawn.round.terms.format:
             return False
-        return bool(request.masks) and caller.key_id in drawn.maker_keys.get(caller.maker, ())
+        return (
+            bool(request.masks)
+            and caller.key_id not in self.shut_keys
+            and caller.key_id in drawn.maker_keys.get(caller.maker, ())
+        )
 
     def require_readable(self, request: CheckIn) -> None:
         if (request.terms_format or 1) < (self._drawn.round.terms.format if self._drawn else TERMS_FORMAT):
@@ -177,6 +216,8 @@ class MaskedScheme(Scheme[CellTotals]):
             layer: drawn.round.weight(maker, layer, profile.device_class, head.examples) for layer in codes
         }
         key, bits = drawn.signers.place(maker, head.key_id), drawn.round.terms.bits
+        if head.key_id in self.shut_keys:
+            raise Refusal(Reason.UNAVAILABLE, "too few key holders could open this update in this round", 30)
         counted = tuple(
             CountedLayer(
                 at,

@@ -92,6 +92,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             self._drawn_at_s = min(self._drawn_at_s, now_s())
 
     def lead(self, view: View) -> None:
+        super().lead(view)
         if self._drawn and view.has_terms and not view.is_ended:
             self._noises.gather(view, self._drawn.round)
 
@@ -112,7 +113,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
                 self._terms.maker_keys.keys() - self._noises.stored.keys() if is_late else set()
             ),
         }
-        return [
+        return super().warnings() + [
             f"These makers' phones sit out, as {why}: {', '.join(sorted(own))}."
             for why, own in whys.items()
             if own

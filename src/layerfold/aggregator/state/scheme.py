@@ -138,6 +138,11 @@ class Scheme(ABC, Generic[TotalT]):
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
         self.most_of_a_maker: int | None = None
         """Its sums have room for no more phones, whatever `max_maker_share` allows."""
+        self.shut_keys: tuple[str, ...] = ()
+        """The ids of the makers' keys whose phones it cannot take now, by the leader's beat."""
+        self.found_shut: tuple[str, ...] | None = None
+        self.is_void = False
+        """Only the leader finds these two. It closes a void round if that is empty."""
         self.least_phones = 0
         """With fewer it waits, and if it is ended it is withheld."""
         self.gap, self.resting = 1, 0

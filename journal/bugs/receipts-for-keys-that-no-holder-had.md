@@ -1,0 +1,15 @@
+# A round gave receipts after its keys were gone
+
+**Found by** a model testing masked rounds under faults.
+
+**How it showed.** Five of nine holders moved to empty disks in a pause. All were then ready, 20 phones got receipts, and all were dropped as `no_key`.
+
+**Cause.** Nothing looked at the holders between the terms and the close.
+
+**Fix.** A greeting lists the holder's box keys, and the leader greets all of them every few seconds: `aggregator/masking/watch.py`. Its beat names the makers' keys that too few could open, and no aggregator invites or counts their phones. An empty round ends.
+
+**Test.** `test_an_empty_round_whose_keys_are_gone_ends_before_it_counts_anybody` in `tests/simulation/test_holder_faults.py`. The next test has a round with receipts.
+
+**Cost.** One small call to each holder every 4 s for each masked model, or at each poll of one that dozes. Not measured. Receipts are still given until the next look.
+
+**Tries and wrong guesses.** Ending an empty round at any change would waste the work of every phone that was training for it. So for a lesser loss it ends only in a pause, or at its deadline.

@@ -1,0 +1,95 @@
+"""While a masked round is open, the leader looks every few seconds whether its holders could still open it.
+
+Its beat then names the makers' keys whose phones no aggregator may invite or count.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from layerfold.aggregator.masking import drawing
+from layerfold.aggregator.state.view import View
+from layerfold.holder.client import Holders
+from layerfold.holder.messages import Greeting
+from layerfold.masks.terms import Round
+from layerfold.masks.vouchers import MakerKeys
+from layerfold.protocol.records import Config
+from layerfold.support.clock import now_s
+from layerfold.support.sharing import spawn
+
+logger = logging.getLogger(__name__)
+
+_EVERY_S = 4.0
+
+
+class Finding(NamedTuple):
+    shut: tuple[str, ...] = ()
+    """The ids of the keys whose buckets too few holders could open."""
+    is_void: bool = False
+    """Every update would be dropped, or apps refuse the terms. An empty round ends at once."""
+    is_behind: bool = False
+    """New terms would be better. An empty round ends when no phone can be at work for it."""
+
+
+def judge(
+    round: Round, keys: MakerKeys, config: Config, greetings: Mapping[str, Greeting], date_s: float
+) -> Finding:
+    """A holder that is silent may have everything."""
+    needed, offers = round.thresholds, round.terms.holders
+    heard = [(offer, greetings[offer.holder]) for offer in offers if offer.holder in greetings]
+    able = [
+        one
+        for offer, one in heard
+        if offer.box_key in one.box_keys and one.least_phones <= round.terms.least_phones
+    ]
+    shut = tuple(
+        key_id
+        for maker, own in keys.items()
+        for key_id in own
+        if sum(key_id in one.maker_keys.get(maker, ()) for one in able) + len(offers) - len(heard)
+        < needed.shares
+    )
+    usable = drawing.usable_keys(config, greetings)
+    has_new_key = any(
+        own.keys() - keys.get(maker, ())
+        for maker, own in usable.items()
+        if maker in config.holders or not round.terms.budget
+    )
+    is_refused = bool(drawing.out_of_date(offers, greetings, date_s)) and len(heard) >= needed.votes
+    return Finding(
+        shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key or len(able) < len(heard)
+    )
+
+
+class Watch:
+    def __init__(self, round: Round, keys: MakerKeys) -> None:
+        self._round, self._keys = round, keys
+        self.finding: Finding | None = None
+        self._greetings: dict[str, Greeting] = {}
+        """The last of each holder. One that had lost its key does not get it back by falling silent."""
+        self._unkept = set(round.positions)
+        """The holders that do not know yet that the round needs its box key."""
+        self._looking: asyncio.Task[None] | None = None
+        self._looked_s = -math.inf
+
+    def look(self, view: View, holders: Holders, has_counted: bool) -> None:
+        """It waits for nothing."""
+        if now_s() >= self._looked_s + _EVERY_S and not (self._looking and not self._looking.done()):
+            self._looked_s, self._looking = now_s(), spawn(self._look(view, holders, has_counted))
+
+    async def _look(self, view: View, holders: Holders, has_counted: bool) -> None:
+        try:
+            greetings = await holders.greetings(self._round.terms.cluster)
+            self._greetings |= greetings
+            self.finding = judge(self._round, self._keys, view.config, self._greetings, time.time())
+            if has_counted:
+                self._unkept -= await holders.keep(self._round, self._unkept & greetings.keys())
+        except Exception:
+            logger.exception("watch_failed")
+
+    def end(self) -> None:
+        if self._looking:
+            self._looking.cancel()
