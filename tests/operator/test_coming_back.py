@@ -15,7 +15,7 @@ from safetensors.numpy import save_file
 from layerfold.errors import LayerfoldError
 from layerfold.operator import models, restore
 from layerfold.operator.backup import Backup
-from layerfold.operator.coming_back import Shown
+from layerfold.operator.coming_back import Shown, with_later
 from layerfold.privacy import choice
 from layerfold.protocol import model_ids, records, tokens
 from layerfold.protocol.masking import MaskSettings
@@ -296,3 +296,23 @@ async def test_a_deleted_models_receipts_expire_after_a_restore_and_its_damage_s
     with mock.patch("layerfold.operator.backup.time", mock.Mock(time=lambda: 4e9)):
         await cli.text("backup", "safe")
     assert not any(Path("safe").glob("models/*/files/*-receipts*"))
+
+
+async def test_backups_after_a_rescue_are_the_newest_though_the_first_model_went_back(cli, pair):
+    def lose_the_first():
+        for path in pair.storage[0].data_dir.glob("blobs/v[01]/*-weights*"):
+            path.unlink()
+
+    async with forgotten(cli, pair, lose_the_first):
+        await play(pair, "default")
+        await cli.text("backup", "safe")
+    assert (await cli.json("backup", "safe"))["index"] == str(Backup(Path("safe")).path)
+
+
+async def test_joined_settings_keep_the_higher_quorum_and_must_go_together(cli, pair, tiny_settings):
+    assert with_later(replace(tiny_settings, quorum=4), private(tiny_settings)).quorum == 4
+    unmaskable = replace(tiny_settings, learning=replace(tiny_settings.learning, weights="examples"))
+    joined = with_later(unmaskable, replace(tiny_settings, masks=MaskSettings()))
+    await config_of(pair, None, lambda config: replace(config, settings=joined))
+    await rescue(cli, pair)
+    assert "learning.weights" in await cli.error("resume", "--last-version=0", "--without-privacy")

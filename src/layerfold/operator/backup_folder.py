@@ -75,6 +75,11 @@ class Index(Struct, frozen=True, kw_only=True):
     """Storage had lost these. `versions` says what is whole without them, unless no version's weights are."""
 
     @property
+    def newness(self) -> tuple[int, int]:
+        """A first model that came back broken keeps an old version, but its floor has jumped."""
+        return max(self.versions[-1].ref.version, self.config.release_floor), self.sequence
+
+    @property
     def base(self) -> records.VersionEntry:
         """A restore goes on from its weights."""
         return next((entry for entry in reversed(self.versions) if entry.has_weights), self.versions[-1])
@@ -142,7 +147,7 @@ class Folder:
             else:
                 found[path] = replace(index, versions=index.versions[-1:], evaluations=[], files=[])
                 dates = {entry.ref.version: entry.published_at for entry in index.versions} | dates
-        ordered = sorted(found.items(), key=lambda one: (one[1].versions[-1].ref.version, one[1].sequence))
+        ordered = sorted(found.items(), key=lambda one: one[1].newness)
         return Listing(dict(ordered), damaged, dates)
 
     def read(self, name: str) -> bytes:

@@ -20,6 +20,13 @@ def current_round(snapshot: Snapshot) -> records.Round:
     return records.decode_round(snapshot.entries[records.ROUND].value)
 
 
+def round_to_configure(snapshot: Snapshot) -> records.Round:
+    """An earlier release's aggregators cannot read today's config, and would all stop."""
+    if (opened := current_round(snapshot)).format < records.LEDGER_FORMAT:
+        raise LayerfoldError("no aggregator of this release has started yet: finish the upgrade first")
+    return opened
+
+
 def makers_channels(snapshot: Snapshot) -> dict[str, Channel]:
     return snapshot.decoded(records.CHANNELS, dict[str, Channel]) or {}
 
@@ -49,7 +56,7 @@ async def find_version(ledger: Ledger, version: int | None, released: bool = Fal
 async def set_operators(ledger: Ledger, operators: dict[str, str]) -> None:
     for _ in range(_ATTEMPTS):
         every = await every_model.read(ledger, records.ROUND, records.CONFIG, records.SECRETS)
-        current_round(every.cluster)
+        round_to_configure(every.cluster)
         changes = {}
         for scope, seen in every.having(records.ROUND).items():
             config = seen.required(records.CONFIG, records.Config)

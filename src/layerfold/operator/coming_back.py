@@ -75,7 +75,7 @@ def with_later(settings: RoundSettings, last: RoundSettings, is_namesake: bool =
 
     An operator that switched one off for another model of that name has not done so for this one.
     """
-    names = ["privacy", "goal", "quorum", "fleet", "simulated_phones"] if last.budget else []
+    names = ["privacy", "goal", "fleet", "simulated_phones"] if last.budget else []
     names += ["privacy"] * (not is_namesake) + ["masks"] * (bool(last.masking) or not is_namesake)
     return _reachable(replace(settings, **{name: getattr(last, name) for name in names}), last.quorum)
 

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator.catalogue import current_round
+from layerfold.operator.catalogue import round_to_configure
 from layerfold.protocol import names, records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -17,7 +17,7 @@ async def publish(ledger: Ledger, blobs: Blobs, data: bytes, window: int) -> rec
         seen = await ledger.read(records.ROUND, records.CONFIG, records.STORAGE, records.RESCUE)
         if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
             raise LayerfoldError(records.UNFINISHED_RESCUE)
-        name = names.version_file(current_round(seen).number, "kit", data).name
+        name = names.version_file(round_to_configure(seen).number, "kit", data).name
         config = seen.required(records.CONFIG, records.Config)
         if config.kit and names.matches(config.kit.name, data):
             name = config.kit.name  # Phones need not fetch it again.

@@ -139,7 +139,7 @@ def _authority(folder: Path) -> str:
 
 
 def _standing(every: EveryModel, old_authority: str) -> _Stopped:
-    rounds = sum(catalogue.current_round(seen).number for seen in every.having(records.ROUND).values())
+    rounds = sum(catalogue.round_to_configure(seen).number for seen in every.having(records.ROUND).values())
     return _Stopped(rounds, every.cluster.revision_of(records.SECRETS), old_authority)
 
 
@@ -166,7 +166,7 @@ async def _reseal(ledger: Ledger, every: EveryModel, new_key: Path) -> None:
     """Pause, and admit only aggregators with the new seal key, once no update rests on the old one."""
     fingerprint, pauses, seals, awaited = seal.load(new_key).fingerprint, {}, {}, []
     for scope, seen in every.having(records.ROUND).items():
-        config, number = _records(seen)[0], catalogue.current_round(seen).number
+        config, number = _records(seen)[0], catalogue.round_to_configure(seen).number
         wanted = replace(config, paused=True)
         if seen.decoded(records.SEAL, str) != fingerprint:
             seals[scope] = transactions.unseal(seen, fingerprint)

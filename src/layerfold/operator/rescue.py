@@ -22,6 +22,7 @@ from layerfold.protocol import channels, names, numbering, receipt_table, record
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
 from layerfold.protocol.privacy import UNCHOSEN, Loss, Settlement
+from layerfold.protocol.settings import check_reachable
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
 from layerfold.storage.garbage import number_in
@@ -308,6 +309,8 @@ async def settlement(
             "not resumed: there are key holders, so masks may have been switched on since. Run "
             "`layerfold settings --set masks.bits=12` first, or add --without-masks"
         )
+    if config.settings.masking:  # They may have come from another time than the other settings.
+        check_reachable(config.settings)
     is_bare = bool(config.settings.masking and not opened.settings.masking)
     if skips := loss.repeats_numbers or said > latest or is_bare:
         latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
