@@ -118,14 +118,16 @@ async def test_a_lost_model_keeps_its_budget_though_its_last_version_states_none
 
 
 async def test_masks_come_back_with_their_smallest_bucket_or_are_asked_about(
-    cli, start_cluster, tiny_checkpoint, tiny_settings
+    cli, start_cluster, tiny_checkpoint, maskable_settings
 ):
-    cli.use(cluster := await start_cluster(holders=3))
+    cli.use(cluster := await start_cluster(maskable_settings, holders=3))
     async with forgotten(cli, cluster):
         await cli.text("settings", "--set=goal=14", "--set=masks.least_phones=14")
         for _ in range(2):
             await cli.text("end-round")
-        await cluster.add_model("de", tiny_checkpoint, replace(tiny_settings, goal=30, masks=MaskSettings()))
+        await cluster.add_model(
+            "de", tiny_checkpoint, replace(maskable_settings, goal=30, masks=MaskSettings())
+        )
     settings = (await config_of(cluster, None)).settings
     assert (settings.masking.least_phones, settings.goal) == (14, 14)
     await cli.text("resume", "--last-version=2", "--without-privacy")
@@ -134,7 +136,7 @@ async def test_masks_come_back_with_their_smallest_bucket_or_are_asked_about(
 
     masked = await cluster.operator.manifest(2)
     of_an_earlier_release = Shown.by([replace(masked, round=replace(masked.round, least_phones=0))])
-    assert of_an_earlier_release.had_masks and not of_an_earlier_release.over(tiny_settings).masking
+    assert of_an_earlier_release.had_masks and not of_an_earlier_release.over(maskable_settings).masking
 
 
 async def test_resume_asks_about_masks_if_only_the_operators_settings_know_the_holders(cli, start_cluster):
