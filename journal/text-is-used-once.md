@@ -15,6 +15,7 @@ Later turns test the mark that ends at every token, and leave out whatever is un
 - Scores are included: two means over the same held-out text, less one phone, give that phone's loss.
 - If the file is damaged, all text that the next turn is given counts as used. Refusing for good would be as safe, and would lose the phone.
 - Batches that an app cut cannot be trimmed. One is left out if over a quarter of it is used. With "any", a signature in every batch would silence the phone.
+  My first version counted padding as text, and a model testing it found that a padded app sent once and never again. Runs of one token now count on neither side.
 
 | What to note | Verdict |
 |---|---|

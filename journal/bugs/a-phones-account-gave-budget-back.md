@@ -8,7 +8,8 @@
 | One flipped bit turned a saved 0.266 into 0.066. | The file had no hash. | Both clients write one, and send nothing if it is wrong. A file of 0.5.0 is read as it is. |
 | A second cluster's `default` took the place of the first one's. | Budgets were noted by name, and a namesake is taken to carry the account on. | They are noted by cluster and name. Older notes go to the first cluster that is met. |
 
-A Python client with no `root_key` does not know its cluster, and still goes by name. Without masks, its count is in `seen_models`, which the app stores, so the client can neither lock nor check that.
+The first fix missed a Python client that pins `manifest_key`, as a model that tried to break it found. That now asks a server for the id. One with neither key, on loopback, goes by name.
+Without masks, Python's count is in `seen_models`, which the app stores, so the client can neither lock nor check that.
 
 **Test.** In `tests/client/test_secret_text.py`, `test_a_turn_is_paid_under_a_lock_before_the_app_has_the_model` and `test_another_clusters_namesake_is_another_model`.
 `tests/phone/test_private_turns.py::test_its_account_is_by_cluster_and_sends_nothing_if_damaged`.

@@ -20,7 +20,15 @@ Every close states it, with or without a budget, and before an adopted part is a
 `adopt` also judges by the round's cost when the fleet is out of turns, since such a round is paid for though it releases nothing. That case was found by reading, and has no test.
 
 My first version stated the larger of the declaration and the closing round's account, as 0.5.0 did a round later. Random histories against a tally failed in 4 of 30 seeds: the round that was open at the declaration came free.
-Its cost is now added. That can pass the budget by one round, if the declaration alone nearly fills it, and the account then says so.
+Its cost is now added.
+
+A model that tried to break the fix found that too, and three more.
+
+| | Fix |
+|---|---|
+| With 8 of 8 declared, the open round still invited phones. | A round that no longer fits is ended and withheld. Only one that was sealed before the declaration can pass the budget. |
+| A restore priced lost rounds without a declaration that no manifest had, for 5.00 in place of 5.85. | They are priced as the closes ran them. |
+| The rise ended the period in a trained round's manifest, so a rescue took it for a round with no budget. | The manifest keeps its period. The next plan sees that more is spent than that period explains, and begins another. |
 
 I weighed keeping it in the list of models, which already outlasts a restore. But each change of a model's settings would then write a key of the whole cluster, and an empty list is how a cluster knows that it has only ever had one model.
 

@@ -66,13 +66,18 @@ void UsedText::note(const lf_text& text) {
 bool UsedText::takes(const lf_batch& batch) {
     if (path_.empty() || !batch.tokens) return true;
     std::vector<lf_text> sequences;
-    size_t used_tokens = 0;
+    size_t used_tokens = 0, text_tokens = 0;
     for (size_t i = 0; i < batch.sequences; i++) {
         sequences.push_back({"", batch.tokens + i * batch.length, batch.length, nullptr});
         std::vector<bool> used = of(sequences.back());
-        used_tokens += std::count(used.begin(), used.end(), true);
+        const int32_t* tokens = sequences.back().tokens;
+        for (size_t at = 0; at < batch.length; at++) {  // A run of one token is taken for padding.
+            if ((at && tokens[at - 1] == tokens[at]) || (at + 1 < batch.length && tokens[at + 1] == tokens[at]))
+                continue;
+            text_tokens++, used_tokens += used[at];
+        }
     }
-    if (used_tokens * NEW_BATCH_ONE_IN > batch.sequences * batch.length) return false;
+    if (used_tokens * NEW_BATCH_ONE_IN > text_tokens) return false;
     for (const lf_text& sequence : sequences) note(sequence);
     return true;
 }

@@ -163,6 +163,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     manifest.assets.clear();
     own.training_files = files_of(invited.base, manifest);
     own.training_files.insert(invited.kit->name);
+    if (terms) own.training_files.insert(invited.terms);
     enter("download");
     phone_.download(invited.base, manifest, invited.source, chosen_->kept_files());
     FileSource unsealed = invited.source.unsealed();
@@ -233,12 +234,13 @@ std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
     };
 }
 
-Receipt Visit::upload(const Invited& invited) {
+Receipt Visit::upload(Invited& invited) {
     ModelNotes& own = chosen_->notes;
     enter("upload");
     try {
         phone_.require_privacy(invited), phone_.require_masks(invited);
         if (invited.terms.empty()) account_.require_a_turn(invited, std::nullopt, true);
+        if (own.training_files.count(invited.terms)) phone_.terms(invited);
     } catch (const Failure&) {  // The app has become stricter since it made the update.
         if (auto receipt = phone_.receipt(own.update)) return *receipt;
         throw;

@@ -43,7 +43,7 @@ class Visit {
     void in_spare_time(const Invited&, const std::function<void(const Cancellation&)>& work);
     Manifest download_compared(Invited&, const VersionRef&, const Names& spared);
     std::function<void(const Scorer&)> comparison(Invited&);
-    Receipt upload(const Invited&);
+    Receipt upload(Invited&);
     void end(lf_status, const std::string& reason) noexcept;
 
     World& world_;

@@ -108,13 +108,17 @@ async def test_a_turn_is_paid_under_a_lock_before_the_app_has_the_model(masked, 
             path.write_bytes(path.read_bytes().replace(b'",0,', b'",9,'))
 
 
-async def test_another_clusters_namesake_is_another_model(start_cluster, tiny_settings):
+@pytest.mark.parametrize("pin", ["root_key", "manifest_key"])
+async def test_another_clusters_namesake_is_another_model(start_cluster, tiny_settings, pin):
     from tests.kit import apps
 
     saved = None
     for is_first in True, False:
-        await apps.endorse(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
-        options = {"max_epsilon": 8, "seen_models": saved, "root_key": tokens.public_hex(apps.ROOT)}
+        cluster = await start_cluster(replace(tiny_settings, privacy=BUDGET))
+        if pin == "root_key":
+            await apps.endorse(cluster)
+        pins = {pin: tokens.public_hex(apps.ROOT)} if pin == "root_key" else await cluster.operator.pins()
+        options = {"max_epsilon": 8, "seen_models": saved, **pins}
         async with phone(cluster, "p", **options) as client:
             with contextlib.nullcontext() if is_first else pytest.raises(NotPrivate):
                 await client.submit(await client.invitation(Profile(2)), {}, 1)
@@ -130,6 +134,22 @@ async def test_a_second_masked_round_gets_only_new_text(masked, tiny_gpt2, tmp_p
         with pytest.raises(LayerfoldError, match="too little that is new"):
             await take_turn(client, tiny_gpt2, old)
         assert (await take_turn(client, tiny_gpt2, text_of(tmp_path, a=range(1, 10), b=[3, 1, 2]))).round == 2
+
+
+async def test_a_saved_body_goes_only_to_holders_that_the_app_still_pins(masked, tiny_gpt2):
+    cluster, size = await masked(), tiny_gpt2[1].layout.layers[0].size
+    async with phone(cluster, "p") as client:
+        invited = await client.invitation(Profile(2))
+        body = await client.encode(invited, {0: np.ones(size, np.float32)}, 1)
+    async with phone(cluster, "p") as client:
+        pins = client.masking.holders
+        client.masking.holders = {name: ["1" * 64] for name in pins}
+        with pytest.raises(LayerfoldError, match="no key that this app pins"):
+            await client.upload(invited.ticket, body)
+        client.masking.holders = pins
+        receipt = await client.upload(invited.ticket, body)
+        client.masking.least_phones += 1
+        assert await client.upload(invited.ticket, body) == receipt
 
 
 @pytest.fixture
@@ -167,6 +187,15 @@ def test_only_the_same_turn_may_have_a_text_again(own, tmp_path):
     assert not taken(own, 2, text_of(tmp_path, renamed=range(1, 40)))
     old, new = [list(range(5, 37))], [list(range(32, 80))]
     assert [used_text.unused(own, invitation(terms), [old, new]) for terms in (3, 4)] == [[new], []]
+
+
+def test_padding_is_not_text(own):
+    first, second = ([[*range(start, start + 3), *[0] * 29]] for start in (1, 50))
+    assert [used_text.unused(own, invitation(n), [one]) for n, one in enumerate([first, second, first])] == [
+        [first],
+        [second],
+        [],
+    ]
 
 
 def test_damaged_marks_cost_the_text_so_far_and_no_later_text(own, tmp_path):

@@ -178,7 +178,12 @@ def test_a_private_round_gets_its_layers_whatever_the_text():
 
 def test_the_invitations_rate_and_steps_beat_the_programs():
     invitation = SimpleNamespace(
-        prices=FREE, max_layers=8, recipe=Recipe(rate=0.02, steps=4), private_layers=(), usual_norms=()
+        terms="",
+        prices=FREE,
+        max_layers=8,
+        recipe=Recipe(rate=0.02, steps=4),
+        private_layers=(),
+        usual_norms=(),
     )
     deltas = make_trainer(rate=5).follow(invitation, Profile(2, 7), BATCHES * 3)
     torch.testing.assert_close(deltas, plain_sgd([7, 8], rate=0.02), atol=1e-6, rtol=0)
@@ -187,7 +192,12 @@ def test_the_invitations_rate_and_steps_beat_the_programs():
 def test_without_importance_a_phone_goes_by_prices_and_luck_alone():
     trainer, profile = make_trainer(), Profile(2)
     invitation = SimpleNamespace(
-        prices=FREE, max_layers=8, recipe=Recipe(importance=False), private_layers=(), usual_norms=()
+        terms="",
+        prices=FREE,
+        max_layers=8,
+        recipe=Recipe(importance=False),
+        private_layers=(),
+        usual_norms=(),
     )
     for seed in range(5):
         luck = np.random.default_rng(int(np.random.default_rng(seed).integers(2**63)))
@@ -198,7 +208,12 @@ def test_without_importance_a_phone_goes_by_prices_and_luck_alone():
 def test_a_phone_prefers_the_layer_whose_gradient_is_far_above_the_usual():
     trainer, rng = make_trainer(), np.random.default_rng(0)
     invitation = SimpleNamespace(
-        prices=FREE, max_layers=8, recipe=Recipe(), private_layers=(), usual_norms=(1.0,) * 7 + (1e-12, 1.0)
+        terms="",
+        prices=FREE,
+        max_layers=8,
+        recipe=Recipe(),
+        private_layers=(),
+        usual_norms=(1.0,) * 7 + (1e-12, 1.0),
     )
     assert sum(7 in trainer.follow(invitation, Profile(1, 7), BATCHES[:1], rng) for _ in range(60)) > 45
 

@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from layerfold.operator.coming_back import Shown
 from layerfold.privacy.accounting import epsilon_of, rho_of
 from layerfold.protocol import records
+from layerfold.protocol.messages import ComeBack, Profile
 from layerfold.protocol.privacy import Loss
 from layerfold.storage import connect, transactions
-from tests.kit.several import overview, play, private
+from tests.kit.several import overview, phone, play, private
+from tests.trust.callers import model_of
 
 
 def having_spent(epsilon, settings):
@@ -59,6 +62,9 @@ async def test_privacy_off_and_on_forgets_no_declaration(cli, start_cluster, tin
         assert [await in_all(cli), (await cluster.status()).privacy.epsilon] == pytest.approx([8, 8])
     await play(cluster, "default")
     assert 8.1 < await stated(cluster, "default") < 10
+    assert Shown.by([await cluster.operator.manifest()]).budget.epsilon == 10
+    await play(cluster, "default")
+    assert (await cluster.operator.manifest()).privacy.period.first_version == 2
 
 
 async def test_a_declaration_goes_with_the_weights_and_counts_once(
@@ -111,3 +117,13 @@ async def test_adopt_waits_until_lost_rounds_are_paid_for(cli, start_cluster, ti
     await cli.text("resume", "--name=default", "--spent=5", "--yes")
     await cli.text("adopt", "other:1", "--name=default", "--yes")
     assert await stated(cluster, "default") >= together(5, await stated(cluster, "other"))
+
+
+async def test_a_round_that_no_longer_fits_after_a_declaration_ends_and_releases_nothing(
+    cli, start_cluster, tiny_settings
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    await cli.text("settings", "--set=privacy.spent_at_least=8")
+    async with phone(cluster) as client:
+        assert isinstance(await client.check_in(Profile(2)), ComeBack)
+    assert (await model_of(cluster, 1)).manifest.privacy.epsilon == pytest.approx(8)

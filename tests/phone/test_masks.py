@@ -1,5 +1,6 @@
 """Masked rounds with real holders, who open nothing unless the envelopes and codes are exactly right."""
 
+import contextlib
 import json
 import subprocess
 from pathlib import Path
@@ -156,3 +157,19 @@ async def test_it_refuses_terms_that_an_operator_has_changed(phone_in):
         for number, words in enumerate(changes):
             done = await (await phone.another(f"p{number}")).turn(urls=[url], holders=pins)
             assert done.status == "not_masked" and words in done.message, done
+
+
+async def test_a_saved_body_goes_only_to_holders_that_the_app_still_pins(phone_in):
+    cluster, phone = await phone_in(MASKED, holders=3)
+
+    async def kill_at_the_upload(request, forward):
+        if "updates" not in request.path:
+            return await forward()
+        with contextlib.suppress(ProcessLookupError):
+            phone.process.kill()
+        return web.Response(status=502)
+
+    async with front_end(cluster.urls[0], kill_at_the_upload) as url:
+        assert (await phone.turn(urls=[url])).status == "killed"
+    done = await phone.turn(holders=[(name, "1" * 64) for name in cluster.seats])
+    assert done.status == "not_masked" and (await cluster.status()).round.counted == 0, done

@@ -30,6 +30,9 @@ async def test_a_text_is_used_once_whatever_its_name_and_only_its_growth_is_new(
         ({"texts": [], "batches": [[old["tokens"]]]}, "no_text"),
         ({"texts": [message("a", 10, 14)]}, "ok"),
         ({"texts": [message("a", 10, 14)]}, "no_text"),
+        ({"texts": [], "batches": [[[51, 52, *[END] * 10]]]}, "ok"),
+        ({"texts": [], "batches": [[[61, 62, *[END] * 10]]]}, "ok"),
+        ({"texts": [], "batches": [[[51, 52, *[END] * 10]]]}, "no_text"),
     ):
         assert await turn_in_a_new_round(cluster, phone, **task) == status, task
 

@@ -174,3 +174,11 @@ def test_an_account_with_no_budget_is_not_carried_across_a_jump_unasked():
     known = run([BUDGET, None, None])
     with pytest.raises(LayerfoldError, match="--spent"):
         settle(loss_at(known, None, None), known, Word(10**13, without_privacy=True), 10**14, None, None)
+
+
+def test_lost_rounds_are_paid_on_top_of_a_declaration_that_no_manifest_stated():
+    declared = accounting.rho_of(5, BUDGET.delta)
+    first = run([BUDGET])
+    first = replace(first, privacy=accounting.spending(declared + rho(first), BUDGET.delta, 1))
+    paid = settle(loss_at(BASE, BUDGET, BUDGET), BASE, Word(6), 1, BUDGET, BUDGET, declared)
+    assert rho(run([BUDGET] * 5, first)) <= paid.rho <= accounting.rho_of(8, BUDGET.delta)

@@ -212,10 +212,16 @@ async def test_a_round_that_is_ended_thin_or_reverted_opens_nothing_and_costs_no
     await fill(world)
     await asyncio.sleep(30)
     assert 2 not in world.history.manifests
-    world.configure(ended_round=2, revert=records.Revert("id", 2, world.history.refs[0]) if reverts else None)
+    world.configure(
+        paused=True, ended_round=2, revert=records.Revert("id", 2, world.history.refs[0]) if reverts else None
+    )
     ended = await world.published(2)
     assert (ended.privacy.rho, ended.privacy.rounds, fates(ended)[0]) == (first.privacy.rho, 1, False)
     assert world.rounds[2].digest not in {key[0] for key in world.opened}
+    await asyncio.sleep(10)
+    for server in world.servers:  # As after a restart.
+        server.core.tracker.holders.closed = None
+    world.configure(paused=False)
     await played(world)
     assert world.opened_noise(3, 2, "acme")[1] == world.opened_noise(1, 2, "acme")[0]
 

@@ -46,6 +46,11 @@ class Body:
     def is_masked(self) -> bool:
         return self._start(len(MAGIC)) == MAGIC
 
+    @property
+    def terms_digest(self) -> bytes:
+        """Of a masked one."""
+        return self._start(len(MAGIC) + 32)[len(MAGIC) :]
+
     def _start(self, size_bytes: int) -> bytes:
         return b"".join(part.data[:at] for part, at in self._at(size_bytes))
 

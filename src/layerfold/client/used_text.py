@@ -76,8 +76,11 @@ class UsedText:
 
     def takes(self, batch: ArrayLike) -> bool:
         """If it is new enough, it is noted."""
-        used = self.of(marks := Marks(("", row) for row in np.atleast_2d(np.asarray(batch))))
-        if is_new := int(used.sum()) * _NEW_BATCH_ONE_IN <= len(used):
+        rows = np.atleast_2d(np.asarray(batch))
+        used = self.of(marks := Marks(("", row) for row in rows))
+        repeats = np.pad(rows[:, 1:] == rows[:, :-1], ((0, 0), (1, 1)))
+        is_text = ~(repeats[:, 1:] | repeats[:, :-1]).ravel()  # A run of one token is taken for padding.
+        if is_new := int(used[is_text].sum()) * _NEW_BATCH_ONE_IN <= int(is_text.sum()):
             self.note(marks, np.arange(len(used)))
         return is_new
 

@@ -338,6 +338,7 @@ class Holders:
             try:
                 votes = await self.certify(round, NOTHING, _GREETING_S)
                 self.closed = messages.Certificate(round.digest, NOTHING, votes)
+                self._finishing.append(spawn(self.finish(round)))
             except (SecondPlan, Unavailable) as error:
                 logs.event(logger, "noise_left", logging.WARNING, round=round.terms.round, why=str(error))
 

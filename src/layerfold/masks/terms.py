@@ -228,13 +228,22 @@ class Round:
 
         With fewer seats, fewer holders need to collude, and the operator chooses which ones sit.
         """
-        terms, least_holders = self.terms, least_holders or len(pins)
+        terms = self.terms
         if terms.format != TERMS_FORMAT:
             raise NotMasked(f"the terms have format {terms.format}, under which the operator can hush phones")
         if terms.is_even and lengths.usual_steps(terms.bits, terms.most_phones) < lengths.LEAST_STEPS:
             raise NotMasked(f"{terms.bits} bits are too few for buckets of {terms.most_phones}")
         if terms.recipe.rate < LEAST_RATE:
             raise NotMasked(f"the recipe's rate is under {LEAST_RATE}, so deltas could round to zeros")
+        self.require_holders(pins, date_s, least_holders, least_phones)
+        if terms.base != base:
+            raise NotMasked("the terms are for another version than the invitation")
+
+    def require_holders(
+        self, pins: Pins, date_s: float, least_holders: int | None, least_phones: int
+    ) -> None:
+        """The part of that rule which says who can open a body, and in how small a sum."""
+        terms, least_holders = self.terms, least_holders or len(pins)
         if unknown := [offer.holder for offer in terms.holders if not offer.is_sound(pins)]:
             raise NotMasked(f"no key that this app pins signed a usable offer of the holder {unknown[0]}")
         if len(terms.holders) < least_holders:
@@ -247,8 +256,6 @@ class Round:
             raise NotMasked(
                 f"buckets of {terms.least_phones} would be opened, and this app needs {least_phones}"
             )
-        if terms.base != base:
-            raise NotMasked("the terms are for another version than the invitation")
 
 
 def hash_of_scales(gains: Bytes) -> str | None:

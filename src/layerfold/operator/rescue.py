@@ -315,7 +315,15 @@ async def settlement(
     if skips := loss.repeats_numbers or said > latest or is_bare:
         latest = numbering.after_jump(max(said, opened.number, config.release_floor), time.time())
     known = decode_manifest(await blobs.get(loss.manifest or opened.base.manifest))
-    paid = lost_rounds.settle(loss, known, word, latest + 1, opened.settings.budget, config.settings.budget)
+    paid = lost_rounds.settle(
+        loss,
+        known,
+        word,
+        latest + 1,
+        opened.settings.budget,
+        config.settings.budget,
+        across_models.declared(opened, config),
+    )
     paid = across_models.with_namesakes(paid, latest + 1, known, scopes.models(seen))
     secrets = seen.required(records.SECRETS, records.Secrets)
     if loss.replaced_key == _manifest_key(secrets):

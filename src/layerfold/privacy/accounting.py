@@ -23,6 +23,7 @@ _NORM_BITS = 20
 """Rounding then costs a layer under 1% of its norm, and thousands of updates fit a 32-bit sum."""
 _MARGIN = 1e-5
 """Aggregators plan a period each for itself, and their logarithms may differ in the last bit."""
+_LAST_BITS = 1e-9
 _SAMPLER_DELTA = 1e-3
 """The share of delta that covers the rounding of the sampler's table."""
 _ORDERS = 1 + np.geomspace(0.05, 20_000, 8192)
@@ -87,10 +88,17 @@ def rho_left(budget: Budget, spent: Spending | None) -> float:
     return 0.0 if left < LEAST_LEFT * whole else left
 
 
+def _goes_on(spent: Spending, budget: Budget) -> bool:
+    """Not if more has been declared since, for its period was planned on what was left before."""
+    if not (spent.period and spent.period.budget == budget and spent.rounds < budget.rounds):
+        return False
+    return spent.rho <= spent_rho(spent.period, spent.rounds) * (1 + _LAST_BITS)
+
+
 def plan(budget: Budget, spent: Spending | None, layout: Layout, version: int) -> Period | None:
     """The period that the round of `version` is in, after `spent`. None if the budget is spent."""
     budget = convert(asdict(budget), Budget)
-    if spent and spent.period and spent.period.budget == budget and spent.rounds < budget.rounds:
+    if spent and _goes_on(spent, budget):
         return spent.period
     left, gap = rho_left(budget, spent), math.ceil(budget.rounds / budget.turns)
     if not left:

@@ -61,8 +61,19 @@ def standing(manifest: Manifest, opened: Round | None, config: Config, round_rho
     """
     if (rho := declared(opened, config) + round_rho) <= _rho(manifest):
         return manifest
+    if spent := manifest.privacy:  # It keeps its period, from which a rescue learns of the budget.
+        risen = replace(spent, rho=rho, epsilon=accounting.epsilon_of(rho, spent.delta))
+        return replace(manifest, privacy=risen)
     budget = config.settings.budget
     return carrying(manifest, parts_of(manifest, rho), budget.delta if budget else DEFAULT_DELTA)
+
+
+def overruns(base: Manifest, opened: Round, config: Config) -> bool:
+    """So much has been declared since the round opened that it no longer fits its budget."""
+    budget, rho = opened.settings.budget, declared(opened, config)
+    if not budget or rho <= accounting.rho_before(budget, base.privacy) * (1 + _ROUNDING):
+        return False
+    return _after_a_round(base, budget, rho) > all_of(budget)
 
 
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:

@@ -82,6 +82,10 @@ def chosen(budget: Budget | None, number: int) -> Loss | None:
     return replace(UNCHOSEN, settlement=Settlement(number, 0.0, budget.delta)) if budget else None
 
 
+def _rho(spent: Spending | None) -> float:
+    return spent.rho if spent else 0.0
+
+
 def _after(spent: Spending | None, budget: Budget | None, count: int, known: Manifest) -> Spending | None:
     if budget is None:
         return accounting.after_plain_round(spent)
@@ -92,12 +96,17 @@ def _after(spent: Spending | None, budget: Budget | None, count: int, known: Man
     return replace(spent, period=period, rounds=done)
 
 
-def _after_rounds(known: Manifest, loss: Loss, rounds: int) -> float:
+def _after_rounds(known: Manifest, loss: Loss, rounds: int, declared_rho: float) -> float:
     """An open round that was withheld leaves more for the next budget to plan with, and perhaps to spend."""
     ways = [_after(known.privacy, loss.open_budget, count, known) for count in (0, 1)]
+    planned_on = (
+        accounting.rho_before(loss.open_budget, known.privacy) if loss.open_budget else _rho(known.privacy)
+    )
+    if (unstated := declared_rho - planned_on) > planned_on * (_ROUNDED_UP - 1):  # The first close added it.
+        ways = [accounting.spending(_rho(spent) + unstated, DEFAULT_DELTA, None) for spent in ways]
     if rounds > 1:
         ways = [_after(spent, loss.next_budget, rounds - 1, known) for spent in ways]
-    return max(spent.rho if spent else 0.0 for spent in ways)
+    return max(map(_rho, ways))
 
 
 def _dearest_round(known: Manifest, budgets: list[Budget]) -> float:
@@ -124,7 +133,13 @@ def _last_version(loss: Loss, word: Word, budget: Budget | None) -> int | None:
 
 
 def settle(
-    loss: Loss, known: Manifest, word: Word, number: int, opened: Budget | None, budget: Budget | None
+    loss: Loss,
+    known: Manifest,
+    word: Word,
+    number: int,
+    opened: Budget | None,
+    budget: Budget | None,
+    declared_rho: float = 0.0,
 ) -> Settlement | None:
     """None if there is nothing to record.
 
@@ -143,7 +158,7 @@ def settle(
     if word.epsilon is not None:
         # It may have been shown at any of these deltas, and means the most at the largest.
         said = accounting.rho_of(word.epsilon, max((each.delta for each in budgets), default=delta))
-        rho = max(said * _ROUNDED_UP, before) + _dearest_round(known, budgets)
+        rho = max(said * _ROUNDED_UP, before, declared_rho) + _dearest_round(known, budgets)
     elif last is not None and (budgets or before) and numbering.may_have_jumped(loss.version, last):
         raise LayerfoldError(
             f"the numbers from {loss.version} to {last} may have jumped in another restore or rescue, "
@@ -151,7 +166,10 @@ def settle(
             "cluster can have spent"
         )
     elif last is not None and _is_enough_to_count_rounds(loss, budget):
-        rho, in_doubt = _after_rounds(known, loss, last - loss.version + 1), _plain_rounds(loss, last)
+        rho, in_doubt = (
+            _after_rounds(known, loss, last - loss.version + 1, declared_rho),
+            _plain_rounds(loss, last),
+        )
     elif budgets:
         raise LayerfoldError(advice(loss, budget))
     in_doubt = tuple((first, end) for first, end in in_doubt if first <= end)

@@ -29,7 +29,7 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
-from layerfold.privacy import lost_rounds
+from layerfold.privacy import across_models, lost_rounds
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import under
@@ -121,6 +121,7 @@ class Closer:
             unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
             is_dropped = bool(book.least_phones and revert.pending(view))
+            is_dropped |= across_models.overruns(book.base, view.round, view.config)
             sealed = replace(sealed, least_phones=book.least_phones, is_dropped=is_dropped)
             return await self._move(state, "seal", sealed)
         if leads and not (book.scheme.is_prepared or view.is_ended or view.config.paused or book.failure):

@@ -155,6 +155,8 @@ class OperatorRoutes:
                 raise LayerfoldError(f"not changed. {why}")
             declared_rho = across_models.declared(state.view.round, config)
             config = replace(config, settings=settings, declared_rho=declared_rho)
+            if not config.loss and across_models.overruns(base, state.view.round, config):
+                config = replace(config, ended_round=state.book.number)
             return choice.after_change(config, state.view.round, base, "privacy" in changes)
 
         return await self._configure(request, change, lambda config: config.settings, *changes)

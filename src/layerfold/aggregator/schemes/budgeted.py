@@ -68,7 +68,8 @@ class BudgetedScheme(Scheme[TotalT]):
         return self.round.advance({})
 
     def spending(self, sealed: Sealed) -> tuple[Spending, dict[str, bytes]]:
-        if sealed.is_withheld and not self.is_out_of_turns:
+        is_too_dear = across_models.overruns(self.base, sealed.view.round, sealed.view.config)
+        if sealed.is_withheld and (is_too_dear or not self.is_out_of_turns):
             return self.round.unspent(), {}
         took_turns = Table.joined(self.number, []) if sealed.is_withheld else sealed.receipts.whole()
         return self.round.spending(took_turns, self._noise_key(sealed.view))

@@ -218,7 +218,7 @@ class Phone:
             most,
             turn_in(invitation, round),
             takes_it,
-            self._anchor.cluster,
+            await self._anchor.stated_cluster(),
         ):
             raise _past(most, invitation)
 
@@ -267,7 +267,7 @@ class Phone:
                 f"round {given.round} has {found}, and this app requires at most {most.epsilon:g} "
                 f"at {most.delta:g}"
             )
-        budgets, cluster = self._seen.budgets, self._anchor.cluster
+        budgets, cluster = self._seen.budgets, await self._anchor.stated_cluster()
         is_noted = given.model in budgets or spending.placed(given.model, cluster) in budgets
         if (is_noted or not self._needs_masks(given)) and not await self._world.aside(
             spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh, cluster
@@ -562,9 +562,30 @@ class Phone:
             raise terms.NotMasked("this body has no masks, so it was not sent: make it with `encode`")
         if _is_private(invitation) and not body.is_masked:
             await self._world.aside(body.make_private)
+        try:
+            await self._require_its_holders(_ticket(invitation), body)
+        except (terms.NotMasked, Refusal) as error:  # An earlier call may have been counted.
+            if receipt := await upload.find(self._servers, self._anchor, _ticket(invitation), body.digest):
+                return receipt
+            if isinstance(error, Refusal):
+                raise Unavailable(f"the body's terms cannot be fetched: {error}") from None
+            raise
         return await upload.upload(
             self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)
         )
+
+    async def _require_its_holders(self, ticket: str, body: Body) -> None:
+        """The app may have become stricter since it saved a masked body."""
+        if not (body.is_masked and (own := self.masking) and (seat := tickets.peek(ticket))):
+            return
+        round = next((one for one in self._terms.values() if one.digest == body.terms_digest), None)
+        if round is None:
+            name = f"v{seat.round}-terms.{body.terms_digest.hex()}"
+            origin = fetching.Source.own(model_ids.of("", seat.scope))
+            round = terms.Round(
+                await fetching.fetch(self._servers, None, origin, name, terms.MOST_BYTES, may_fall_back=True)
+            )
+        round.require_holders(own.holders, self._world.unix_s(), own.least_holders, own.least_phones)
 
     async def _new_ticket(self, old: Invitation | str) -> str | None:
         """One under which the same bytes can count."""

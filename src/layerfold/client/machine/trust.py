@@ -48,6 +48,7 @@ class Anchor:
         """If the app names none, that of the first keyring."""
         self._ring = keyring.Keyring(number=0, manifest_key=self._pinned or "")
         self.saved: str | None = None
+        self._stated_cluster: str | None = None
         if saved and root_key:
             try:
                 signed = msgspec.json.decode(saved, type=SignedKeyring)
@@ -66,6 +67,12 @@ class Anchor:
     def cluster(self) -> str:
         """Empty unless a keyring has named it."""
         return self._cluster
+
+    async def stated_cluster(self) -> str:
+        """With a pinned key, a server's word for it. That tells of a mistake, and not of a lie."""
+        if self._pinned and self._stated_cluster is None:
+            self._stated_cluster = (await self._servers.call("/v1/info", ServerInfo)).cluster
+        return self._cluster or self._stated_cluster or ""
 
     def require_key(self) -> None:
         is_local = all(is_loopback(urlsplit(url).hostname or "") for url in self._servers.urls)
