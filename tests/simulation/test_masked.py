@@ -180,6 +180,15 @@ async def test_bits_rise_to_what_the_buckets_need_and_status_gives_those(world):
 
 
 @simulated
+async def test_a_row_that_no_phone_trained_does_not_move(world):
+    await world.start(servers=1, learning=LearningSettings(optimiser="adam"))
+    await fill(world, deltas={0: np.array([0.01, -0.01, 0, 0], "f4")})
+    files = world.history.manifests[0].layers[0], (await world.published(1)).layers[0]
+    old, new = (decode_layer(world.layout.layers[0], world.storage.find(one.float32.name)) for one in files)
+    assert (old != new).tolist() == [True, True, False, False]
+
+
+@simulated
 async def test_dropped_buckets_leave_the_limit_on_a_makers_share_in_force(world):
     await world.start(goal=7, makers=("acme", "bolt", "core"), max_maker_share=0.5)
     for maker, phones in ("bolt", 2), ("core", 2), ("acme", 3):
