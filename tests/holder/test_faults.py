@@ -4,6 +4,7 @@ import asyncio
 import signal
 import time
 
+import numpy as np
 import pytest
 import pytest_asyncio
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -69,11 +70,12 @@ async def test_two_models_rounds_open_side_by_side_and_a_repeat_gives_the_same_s
         plan = first.plan()
         votes = await holders.certify(first.round, plan.digest, LONG_S)
         shares = await holders.shares(first.round, plan, SCORES, votes, first.fetch)
-        assert opening.open_scores(first.round, SCORES, plan.buckets[SCORES][0], shares)[TOKENS].sums == (
-            50,
-            0,
-            25,
-        )
+        found = [
+            opening.open_scores(first.round, SCORES, one, shares)[TOKENS]
+            for one in plan.buckets[SCORES]
+            if one.maker == "acme"
+        ]
+        assert np.sum([one.sums for one in found], axis=0).tolist() == [50, 0, 25]
 
 
 async def test_two_may_be_down_and_with_three_the_round_waits_and_loses_nothing(nine):

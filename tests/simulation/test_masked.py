@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.reports.status import Reporter
-from layerfold.masks import arithmetic, envelope
+from layerfold.masks import arithmetic, envelope, figures
 from layerfold.protocol import names, records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CheckIn, ComeBack, Compare
@@ -392,6 +392,26 @@ async def test_scores_and_comparisons_come_from_sums(world):
     assert (own.phones, own.loss.mean, own.top3.mean, own.words.top1.mean) == (4, 2.5, 0.5, 0.125)
     assert own.loss.margin == pytest.approx(3.182 * np.std([1, 2, 3, 4], ddof=1) / 2)
     assert (found.compared.verdict, found.compared.makers["acme"].loss.mean) == ("better", -0.5)
+
+
+@simulated
+async def test_a_phone_that_understates_its_square_cannot_turn_its_makers_verdict(world):
+    await world.start(servers=1, goal=40)
+    await fill(world, 40)
+    refs = world.history.refs
+    await world.published(1)
+    world.configure(comparison=Comparison(3, refs[1], refs[0], 60, "float32"), ended_round=2)
+    await world.published(2)
+    worse = {
+        "report": {0: Score(4, 0, 0), 1: Score(4.1, 0, 0)},
+        "compare": Compare((refs[1], refs[0]), "float32"),
+    }
+    await fill(world, 39, **worse)
+    with mock.patch.object(figures, "of_score", lambda _: [1, -30 * 2**14, 0, 0, 85 * 2**28, 0, 0]):
+        await fill(world, 1, "hostile", **worse)
+    file = (await world.published(3)).round.scores
+    compared = msgspec.json.decode(world.storage.find(file.name), type=RoundScores).compared
+    assert compared.makers["acme"].loss.mean < 0 and compared.verdict != "better"
 
 
 @pytest.mark.parametrize("seed", range(6))

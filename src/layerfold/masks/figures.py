@@ -3,7 +3,6 @@
 A phone can put any number there. A sum that no honest phones could give is read as None.
 """
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -55,19 +54,9 @@ def norms(sums: Sequence[int], phones: int) -> Norms | None:
     return Norms(2 ** (logs / count / _LOG_UNIT), clipped / count / _CLIP_UNIT)
 
 
-def together(buckets: Sequence[Scores]) -> Scores:
-    sums, squares = (
-        zip(*(one.sums for one in buckets), strict=True),
-        zip(*(one.squares for one in buckets), strict=True),
-    )
-    return Scores(
-        sum(one.phones for one in buckets), tuple(map(math.fsum, sums)), tuple(map(math.fsum, squares))
-    )
-
-
 def scores(sums: Sequence[int], phones: int) -> Scores | None:
     count, values, squares = sums[0], sums[1:4], sums[4:]
-    if not 0 <= count <= phones:
+    if count != phones:
         return None
     for value, square, most in zip(values, squares, _MOST_SCORES, strict=True):
         if value * value > count * square or not 0 <= square <= count * (most * _SCORE_UNIT) ** 2:

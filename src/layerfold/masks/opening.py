@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -14,6 +14,8 @@ from layerfold.masks.terms import COMPARED, SCORE_FIGURES, Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.weights import Floats
 
+T = TypeVar("T")
+U = TypeVar("U")
 _SPOILED = 1.25
 """Over the deviation that a budget's grain allows for. Garbage has 2.9, as has all that a wrong key opens."""
 
@@ -82,6 +84,19 @@ def _is_borne_out(candidate: sharing.Candidate, shares: Mapping[int, bytes], nee
 def _require_settled(shares: Shares, buckets: Iterable[Bucket]) -> None:
     if marks := {bucket.mark for bucket in buckets} - shares.settled:
         raise Shut(shares, marks)
+
+
+def each_of(items: Iterable[T], work: Callable[[T], U]) -> list[U]:
+    """Raises one `Shut` for all that stay shut, since the holders are asked again only once."""
+    found, shut = [], list[Shut]()
+    for item in items:
+        try:
+            found.append(work(item))
+        except Shut as error:
+            shut.append(error)
+    if shut:
+        raise Shut(shut[0].shares, {mark for one in shut for mark in one.marks})
+    return found
 
 
 def open_figures(round: Round, bucket: Bucket, shares: Shares) -> list[int] | None:

@@ -20,6 +20,8 @@ from layerfold.masks.terms import Round, Terms
 _EVEN_PHONES = 3
 """Under terms of format 1, a bucket must weigh so many times its heaviest phone."""
 Flaw = Literal["too_small", "too_large", "lopsided", "no_noise", "no_key"]
+_SCORE_BUCKETS = 4
+"""At most, for one kind of report. A phone can falsify only its own, which then differs from the others."""
 SET_ASIDE = -1
 """The side of the cells whose key the holders have dropped."""
 
@@ -145,6 +147,10 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: byte
     if len(set(phones)) < len(phones) or len({cell.name for cell in cells}) < len(cells):
         raise LayerfoldError(f"a phone or a cell of {maker} is listed twice for slot {slot}")
 
+    if slot < 0 and terms.is_even:
+        members = sorted((member for cell in cells for member in cell.members), key=_MARK)
+        count = min(max(1, len(members) // terms.least_phones), _SCORE_BUCKETS)
+        cells = [Cell(slot, maker, str(at), members[at::count]) for at in range(count)]
     members_of = {cell.name: cell.members for cell in cells}
 
     def joined(names: Iterable[str], *more: Member) -> Bucket:
@@ -158,7 +164,8 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: byte
         whole = joined(members_of, holder := Member(NOISE, noise, 0))
         # Without its phones the noise is still opened, as it takes back the last round's.
         return [joined(members_of)._replace(flaw=whole.flaw), joined((), holder)] if whole.flaw else [whole]
-    # Scores cannot wrap.
+    if slot < 0 and terms.is_even:
+        return [joined([cell.name]) for cell in cells if cell.members]
     room = len(phones) if slot < 0 or terms.budget else cell_phones(terms, maker, slot)
     made = (joined(cell.name for cell in each) for each in _packed(cells, room))
     buckets = {bucket.cells: bucket for bucket in made}

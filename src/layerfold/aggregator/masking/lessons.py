@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -43,21 +43,20 @@ def opened(cohort: Cohort, layer: int, opening: Opening) -> Cohort:
     return dataclasses.replace(cohort, weight=np.rint(cohort.weight * kept).astype(np.int64))
 
 
-def figures(tokens: Scores, words: Scores, quorum: int) -> Figures | None:
-    """As `scoring.figures`, from sums."""
-    least = max(quorum, 2)
-    if tokens.phones < least:
+def figures(tokens: Sequence[Scores], words: Sequence[Scores], quorum: int) -> Figures | None:
+    """As `scoring.figures`, from the sums of one maker's buckets."""
+    phones, worded = (sum(one.phones for one in buckets) for buckets in (tokens, words))
+    if phones < (least := max(quorum, 2)):
         return None
-    loss, top1, top3 = _estimates(tokens)
-    of_words = WordFigures(words.phones, *_estimates(words)[1:]) if words.phones >= least else None
-    return Figures(tokens.phones, loss, top1, top3, of_words)
+    of_words = WordFigures(worded, _estimate(words, 1), _estimate(words, 2)) if worded >= least else None
+    return Figures(phones, _estimate(tokens, 0), _estimate(tokens, 1), _estimate(tokens, 2), of_words)
 
 
-def _estimates(scores: Scores) -> list[Estimate]:
-    phones, spread = scores.phones, scoring.student(scores.phones - 1)
-    return [
-        Estimate(
-            total / phones, spread * math.sqrt(max(0, square - total**2 / phones) / phones / (phones - 1))
-        )
-        for total, square in zip(scores.sums, scores.squares, strict=True)
-    ]
+def _estimate(buckets: Sequence[Scores], column: int) -> Estimate:
+    """A phone can understate its square. It cannot hide how far it moves its bucket from the others."""
+    phones = sum(one.phones for one in buckets)
+    mean = math.fsum(one.sums[column] for one in buckets) / phones
+    stated = (math.fsum(one.squares[column] for one in buckets) - phones * mean**2) / (phones - 1)
+    between = math.fsum((one.sums[column] - one.phones * mean) ** 2 / one.phones for one in buckets)
+    variance = max(stated, between / max(1, len(buckets) - 1))
+    return Estimate(mean, scoring.student(phones - 1) * math.sqrt(variance / phones))

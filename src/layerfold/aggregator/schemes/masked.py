@@ -27,7 +27,7 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
-from layerfold.masks import arithmetic, body, figures, lengths, opening, terms
+from layerfold.masks import arithmetic, body, lengths, opening, terms
 from layerfold.masks.committee import Offer
 from layerfold.masks.figures import Scores
 from layerfold.protocol import names, records
@@ -349,7 +349,9 @@ class MaskedScheme(Scheme[CellTotals]):
         async def gather(slot: int) -> None:
             async def read(shares: opening.Shares) -> list[tuple[str, dict[int, Scores]]]:
                 round, buckets = self._terms.round, keys.plan.buckets[slot]
-                return [(one.maker, opening.open_scores(round, slot, one, shares)) for one in buckets]
+                return opening.each_of(
+                    buckets, lambda one: (one.maker, opening.open_scores(round, slot, one, shares))
+                )
 
             self._scores[slot] = await keys.open(slot, self._view.is_ended, read)
 
@@ -360,7 +362,7 @@ class MaskedScheme(Scheme[CellTotals]):
     ) -> dict[str, list[Figures | None]]:
         def of(maker: str, *parts: int) -> Figures | None:
             own = [found for buckets in self._scores.values() for name, found in buckets if name == maker]
-            tokens, words = (figures.together([one[part] for one in own if part in one]) for part in parts)
+            tokens, words = ([one[part] for one in own if part in one] for part in parts)
             return lessons.figures(tokens, words, self.settings.quorum)
 
         pairs = (terms.TOKENS, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
