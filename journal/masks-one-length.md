@@ -14,7 +14,7 @@ Models that tested masked rounds on real servers found 31 ways in which they fai
 |---|---|---|---|
 | Better guesses | Any guess can be wrong, and the receipt is already given | No change | 7.5 MB |
 | [Bands](experiments/masks_in_bands.patch): each tensor, times its weight, is brought into a range of lengths that follows its maker's last round | Passed 13 of the 21 cases on sums. Very uneven deltas ended 50% off | A tiny rate still bared a phone, at a cosine of 0.85. Its figures told who moved each tensor, and it branched on secrets | 48% more |
-| **One length and one weight** | No honest sum can wrap, and nothing is guessed | No field sets a phone's loudness | 11.3 MB |
+| **One length and one weight** | No honest sum can wrap, and nothing is guessed | No field sets a phone's loudness | 11.2 MB |
 
 The patch for bands applies to `ed39892f`. Its figures are those of the model that built it.
 
@@ -40,4 +40,32 @@ With a quarter of the phones at 25 times the others' examples, the sketch's vers
 
 ## What it costs
 
-An upload of four Tallow layers grows from 7.5 to 11.3 MB. Apps and key holders must be updated.
+Apps and key holders must be updated.
+
+### Learning
+
+`python -m benchmarks.study.masked` ran the narrow model with 5,000 phones a round, from a loss of 5.0063. There is one seed, and the runs are paired.
+
+| Round | 500 | 1,000 | 1,500 | 2,000 | Of the gain |
+|---|---|---|---|---|---|
+| No masks | 4.2104 | 4.1481 | 4.1137 | 4.0897 | |
+| 12 bits | 4.2189 | 4.1621 | 4.1337 | 4.1128 | 97.5% |
+| 11 bits | 4.2426 | 4.1848 | 4.1571 | 4.1385 | 94.7% |
+
+We had guessed that 11 bits would do, from the sketch's 98.6% after 200 rounds. The cut and the unused range take the length from 2.77 steps to 2.39, and the sketch's runs zeroed no lines.
+At round 250 it had 4.3014 at 11 bits, and this design 4.3091. At 12 bits both had 4.296. The two causes were not told apart.
+The aim is 97%, so servers give at least four steps, which is 12 bits for buckets of 74. The gap at 12 bits was still growing at the end.
+
+DRIFT
+
+### Servers
+
+`layerfold bench --lean --tls --phones 5000 --senders 200 --processes 8`, flat out with no downloads, on 32 AMD EPYC vCPUs. `ed39892f` and `aea6ab14` ran in turns, on new seeds, and every total was verified.
+The second also has the other fixes made until then, among them the check of masked sums. The first old run and the last new one met a busy host.
+
+| Three runs each | Core-seconds | Receipt p99, s | Round, s | MB an upload |
+|---|---|---|---|---|
+| Plain, before | 108, 78, 80 | 7.4, 5.1, 4.9 | 17, 14, 15 | 4.2 |
+| Plain, after | 81, 82, 102 | 4.9, 5.1, 7.4 | 14, 15, 19 | 4.2 |
+| Masked, before | 190, 143, 152 | 9.1, 8.5, 9.9 | 37, 28, 29 | 7.5 |
+| Masked, after | 282, 266, 376 | 13.7, 15.0, 18.1 | 57, 57, 77 | 11.2 |

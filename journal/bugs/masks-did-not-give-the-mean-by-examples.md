@@ -11,3 +11,6 @@
 **Test.** `tests/masks/test_binding.py::test_settings_that_masks_cannot_keep_are_refused`.
 
 **Cost.** That combination is gone.
+
+**What remains.** Lengths stop counting within a bucket, in every round. With half of the deltas a hundred times shorter, a model testing this fix measured 70% from the plain mean, against 2% without masks.
+It suggested refusing `clip_factor=0` too, but the distance is the same under any clip. The manual states it.

@@ -110,3 +110,8 @@ def test_settings_that_masks_cannot_keep_are_refused(change, words):
     check_reachable(RoundSettings(**change))
     with pytest.raises(LayerfoldError, match=words):
         check_reachable(RoundSettings(masks=MaskSettings(), **change))
+
+
+def test_buckets_that_no_bits_suit_are_refused():
+    with pytest.raises(LayerfoldError, match="1,462"):
+        check_reachable(RoundSettings(masks=MaskSettings(least_phones=800, most_phones=2400)))

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from layerfold.masks import arithmetic, lengths, rounding
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.masking import MOST_PHONES, MaskSettings
 from tests.kit.masked import Operator, Parties
 
 PARTIES = Parties(1, ["acme"])
@@ -56,10 +56,13 @@ def test_no_honest_bucket_is_dropped_or_wraps(
     assert off <= math.sqrt(opened.rounding) * (math.sqrt(values) + 7) + 0.04 * np.linalg.norm(due)
 
 
-@pytest.mark.parametrize("most_phones", [9, 74, 91, 92, 1000, 1462, 1463, 10_000])
+@pytest.mark.parametrize("most_phones", [9, 74, 91, 92, 1000, 1462, 2400, 10_000])
 def test_a_full_bucket_at_its_largest_values_stays_within_the_codes(most_phones):
     bits, most = lengths.fitted(MaskSettings(bits=8, least_phones=3, most_phones=most_phones))
-    assert most == min(most_phones, 1462) and lengths.usual_steps(bits, most) >= lengths.DUE_STEPS
+    assert most == min(most_phones, 2792)
+    assert lengths.usual_steps(bits, most) >= (
+        lengths.DUE_STEPS if most <= MOST_PHONES else lengths.LEAST_STEPS
+    )
     assert bits == 8 or lengths.usual_steps(bits - 1, most) < lengths.DUE_STEPS
     frame = arithmetic.Frame(bytes(32), 0, LAYER, b"", bits)
     plain = frame.prepare(np.ones(LAYER.size, "f4"), 1e9, lengths.most_steps(bits, most))

@@ -156,7 +156,23 @@ async def test_an_app_of_the_last_release_is_told_why_it_is_turned_away(world):
     [server] = await world.start(servers=1)
     await server.process.start(server.core.tracker.fresh())
     with pytest.raises(Refusal, match="too old for masked rounds"):
-        server.core.desk.check_in(token("old", "acme"), CheckIn(PROFILE, masks=True))
+        server.core.desk.check_in(token("old", "acme"), old := CheckIn(PROFILE, masks=True))
+    assert server.core.desk.is_beyond(old), "or it would be turned away from its other models too"
+
+
+@simulated
+async def test_stored_settings_that_masks_cannot_keep_invite_nobody_until_they_are_changed(world):
+    [server] = await world.start(servers=1)
+    sound = world.config.settings
+    world.configure(settings=replace(sound, learning=LearningSettings(weights="examples")), ended_round=1)
+    await world.published(1)
+    await asyncio.sleep(20)
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    assert isinstance(await check_in(server, "p"), ComeBack) and "weighted by examples" in status.waiting_for
+    world.configure(settings=sound, ended_round=2)
+    await world.published(2)
+    await fill(world)
+    assert fates(await world.published(3)) == (True, 4, [])
 
 
 @simulated

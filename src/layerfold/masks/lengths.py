@@ -33,8 +33,12 @@ def peak_steps(bits: int, most_phones: int, phones: int) -> float:
 
 
 def fitted(masks: MaskSettings) -> tuple[int, int]:
-    """The bits and the largest bucket. Bits rise as far as they must, and past the last, buckets shrink."""
+    """The bits and the largest bucket. Bits rise as far as they must.
+
+    Release 0.5.0 stored buckets that no bits suit. Those stay as large as phones accept.
+    """
     for bits in range(masks.bits, MOST_BITS + 1):
         if usual_steps(bits, masks.most_phones) >= DUE_STEPS:
             return bits, masks.most_phones
-    return MOST_BITS, int(_USED_RANGE * 2 ** (MOST_BITS - 1) / (ROOM * DUE_STEPS + _ERROR_STEPS))
+    room = int(_USED_RANGE * 2 ** (MOST_BITS - 1) / (ROOM * LEAST_STEPS + _ERROR_STEPS))
+    return MOST_BITS, min(masks.most_phones, room)

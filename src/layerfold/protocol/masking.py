@@ -6,6 +6,8 @@ from msgspec import Meta, Struct
 
 MOST_HOLDERS, MOST_IDENTITIES = 15, 4
 LEAST_PHONES = 10
+MOST_PHONES = 1462
+"""The largest bucket that 16 bits suit."""
 TERMS_FORMAT = 2
 LEAST_RATE = 1e-8
 """Of `recipe.rate`. Far under it, most of a delta's values would be read as zeros."""
@@ -20,8 +22,8 @@ class MaskSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     least_phones: Annotated[int, Meta(ge=3, le=1000)] = LEAST_PHONES
     """No smaller bucket is opened. Holders and apps refuse fewer than ten, unless their makers say so."""
     most_phones: Annotated[int, Meta(le=10_000)] = 74
-    """In a bucket. Larger buckets are less precise. The aggregators together keep one layer's upload in
-    memory for each bucket."""
+    """In a bucket, and at most 1,462. Larger buckets are less precise. The aggregators together keep one
+    layer's upload in memory for each bucket."""
 
     def __post_init__(self) -> None:
         if self.most_phones < 3 * self.least_phones:

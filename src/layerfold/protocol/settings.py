@@ -6,7 +6,7 @@ from msgspec import Meta, Struct, field
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.learning_settings import LearningSettings
-from layerfold.protocol.masking import LEAST_RATE, MaskSettings
+from layerfold.protocol.masking import LEAST_RATE, MOST_PHONES, MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.recipe import RecipeSettings
 
@@ -86,6 +86,13 @@ def check_reachable(settings: RoundSettings) -> None:
             f"masks.least_phones ({settings.masking.least_phones}) is above goal ({settings.goal}), so a "
             "full round could open no bucket: raise goal"
         )
+    if settings.masking and not settings.budget and settings.masking.most_phones > MOST_PHONES:
+        raise LayerfoldError(f"no sum has room for a masks.most_phones of over {MOST_PHONES:,}: lower it")
+    check_maskable(settings)
+
+
+def check_maskable(settings: RoundSettings) -> None:
+    """Also for stored settings, before a round under them invites anyone."""
     if settings.masking and settings.recipe.rate < LEAST_RATE:
         raise LayerfoldError(
             f"phones refuse a masked round whose recipe.rate is under {LEAST_RATE}: raise it"

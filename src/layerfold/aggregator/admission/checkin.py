@@ -122,8 +122,8 @@ class Desk:
         return None
 
     def is_beyond(self, request: CheckIn) -> bool:
-        """The round has masks, and the app has none. `check_in` would send it away for long."""
-        return bool((state := self._tracker.state) and state.book.scheme.has_terms and not request.masks)
+        """The round has masks, and the app has none, or older ones. `check_in` would turn it away."""
+        return bool((state := self._tracker.state) and state.book.scheme.is_beyond(request))
 
     def need(self, caller: tokens.Caller, request: CheckIn) -> Need | None:
         """No I/O. None if this server cannot answer for the model."""
@@ -153,8 +153,9 @@ class Desk:
         if not claim or claim[0] not in view.config.makers or request.seen_version > book.base.version:
             return Candidate(token, request)
         if self.is_beyond(request):  # Such phones must not thin the others' draw.
+            if request.masks:
+                raise Refusal(Reason.FORBIDDEN, "this app is too old for masked rounds: update it")
             return _come_back("not_sampled", min(admission.rounds_s(_ROUNDS_WITHOUT_MASKS), _LONGEST_REST_S))
-        book.scheme.require_readable(request)
         if self._round != book.number:
             self._round, self._proven = book.number, set()
         is_known, at_s = bool(caller) or hash(token) in self._proven, now_s()

@@ -10,6 +10,7 @@ from msgspec import Struct
 from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.state.scheme import Start
 from layerfold.aggregator.state.view import View
+from layerfold.errors import LayerfoldError
 from layerfold.holder import client
 from layerfold.holder.messages import Greeting
 from layerfold.learning.policy import Policy
@@ -19,6 +20,7 @@ from layerfold.masks.terms import OLDEST_OFFER_S, WHOLE_FACTOR, LayerTerms, Port
 from layerfold.protocol import keyring, model_ids
 from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings, Seat
 from layerfold.protocol.records import Config, Kit
+from layerfold.protocol.settings import check_maskable
 
 _MOST_BYTES = 1_400_000
 """One transaction's."""
@@ -109,6 +111,10 @@ def draw_up(
     holders: tuple[Offer, ...],
     maker_keys: dict[str, dict[str, str]],
 ) -> Drawn:
+    try:
+        check_maskable(start.settings)
+    except LayerfoldError as error:
+        raise Awaiting(f"{error}. Then run `layerfold end-round`") from None
     if not maker_keys:
         raise Awaiting("no maker has a key that enough key holders list under `makers`")
     settings, kit, (bits, most_phones) = start.settings, view.config.kit, lengths.fitted(masks)

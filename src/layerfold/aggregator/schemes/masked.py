@@ -185,12 +185,9 @@ class MaskedScheme(Scheme[CellTotals]):
             and caller.key_id in drawn.maker_keys.get(caller.maker, ())
         )
 
-    def require_readable(self, request: CheckIn) -> None:
-        if (request.terms_format or 1) < (self._drawn.round.terms.format if self._drawn else TERMS_FORMAT):
-            raise Refusal(
-                Reason.FORBIDDEN,
-                f"this app is too old for masked rounds, whose terms have format {TERMS_FORMAT}: update it",
-            )
+    def is_beyond(self, request: CheckIn) -> bool:
+        due = self._drawn.round.terms.format if self._drawn else TERMS_FORMAT
+        return not request.masks or (request.terms_format or 1) < due
 
     def kit(self, view: View) -> Kit | None:
         return self._drawn.kit if self._drawn and self._drawn.round.terms.format > 1 else super().kit(view)

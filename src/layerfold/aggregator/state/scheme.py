@@ -199,8 +199,9 @@ class Scheme(ABC, Generic[TotalT]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return True
 
-    def require_readable(self, request: CheckIn) -> None:
-        """Refuses an app that is too old for this round."""
+    def is_beyond(self, request: CheckIn) -> bool:
+        """That app can take part in no round of this kind."""
+        return False
 
     def kit(self, view: View) -> Kit | None:
         return view.config.kit
