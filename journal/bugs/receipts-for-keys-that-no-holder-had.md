@@ -12,4 +12,4 @@
 
 **Cost.** One small call to each holder every 4 s for each masked model, or at each poll of one that dozes. Not measured. Receipts are still given until the next look.
 
-**Tries and wrong guesses.** Ending an empty round at any change would waste the work of every phone that was training for it. So for a lesser loss it ends only in a pause, or at its deadline.
+**Tries and wrong guesses.** The first fix also ended an empty round at its deadline once any holder had lost its key, to get the full margin back. The chaos run that wipes four of nine then failed in one run of two: a round was ended that nobody had asked to end, and that could still be opened. A minority's loss now ends nothing.

@@ -298,3 +298,13 @@ async def test_envelopes_get_through_a_link_that_needs_a_minute_for_them(world):
     world.send = slowly
     await asyncio.gather(*(counted(server, world.update(f"p{at}", (0, 1, 2))) for at in range(12)))
     assert fates(await world.published(1, 150)) == (True, 12, [])
+
+
+@simulated
+async def test_an_empty_round_outlasts_the_loss_of_a_minority_of_the_holders_disks(world):
+    await world.start(deadline_s=10)
+    for name in "h0", "h1":
+        world.holders[name].start(is_wiped=True)
+    await asyncio.sleep(60)
+    await fill(world, 3)
+    assert fates(await world.published(1)) == (True, 3, [])

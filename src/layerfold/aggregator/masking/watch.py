@@ -31,7 +31,7 @@ class Finding(NamedTuple):
     is_void: bool = False
     """Every update would be dropped, or apps refuse the terms. An empty round ends at once."""
     is_behind: bool = False
-    """New terms would be better. An empty round ends when no phone can be at work for it."""
+    """New terms would take another key. An empty round ends when no phone can be at work for it."""
 
 
 def judge(
@@ -59,9 +59,7 @@ def judge(
         if maker in config.holders or not round.terms.budget
     )
     is_refused = bool(drawing.out_of_date(offers, greetings, date_s)) and len(heard) >= needed.votes
-    return Finding(
-        shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key or len(able) < len(heard)
-    )
+    return Finding(shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key)
 
 
 class Watch:
