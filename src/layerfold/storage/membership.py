@@ -12,7 +12,7 @@ added without that, unless more nodes may then be lost. For any other step the c
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from functools import partial
 
@@ -78,10 +78,18 @@ async def replace(cluster: Cluster, old: str, name: str, url: str, patience_s: f
                 f"{name} can neither leave first, being the only node of its kind, nor safely restart "
                 f"({own.detail}): mend that, or give the new node another name"
             )
-    edit = partial(
-        roles.replaced, old=old, name=name, url=url, is_ledger_machine=info.is_ledger_machine, old_works=works
-    )
-    await _Change(cluster, edit, {name: url}, goes).make(patience_s)
+
+    def edit(lists: records.StorageMap) -> records.StorageMap:
+        return roles.replaced(lists, old, name, url, info.is_ledger_machine, works)
+
+    async def look_again() -> None:
+        """It may die while it takes its new name. The only node of its kind can only be waited for."""
+        nonlocal works
+        lists, renamed = cluster.peers.map, roles.leaving(old)
+        if works and renamed in lists.everyone and [renamed] not in (list(lists.nodes), list(lists.voters)):
+            works = lists.everyone.get(name) == url or await _works(cluster, renamed)
+
+    await _Change(cluster, edit, {name: url}, goes, when_held_up=look_again).make(patience_s)
 
 
 async def move_ledger(cluster: Cluster, machines: Nodes, patience_s: float = PATIENCE_S) -> None:
@@ -196,7 +204,7 @@ async def _works(cluster: Cluster, name: str) -> bool:
     while time.monotonic() < deadline:
         try:
             info = await cluster.peers.info(storage.everyone[name])
-            if name not in (info.name, roles.leaving(info.name)):
+            if info.is_hung or name not in (info.name, roles.leaving(info.name)):
                 return False
             if info.name == name and (info.serving or name not in storage.voters):
                 return True
@@ -232,6 +240,7 @@ class _Change:
     leavers: Collection[str] = ()
     """The names that the node which goes may have."""
     has_checked: bool = False
+    when_held_up: Callable[[], Awaitable[None]] | None = None
 
     def __post_init__(self) -> None:
         self._last_copies = LastCopies(self.cluster)
@@ -248,6 +257,8 @@ class _Change:
                             return
                     except Unavailable as error:
                         why = str(error)
+                        if self.when_held_up:
+                            await self.when_held_up()
                     await asyncio.sleep(PAUSE_S)
         why = why or "a step has not ended. `layerfold nodes list` shows any node that is silent"
         raise Unavailable(f"gave up after {patience_s:g} s: {why}")
@@ -265,9 +276,10 @@ class _Change:
         guide = await self._require_caught_up(old, new, found, epoch)
         admin = EtcdAdmin(peers, guide.ledger_url)
         members = [member for member in await admin.members() if member.name]
+        is_listed = partial(roles.is_listed, members=[member.name for member in members])
         for name in (member.name for member in members if not member.is_learner):
             # One that died before it could take its new name may go with this step.
-            is_going = roles.is_listed(name, old.voters) and not roles.is_listed(name, new.voters)
+            is_going = is_listed(name, old.voters) and not is_listed(name, new.voters)
             if name not in old.voters and not is_going:
                 raise Unavailable(f"etcd still lists {name}")
         if new == old:
@@ -289,10 +301,10 @@ class _Change:
             return False
         # Read again: a member that this lacks has yet to claim its place, which fails the write below.
         await admin.ping()
-        for member in await admin.members():
+        for member in (members := await admin.members()):
             # A node leaves etcd before it leaves the list, because the start-up rule starts only a majority
             # of the list, which might be too few of a larger etcd.
-            if member.name and not roles.is_listed(member.name, new.voters):
+            if member.name and not roles.is_listed(member.name, new.voters, [one.name for one in members]):
                 await admin.remove(member)
         gone = {name: url for name, url in old.everyone.items() if url not in new.everyone.values()}
         added = new.everyone.keys() - old.everyone.keys()
@@ -319,7 +331,8 @@ class _Change:
         if awaited - able - whole and whole & voting and voting != set(old.voters.values()):
             # A newcomer waits for a frozen member to go, so that cannot wait for the newcomer.
             frozen = await _frozen(self.cluster, at[min(whole & voting)])
-            awaited = awaited if all(roles.is_listed(name, new.voters) for name in frozen) else able
+            urls = {old.voters.get(name) or old.voters.get(roles.leaving(name)) for name in frozen}
+            awaited = awaited if urls <= voting else able
         done = whole | full - awaited
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
             # Its etcd restarts. If the others are no majority, the start-up rule then waits for every node.

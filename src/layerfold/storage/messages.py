@@ -15,6 +15,7 @@ INVITE = "/v1/invite"  # POST a cluster's id: a node that has never been in one 
 GROWN = "/v1/grown"  # POST a Listing: the node takes it if that outgrows its own
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
+LEAD = "/v1/lead"  # POST: the caller has no leader, so take the lead if that reaches more members
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
@@ -119,6 +120,8 @@ class Report(Struct, frozen=True):
     """It passed the barrier to become a learner, and has yet to ask for a vote. No write rests on it."""
     in_rescue: bool = False
     """Its log may be from a rescue's first steps, when etcd had so few voters that one was a quorum."""
+    misses_a_node: bool = False
+    """So it cannot start by the second way, and loses every tie between logs."""
     peer_url: str = ""
     roll: Roll | None = None
     """A member that runs gives its own only at ROLL, since its log grows."""
@@ -181,6 +184,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The rescues that its ledger has marked."""
     reached: Reached | None = None
     """Only under `start_without_silent_s`."""
+    is_hung: bool = False
+    """Its disk or its loop has stopped, so all else that it says may be long out of date."""
     former_voters: frozenset[str] = frozenset()
     """Their URLs, which newcomers take over. See `node/herald.py`."""
 

@@ -110,6 +110,12 @@ def no_ledger(nodes: Sequence[NodeHealth]) -> str:
         )
     if _with(nodes, "down", "stranger", "empty"):
         return _no_majority(nodes)
+    if full:
+        return (
+            f"Once the ledger has stopped, it waits for every {kind_of(*nodes)}. Mend the disk of "
+            f"{', '.join(full)}, or if this lasts, go on without: `layerfold nodes declare-lost "
+            f"{' '.join(full)}` loses nothing beside sound disks."
+        )
     return f"Rounds wait while the {kind_of(*nodes)}s form a majority. `layerfold nodes list` shows each one."
 
 

@@ -35,9 +35,12 @@ def leaving(name: str) -> str:
     return f"{name[: 55 if len(name) < 64 else 253]}.leaving"  # Stored lists have the shorter ones cut so.
 
 
-def is_listed(member: str, voters: Collection[str]) -> bool:
-    """etcd knows a member by its old name until it has started under the new one."""
-    return member in voters or leaving(member) in voters
+def is_listed(member: str, voters: Collection[str], members: Collection[str]) -> bool:
+    """etcd knows a member by its old name until it has started under the new one.
+
+    Only then is its heir added, so beside a member of the new name, the old name is the heir's.
+    """
+    return member in voters or (leaving(member) in voters and leaving(member) not in members)
 
 
 def added(storage: StorageMap, name: str, url: str, is_ledger_machine: bool) -> StorageMap:

@@ -56,6 +56,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """Where the log ended from which that rescue began."""
     follows: frozenset[str] = frozenset()
     """The rescues that its ledger has marked."""
+    etcd_line: tuple[int, int] | None = None
+    """That which last started on its ledger. The database has such a note too, but with no checksum."""
     database_id: int = 0
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
 

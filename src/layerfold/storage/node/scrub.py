@@ -32,11 +32,11 @@ async def probe(state: NodeState) -> None:
         state.disk.probe()
         state.disk.drop_old_spares()
 
+    state.probe_due_s = time.monotonic()
     while True:
-        state.probe_began_s = time.monotonic()
         try:
             await asyncio.to_thread(write)
         except OSError as error:
             state.disk_failed(error)
-        state.probe_began_s = None
+        state.probe_due_s = time.monotonic() + SPARE_S
         await asyncio.sleep(SPARE_S)

@@ -162,6 +162,8 @@ class _Handler:
             state.life_to_end = self._json(str)
         elif self.path == messages.DOUBT:
             state.is_doubted = self._json(bool) or state.is_doubted
+        elif self.path == messages.LEAD:
+            state.is_asked_to_lead = self._json(bool)
         elif self.path == messages.LOST:
             state.word = self._json(messages.Word)
         else:

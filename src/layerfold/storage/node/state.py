@@ -80,6 +80,7 @@ class NodeState:
         self.life = secrets.token_hex(8)
         self.launched_in = ""
         self.life_to_end = ""
+        self.is_asked_to_lead = False
         self.is_doubted = False
         """Someone has had a damaged record from its member."""
         self.life_of: Callable[[str], str] = lambda _: ""
@@ -108,7 +109,8 @@ class NodeState:
         """By scope: it has had every kept version up to this one."""
         self.doubts_folders = False
         """All that the ledger needs is to be looked for on the disk."""
-        self.probe_began_s: float | None = None
+        self.probe_due_s = math.inf
+        """Of the next trial write. Only one that has ended puts it off."""
         self.listing = data.memory.listing
         if not (self.map.nodes and settings.ledger == "etcd"):
             self.listing = self.listing._replace(map=settings.map)
@@ -328,9 +330,9 @@ class NodeState:
     def _disk_trouble(self) -> Obstacle:
         if self.holds_blobs and self._room_bytes() == 0:
             return Obstacle(messages.FULL, "full")
-        now_s, began_s, (failure, shown_until) = time.monotonic(), self.probe_began_s, self._disk_failure
-        if began_s is not None and now_s - began_s > HUNG_S:
-            return Obstacle(f"cannot write: the disk has not answered for {now_s - began_s:.0f} s")
+        now_s, (failure, shown_until) = time.monotonic(), self._disk_failure
+        if (late_s := now_s - self.probe_due_s) > HUNG_S:
+            return Obstacle(f"cannot write: the disk has not answered for {late_s:.0f} s")
         return failure if now_s < shown_until else Obstacle()
 
     def _fault(self) -> Fault | None:
@@ -383,5 +385,6 @@ class NodeState:
             etcd_version=self.etcd_version,
             follows=memory.follows,
             reached=self.reached,
+            is_hung=time.monotonic() - self.probe_due_s > HUNG_S,
             former_voters=memory.former_voters,
         )

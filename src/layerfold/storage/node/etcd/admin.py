@@ -22,7 +22,7 @@ T = TypeVar("T")
 TIMEOUT_S = 3.0
 PAGE_TIMEOUT_S = 20.0
 SHRINK_TIMEOUT_S = 120.0
-_RANGE, _DELETE = "/v3/kv/range", "/v3/kv/deleterange"
+_RANGE, _DELETE, _STATUS = "/v3/kv/range", "/v3/kv/deleterange", "/v3/maintenance/status"
 
 
 class EtcdMember(Struct):
@@ -172,7 +172,11 @@ class EtcdAdmin:
         await self._call("/v3/cluster/member/remove", {"ID": str(member.id)}, dict)
 
     async def status(self) -> Status:
-        return await self._call("/v3/maintenance/status", {}, Status)
+        return await self._call(_STATUS, {}, Status)
+
+    async def has_leader(self) -> bool:
+        """Every other call fails without one."""
+        return bool((await self._peers.call(self.url + _STATUS, {}, Status, TIMEOUT_S)).leader)
 
     async def last_commit(self) -> Position:
         status = await self.status()

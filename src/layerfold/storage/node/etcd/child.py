@@ -21,7 +21,7 @@ from typing import Literal, NamedTuple
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage.etcd_releases import ADVICE, Release
-from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.node.datadir import DataDir, read_memory
 from layerfold.storage.node.etcd import database
 from layerfold.storage.settings import StorageSettings, address, origin
 from layerfold.support import logs, tls
@@ -87,9 +87,10 @@ def installed() -> Release:
 
 def require_safe_etcd(settings: StorageSettings) -> None:
     """The wrong line would exit at each start, and a sound folder could be given up for that."""
-    stored = None
+    stored, data = None, DataDir(settings)
     with contextlib.suppress(OSError, ValueError):  # The member names what is wrong with the disk.
-        stored = Release.of(database.cluster_version(DataDir(settings).etcd / "member/snap/db"))
+        if not (memory := read_memory(data.path)) or memory.etcd_line != installed()[:2]:
+            stored = Release.of(database.cluster_version(data.etcd / "member/snap/db"))
     if objection := installed().objection(settings.untested_etcd, stored):
         raise LayerfoldError(f"{find_etcd()} is etcd {installed()}, which {objection}")
     if installed().has_known_bugs:

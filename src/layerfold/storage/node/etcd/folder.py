@@ -10,6 +10,7 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
+from layerfold.storage.etcd_releases import Release
 from layerfold.storage.messages import Position, Roll
 from layerfold.storage.node import page_cache
 from layerfold.storage.node.datadir import DataDir
@@ -109,7 +110,14 @@ def database_id(data: DataDir) -> int:
 
 
 def has_damaged_database(data: DataDir) -> bool:
-    return database.is_damaged(database_of(data))
+    """Or it names a later etcd than any that has run on it."""
+    if database.is_damaged(path := database_of(data)):
+        return True
+    try:
+        stored, line = database.cluster_version(path), data.memory.etcd_line
+        return bool(stored and line and Release.of(stored)[:2] > line)
+    except ValueError:
+        return True
 
 
 def can_stand_alone(data: DataDir) -> bool:

@@ -47,9 +47,9 @@ class Hands:
         """Of the member that runs."""
 
     async def ask(self, urls: Collection[str]) -> dict[str, NodeInfo]:
-        """Whoever answers, by URL."""
+        """Whoever answers, by URL. One that hangs is as good as frozen, so it counts as silent."""
         answers = zip(urls, await self._peers.ask(urls, strangers=True), strict=True)
-        return {url: info for url, info in answers if info}
+        return {url: info for url, info in answers if info and not info.is_hung}
 
     async def call(self, url: str, route: str, body: Any, reply: type[T], timeout_s: float = TIMEOUT_S) -> T:
         return await self._peers.call(url + route, body, reply, timeout_s)
@@ -136,6 +136,7 @@ class Hands:
     async def launch(self, launch: Launch) -> None:
         state, stack, self._rescue_id = self._state, self._running, secrets.token_hex(8)
         state.metrics.etcd_starts.inc()
+        self._data.remember(etcd_line=child.installed()[:2])
         self._inspection.before_start(is_founder=bool(launch.founding_token))
         copies = stack.enter_context(certificates.copies_of(self._tls.current())) if self._tls else None
         identity, descriptors = (copies.identity, copies.descriptors) if copies else (None, ())

@@ -92,6 +92,7 @@ class _Start:
         others = hearing.survey(self._turn)
         outgrown.note(self._turn)
         self._require_vote()
+        self._wait = replace(self._wait, misses_a_node=bool(self._awaited(others)))
         self._leave_a_lost_history(others)
         return self._by_barrier(others) or self._by_best_logs(others)
 
@@ -212,7 +213,7 @@ class _Start:
         if len(nodes := self._me.voters) < startup.STALE_CAMPAIGNS_FROM:
             return True
         voting = [member.name for member in members if not member.is_learner]  # A newcomer cannot stand.
-        able = {url for n, url in nodes.items() if any(roles.is_listed(one, [n]) for one in voting)}
+        able = {url for n, url in nodes.items() if any(roles.is_listed(one, [n], voting) for one in voting)}
         if self._turn.do(Hands.are_no_candidates, sorted(able - {self._me.settings.url})):
             return True
         if self._since_barrier_s < STRAGGLERS_S:
@@ -237,7 +238,8 @@ class _Start:
             self._since_barrier_s < TURN_S and any(joining)
         ):
             return Next(state, POLL_S / 2)
-        if frozen := self._frozen(members):
+        # `_join_anew` removes every learner, and a retired one may have no name by which others would.
+        if frozen := self._frozen([one for one in members if not (one.is_learner and state.joins_anew)]):
             turn.node(NodeState.become_guest, is_learner=not me or me.is_learner)
             raise frozen
         if not me or state.joins_anew:
@@ -286,6 +288,7 @@ class _Start:
             why = self._wait.log.unreadable
             raise Blocked(f"cannot read the ledger, and the others have no majority: {why}", "unreadable")
         self._require_later_nodes()
+        self._free_a_place(others)
         if self._wait.has_no_vote and any(info.running for info in others.values()):
             self._members(others)  # One that has just started lists too few.
         if self._decide(others) == "found":
@@ -371,6 +374,25 @@ class _Start:
         """The nodes whose logs may be given up. Only an operator's word excuses one."""
         return self._me.lost
 
+    def _awaited(self, others: Survey) -> set[str]:
+        return self._me.voters.keys() - {self._name, *others, *self._excused}
+
+    def _free_a_place(self, others: Survey) -> None:
+        """Members that ran on may hold every place, and not reach each other. A stop is always safe."""
+        ran_on, needed = [info for info in others.values() if info.serving], majority(len(self._me.voters))
+        if len(ran_on) < needed or self._awaited(others) or self._me.now_s - self._wait.since_s < TURN_S:
+            return
+        for name, info in (found := self._ask_rolls(others)).items():
+            if not (info.serving and info.report and info.report.roll):
+                continue
+            stopped = structs.replace(
+                info.report, phase="waiting", position=info.report.roll.end, misses_a_node=True
+            )
+            if self._decision({**found, name: structs.replace(info, report=stopped)}).action == "start":
+                rest = (one.name for one in ran_on if one.name != name)
+                lives = [self._turn.do(Hands.call, info.url, messages.LIFE_OF, one, str) for one in rest]
+                self._stop([info] if 1 + sum(map(bool, lives)) < needed else [])
+
     def _decision(self, others: Survey) -> startup.Decision:
         reports = {name: info.report for name, info in others.items() if info.report}
         reports[self._name] = self._report("waiting")
@@ -408,11 +430,13 @@ class _Start:
 
     def _with_rolls(self, others: Survey) -> Survey:
         """Of the members that run too, if those can decide anything. Each has to read its whole log."""
-        me, found = self._me, dict(others)
+        me = self._me
         reports = [self._report("waiting"), *(info.report for info in others.values() if info.report)]
-        awaited = me.voters.keys() - {self._name, *others, *self._excused}
-        if (awaited and not me.settings.start_without_silent_s) or votes.are_plain(len(me.voters), reports):
-            return others
+        must_wait = self._awaited(others) and not me.settings.start_without_silent_s
+        return others if must_wait or votes.are_plain(len(me.voters), reports) else self._ask_rolls(others)
+
+    def _ask_rolls(self, others: Survey) -> Survey:
+        found = dict(others)
         for name, info in others.items():
             if info.report and info.running and not info.in_rescue:
                 try:
@@ -527,6 +551,7 @@ class _Start:
             damaged=self._is_broken,
             is_spared=memory.learner and not memory.may_vote,
             in_rescue=memory.in_rescue,
+            misses_a_node=self._wait.misses_a_node,
             peer_url=self._peer_url,
             roll=self._wait.log.roll if position and phase != "running" else None,
         )

@@ -82,7 +82,9 @@ def decide(
         if len(voters) % 2 == 0 and empty and len(able) + 1 == places and logs.get(me):
             return Decision("start")
         return _too_few([*silent, *empty])
-    able.sort(key=lambda name: (logs[name] or Position(-1, 0), name), reverse=True)
+    able.sort(
+        key=lambda name: (logs[name] or Position(-1, 0), not reports[name].misses_a_node, name), reverse=True
+    )
     chosen = able[: max(0, places)]
     if me in chosen and (unaware := _may_outvote(voters, reports, lost)):
         return Decision("stop others", f"waiting for {_listed(unaware)} to restart etcd")

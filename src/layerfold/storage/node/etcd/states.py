@@ -81,6 +81,7 @@ class Waiting:
     first_barrier_s: float | None = None
     has_no_vote: bool = False
     """By the list of a member that runs."""
+    misses_a_node: bool = False
 
 
 @dataclass(frozen=True)

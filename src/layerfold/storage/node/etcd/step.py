@@ -30,6 +30,8 @@ from layerfold.storage.node.state import NodeState
 ATTACH_S = 0.5
 RETIRED_S = 3.0
 RETRY_S = 1.0
+STARTS_BEFORE_REST = 3
+OTHERS_START_S = 15.0
 
 
 def step(state: State, me: Me, answers: Sequence[Answer]) -> Call | Next:
@@ -109,4 +111,8 @@ def _stop(turn: Turn, state: Stopping) -> Next:
     turn.do(Hands.log_stop, why.words)
     replaces = record.replaces or stop.replaces
     record = record._replace(replaces=replaces, last=why if replaces or record.bad_starts else None)
+    limit_s = turn.me.settings.start_without_silent_s
+    if limit_s and ending and record.bad_starts - record.folder_faults >= STARTS_BEFORE_REST:
+        # It gives no report meanwhile. Its log would take a place again, and the others would never start.
+        return Next(Stopped(record), limit_s + OTHERS_START_S)
     return Next(Stopped(record), joining.POLL_S * min(record.bad_starts, 10))

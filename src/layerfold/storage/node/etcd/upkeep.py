@@ -58,7 +58,7 @@ async def _remove_retired(own: EtcdAdmin) -> None:
     # Read second: a member that was added after an older list was read would seem retired.
     nodes = await own.voters()
     for member in members:
-        if member.name and not roles.is_listed(member.name, nodes):
+        if member.name and not roles.is_listed(member.name, nodes, [one.name for one in members]):
             await own.remove(member)
 
 

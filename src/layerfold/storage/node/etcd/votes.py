@@ -44,7 +44,11 @@ def still_counted(
         if not (own := able[name].roll)
         or (able[name].peer_url in own.counted and len(own.counted) >= majority(len(voters)))
     ]
-    leader = max(candidates, key=lambda name: (_end(able[name]), name in active, name), default=None)
+    leader = max(
+        candidates,
+        key=lambda name: (_end(able[name]), name in active, not able[name].misses_a_node, name),
+        default=None,
+    )
     if not (leader and (roll := able[leader].roll)):
         return list(voters)
     unheard = roll.counted - {one.peer_url for one in reports.values()}
