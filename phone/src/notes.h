@@ -10,7 +10,7 @@ struct ModelNotes {
     double deadline_at = 0;
     /// It gets its digest once the body is on the disk. From then on nothing is trained again.
     Update update;
-    /// Its last turn failed, so the other models go first.
+    /// Its last turn got no receipt, so the other models go first.
     bool gives_way = false;
     /// How often this private turn has begun to read text, and was not cancelled.
     int broken_readings = 0;

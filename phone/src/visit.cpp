@@ -265,7 +265,8 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     if (is_news) kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app};
     kept.next_check_in_at = std::min(kept.next_check_in_at, world_.unix_s() + LONGEST_WAIT_S);
     bool has_tried = !std::exchange(notes_.stage, "").empty() && status != LF_CANCELLED;
-    if (has_tried && chosen_ && has_failed_ && outcome != "finished")
+    // Giving way tells a server no more than the missing upload has.
+    if (has_tried && chosen_ && status != LF_OK && status != LF_NOT_NOW && !was_reading)
         chosen_->notes.gives_way = true;
     else if (has_tried)
         for (auto& [name, each] : shelves_) each.notes.gives_way = false;

@@ -5,6 +5,7 @@ import json
 import shutil
 from pathlib import Path
 
+import msgspec
 import pytest
 from aiohttp import web
 
@@ -13,6 +14,7 @@ from layerfold.client.comparing import compare
 from layerfold.protocol import model_ids, tensors, tickets, tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
+from layerfold.protocol.reasons import Reason, Refusal
 from tests.client.front_end import front_end
 from tests.kit.apps import TEXTS, by_both_hosts, endorse, loss_of, model, publish_kit
 from tests.kit.native import needs_library
@@ -135,3 +137,27 @@ async def test_max_epsilon_holds_across_models(phone_in):
         assert (await phone.turn(models=[{"model": name}], max_epsilon=6)).status == status
         last = phone
     assert (await cluster.operator_of("it").status()).round.counted == 0
+
+
+@pytest.mark.parametrize("status", ["no_text", "refused"])
+async def test_a_model_whose_turn_gets_no_receipt_lets_the_others_go_first(phone_in, status):
+    (cluster, phone), offered = await phone_in(), []
+    await added(cluster, "de")
+    await added(cluster, "fr")
+
+    async def come_too_late(request, forward):
+        if request.method == "PUT":
+            await request.read()
+            problem = msgspec.to_builtins(Refusal(Reason.STALE, "the round is over").problem)
+            return web.json_response(problem, status=Reason.STALE.status)
+        answer = await forward()
+        if request.method == "POST":
+            offered.append([model_ids.name_of(each["model"]) for each in (await request.json())["models"]])
+            answer.body = json.dumps(json.loads(answer.body) | {"next_check_in_s": 0}).encode()
+        return answer
+
+    async with front_end(cluster.urls[0], come_too_late) as url:
+        task = DE | {"texts": []} if status == "no_text" else DE
+        assert (await phone.turn(urls=[url], models=[task])).status == status
+        await phone.call("turn", urls=[url], models=[task, FR])
+    assert offered[-1] == ["fr"]
