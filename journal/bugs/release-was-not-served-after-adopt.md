@@ -8,7 +8,7 @@
 
 **Fix.** Such a file may use the 64 MiB of the older files too, and the plan keeps the rest of a second frozen file.
 
-**Test.** The last test of `tests/simulation/test_file_cache.py`, and `test_the_least_plan_has_room_for_a_release_with_another_frozen_file` in `test_memory_plan.py` beside it.
+**Test.** `test_a_released_file_that_is_larger_than_all_the_room_is_sent_alone` in `tests/simulation/test_file_cache.py`, and `test_the_least_plan_has_room_for_a_release_with_another_frozen_file` in `test_memory_plan.py` beside it.
 
 **Cost.** A model whose frozen file is over 64 MiB larger than its layers' download needs that excess in `memory_gb`.
 

@@ -123,3 +123,20 @@ def test_a_released_file_that_is_larger_than_all_the_room_is_sent_alone(monkeypa
         assert cache.may_stay(files[1].name) and downloading
 
     simulate(main)
+
+
+def test_one_callers_missing_files_do_not_shut_out_anothers_older_version(monkeypatch):
+    async def main(world):
+        cache, files = await six_versions(world)
+        link = world.servers[0].link
+
+        async def get(name, usual=link.get, **options):
+            await asyncio.sleep(0.1)
+            return await usual(name, **options)
+
+        monkeypatch.setattr(link, "get", get)
+        flood = [cache.get(f"v0-weights.{number:064x}", "stranger") for number in range(2000)]
+        *_, older = await asyncio.gather(*flood, cache.get(files[2].name, "maker"), return_exceptions=True)
+        assert not isinstance(older, Exception) and len(older[0].data) == files[2].size_bytes
+
+    simulate(main)

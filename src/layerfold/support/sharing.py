@@ -176,17 +176,18 @@ class Memo(Generic[K, T]):
         self._loading: dict[K, asyncio.Task[T]] = {}
         self._results: OrderedDict[K, T] = OrderedDict()
 
-    async def __call__(self, key: K) -> T:
+    async def __call__(self, key: K, load: Callable[[K], Coroutine[Any, Any, T]] | None = None) -> T:
+        """`load` takes the usual one's place, if this call is the one that loads."""
         if key in self._results:
             self._results.move_to_end(key)
             return self._results[key]
         if key not in self._loading:
-            self._loading[key] = spawn(self._fill(key))
+            self._loading[key] = spawn(self._fill(key, load or self._load))
         return await asyncio.shield(self._loading[key])
 
-    async def _fill(self, key: K) -> T:
+    async def _fill(self, key: K, load: Callable[[K], Coroutine[Any, Any, T]]) -> T:
         try:
-            result = self._results[key] = await self._load(key)
+            result = self._results[key] = await load(key)
         finally:
             del self._loading[key]
         while len(self._results) > self.size:

@@ -16,7 +16,8 @@ class Turns:
 
     @contextlib.asynccontextmanager
     async def of(self, caller: object) -> AsyncIterator[None]:
-        if self._in_line[caller] >= self._most_in_line:
+        """`most_in_line` is of all callers, and is no bar to one that need not wait."""
+        if self._in_line[caller] >= self._at_once and self._in_line.total() >= self._most_in_line:
             raise self._refusal()
         places = self._places.setdefault(caller, asyncio.Semaphore(self._at_once))
         self._in_line[caller] += 1

@@ -108,10 +108,10 @@ class Downloads:
             SealedCache(aggregator.tracker, self._files) if aggregator.settings.sealed_url else None
         )
 
-    async def find(self, name: str, asked: Mapping[bytes, bytes]) -> Found:
+    async def find(self, name: str, asked: Mapping[bytes, bytes], caller: str) -> Found:
         """`asked` has the request's headers."""
         name = name.removesuffix(CDN_SUFFIX)
-        files = await self._patience.run(self._files.get, whole := names.parse_part(name)[0])
+        files = await self._patience.run(self._files.get, whole := names.parse_part(name)[0], caller)
         if names.parse_bundle(name) and 0 < self._part_bytes < sum(len(file.data) for file in files):
             raise not_found()  # The CDN would not cache it. Phones of any release then ask for each layer.
         found = _answer(name, [file.data for file in files], asked)

@@ -5,7 +5,8 @@ import contextlib
 import math
 import weakref
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import AsyncIterator, Container
+from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator import memory
@@ -84,13 +85,14 @@ class FileCache:
         self._recent: OrderedDict[str, tuple[list[File], float]] = OrderedDict()
         self._gather, self._fetch = Memo(self._gather_once, 0), Memo(self._fetch_once, 0)
         self._current_turns = asyncio.Semaphore(_FETCHES_AT_ONCE)
+        self._callers_turns = Turns(_FETCHES_AT_ONCE, 2 * _MOST_WAITING, _LONGEST_WAIT_S, _too_many)
         self._other_turns = Turns(_FETCHES_AT_ONCE, _MOST_WAITING, _LONGEST_WAIT_S, _too_many)
         self._listed: dict[str, dict[str, int]] = {}
         """A bundled manifest -> its files. It is read only once a file of another version is wanted."""
         self._coming: dict[str, list[str]] = {}
         """The files of each name that is being fetched."""
 
-    async def get(self, name: str) -> list[File]:
+    async def get(self, name: str, caller: str = "") -> list[File]:
         """A file, or the files of a bundle."""
         bundle, state = names.parse_bundle(name), self._tracker.state
         parsed = names.parse(bundle.manifest if bundle else name)
@@ -100,7 +102,8 @@ class FileCache:
         is_known = bundle is None or (state and bundle.manifest in bundled(state))
         if bundle and not is_known and bundle.manifest not in bundled(await self._tracker.fresh_soon()):
             raise not_found()
-        files = self._recent[name][0] if name in self._recent else await self._gather(name)
+        gather = partial(self._gather_once, caller=caller)
+        files = self._recent[name][0] if name in self._recent else await self._gather(name, gather)
         self._keep(name, files)
         return files
 
@@ -161,17 +164,22 @@ class FileCache:
                     files = {}
                 self._listed[name] = files
 
-    async def _turn(self, name: str) -> contextlib.AbstractAsyncContextManager[None]:
-        """The current versions' files never wait behind others."""
+    @contextlib.asynccontextmanager
+    async def _turn(self, name: str, caller: str) -> AsyncIterator[None]:
+        """The current versions' files never wait behind others, nor those behind many of one caller."""
         if "-manifest." not in name and name not in self._current():
             await self._list_the_bundled()
-        is_current = names.parse_bundle(name) or name in self._current()
-        return self._current_turns if is_current else self._other_turns.of("anyone")
+        if names.parse_bundle(name) or name in self._current():
+            async with self._current_turns:
+                yield
+        else:
+            async with self._callers_turns.of(caller), self._other_turns.of("anyone"):
+                yield
 
-    async def _gather_once(self, name: str) -> list[File]:
+    async def _gather_once(self, name: str, caller: str = "") -> list[File]:
         has_model = self._tracker.state is not None
         try:
-            async with await self._turn(name):
+            async with self._turn(name, caller):
                 parts = [name]
                 if bundle := names.parse_bundle(name):
                     manifest = decode_manifest((await self._fetch(bundle.manifest)).data)

@@ -97,7 +97,8 @@ class Switchboard:
                 work = partial((its := self._of_ticket(token)).look_up, token, digest)
             case "GET", "", "v1", "files", *folder, file if file and len(folder) < 2:
                 """For anyone: a file, a part of one, or a bundle. The status may be 206 or 304."""
-                work = partial((its := self._of_files(*folder)).downloads.find, file, call.headers)
+                its = self._of_files(*folder)
+                work = partial(its.downloads.find, file, call.headers, caller_of(connection, call.headers))
             case "GET", "", "v1", "versions", "latest":
                 """For any token: a `VersionRef`, which never goes backward. Add `?seen=` and the highest
                 version seen."""
