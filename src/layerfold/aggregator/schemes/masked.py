@@ -1,4 +1,4 @@
-"""A round in which no server can read an update. `aggregator/masking/` has its parts."""
+"""A round in which servers see only sums of updates. `aggregator/masking/` has its parts."""
 
 import time
 from collections.abc import Mapping, Sequence

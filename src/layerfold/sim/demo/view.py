@@ -59,7 +59,7 @@ class View:
         size = sum(tensor.size for tensor in model.tensors.values())
         self.event(f"Started {len(cluster.aggregators)} aggregators and {storage}.", "")
         if cluster.holders:
-            self.event(f"With {len(cluster.holders)} key holders, no server can read a phone's update.", "")
+            self.event(f"With {len(cluster.holders)} key holders, servers see only sums of updates.", "")
         self.event(
             f"Loaded a transformer of {len(model.layout.layers) - 1} blocks and {size:,} parameters.", ""
         )

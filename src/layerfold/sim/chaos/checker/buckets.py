@@ -73,6 +73,14 @@ class Buckets:
         if len(sent) - sum(one.phones for one in outcome.dropped or ()) >= after.round.quorum:
             yield "opened nothing, though Q phones are in no dropped bucket"
 
+    def with_keys(self, receipts: Sequence[Receipt], layer: int) -> int:
+        """The phones of a round whose buckets holders opened."""
+        if not receipts:
+            return 0
+        secrets = self._history.record.read(self._history.updates[receipts[0].digest].secrets)
+        given = self._given[msgspec.msgpack.decode(secrets, type=Secrets).terms, layer]
+        return sum(len(answers[0].phones) for answers in given.values())
+
     def violations(
         self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
     ) -> Iterator[Violation]:

@@ -84,7 +84,10 @@ class Audit:
             yield Violation("durable", f"{name} gave up updates, and only a minority of disks was lost")
         due = [total.phones for total in totals]
         if self._buckets:
-            due = [layer.opened or 0 for layer in outcome.layers]
+            due = [
+                min(layer.opened or 0, self._buckets.with_keys(receipts, at))
+                for at, layer in enumerate(outcome.layers)
+            ]
         if not outcome.ended and max(due) < self._settings["quorum"]:
             yield Violation("quorum", f"{name} was published with no layer at quorum")
         for index, total in enumerate(totals):
