@@ -76,7 +76,7 @@ async def main(folder):
     for name in pins:
         public = (folder / f"certs/holders/{name}.example/identity.key.pub").read_bytes()
         operate(f"holders add {name} https://{name}.example:7500 /dev/stdin", public)
-    operate("settings --set masks.bits=12")
+    operate("settings --set masks.bits=12 --set learning.weights=device")
     operate("end-round 1")
     await weights(1)
     rounds = await asyncio.gather(*map(take_turn, range(3)))
@@ -95,7 +95,7 @@ async def main(folder):
 
     assert rounds == [2] * 10
     step = await weights(2) - 1
-    # The rounding has a length of 0.00036, give or take 8%. One phone's part has 0.002.
+    # The rounding has a length of 0.00005, give or take 8%. One phone's part has 0.002.
     assert np.linalg.norm(step - DELTAS.mean(axis=0)) < 0.0008
     pods.finish("backup")
     print(operate("restore /var/lib/layerfold/backups --check"))
