@@ -85,4 +85,7 @@ A wait for something to happen fails on a slow machine. A wait in which nothing 
 One more failed while these were being run: `Path.glob` raises if a node sweeps a folder that it has just listed. The tests now list blobs with `glob.glob`, which does not.
 [A closed peer port](bugs/a-test-took-a-joining-node-for-a-ready-one.md) had another cause.
 
-**Left as it is.** `piece_too_few` has no witness: it needs one listed blob over 100 bytes.
+**`piece_too_few`** got its witness later. It destroys a minority again until the disks show that a listed blob has too few pieces.
+
+**A fix can disarm a plant.** Once servers checked their masked sums, they found the doubled cell and made it again, and both tests of that plant failed. It now removes the cell's check too.
+Its witness is a published hash of the total that differs from the true one.

@@ -1,4 +1,4 @@
-"""Open bugs in privacy. docs/known-issues.md lists them."""
+"""Open bugs in privacy. The README lists them."""
 
 import numpy as np
 import pytest

@@ -1,15 +1,20 @@
-"""One phone's saved masked body has a block of zeros in place of its last layer's codes, as a torn write
-leaves it. The phone uploads it with the real client. The other phones' acknowledged updates must still be
-applied.
+"""One hostile phone masks garbage. The other phones' acknowledged updates must still be applied.
 
-`--control` damages nothing.
+`--control` has it mask its delta.
 """
 
 import asyncio
+import os
+from contextlib import nullcontext
+from unittest import mock
 
 from tests.known_issues.rigs.masked import CONTROL, Profile, delta, finish, running
 
 from layerfold.errors import LayerfoldError
+
+
+def garbage(codes, *_):
+    codes[:] = os.urandom(len(codes))
 
 
 async def case():
@@ -21,11 +26,13 @@ async def case():
             invitation = await rig.invited(client, Profile(budget=2))
             body = bytes(await client.encode(invitation, {0: delta(8192), 1: delta(8192)}, 4))
             try:
-                return await client.upload(invitation, body if n or CONTROL else body[:-8192] + bytes(8192))
+                return await client.upload(invitation, body)
             except LayerfoldError as error:
                 print(f"p{n} was refused: {error}")
 
-        receipts = [await phone(0), *await asyncio.gather(*map(phone, range(1, 19)))]
+        with nullcontext() if CONTROL else mock.patch("layerfold.masks.arithmetic._mask", garbage):
+            first = await phone(0)
+        receipts = [first, *await asyncio.gather(*map(phone, range(1, 19)))]
         await rig.command("end-round")
         await rig.published(1)
         outcome = (await rig.model(1)).manifest.round.layers[1]
