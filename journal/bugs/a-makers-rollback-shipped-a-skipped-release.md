@@ -10,6 +10,6 @@
 
 **Other ways.** A list of the versions that were kept out would wrongly pass over one that the operator releases again. It was not built.
 
-**Cost.** Up to five more versions are kept for a maker that follows again. One that held and followed under 0.5.0 cannot roll back to a release that was replaced before the upgrade, and must name it.
+**Cost.** Up to five more versions are kept for a maker that follows again.
 
 **Test.** `test_a_makers_rollback_passes_over_what_its_hold_kept_out`, in `tests/operator/test_shipping_history.py`.

@@ -161,11 +161,21 @@ def age_of(layer):
     return layer.get("age", layer["steps"])
 
 
+def check_age(where, layer, optimiser, before, after, searches, report):
+    """`searches` has each method's steps on the way to a file of weights, so a revert takes them along."""
+    counts = searches.get(before["float32"]["name"], {})
+    method = "adam" if (optimiser, layer["kind"]) == ("muon", "head") else optimiser
+    most = 0 if method in ("mean", "private") else max(age_of(before), 50) + 1
+    if counts is not None:
+        counts = counts | {method: counts.get(method, 0) + 1}
+    is_right = age_of(after) <= most if counts is None else age_of(after) == min(most, counts[method])
+    if not is_right and "age" not in before | after:  # Releases up to 0.5.0 counted all steps alike.
+        is_right, counts = True, None
+    report.require(is_right, "average", where, "has an age of", age_of(after))
+    searches[after["float32"]["name"]] = counts
+
+
 def check_average(where, layer, before, after, is_averaged, files, report):
-    # No history here is long enough to take up an optimiser again after its 50th step.
-    is_young = max(age_of(before), age_of(after)) <= 50 and age_of(after) <= after["steps"]
-    is_next = is_young or age_of(after) == age_of(before) + 1
-    report.require(is_next or not is_averaged, "average", where, "has an age of", age_of(after))
     is_due = is_averaged and age_of(after) > 50
     if report.require(bool(after.get("average")) == is_due, "average", where, after) and is_due:
         kinds = before.get("average") or before["float32"], after["float32"], after["average"]
@@ -225,7 +235,7 @@ def check_versions(history, data, report):
     check_first(manifests[0], files, data[history.ops["model"][0]["bytes"]], report)
     layout = manifests[0]["layout"]
     states = [{} for _ in layout["layers"]]
-    momenta = {}
+    momenta, searches = {}, {}
     for layer, entry in zip(layout["layers"], manifests[0]["layers"], strict=True):
         check_lean_files("version 0", layer, entry, files, report)
     for number in range(1, history.last + 1):
@@ -263,6 +273,8 @@ def check_versions(history, data, report):
             report.require(stated["applied"] == has_quorum, "quorum", where, len(parts[index]), stated)
             if has_quorum:
                 check_lean_files(where, layer, after, files, report)
+                optimiser = "private" if is_private(new) else summary["optimiser"]
+                check_age(where, layer, optimiser, before, after, searches, report)
                 states[index] = check_step(
                     where, layer, summary, stated, before, after, mean, states[index], files, report
                 )

@@ -45,6 +45,11 @@ def test_an_optimiser_takes_up_its_rates_again_even_under_another_recipe(own, ot
     assert changed.step_lengths(40) == pytest.approx(twin.play(21).step_lengths(40), rel=0.4)
 
 
+def test_the_head_keeps_one_pace_for_adam_and_muon_whatever_comes_between():
+    course = Course().play(5).play(1, optimiser="momentum").play(2, optimiser="adam")
+    assert course.play(1, optimiser="mean").play(1, optimiser="muon").server.state.paces[2].steps == 8
+
+
 def test_paces_that_were_stored_without_a_unit_go_on_and_follow_the_next_recipe():
     old, twin = (Course().play(100, optimiser="momentum") for _ in range(2))
     stored = msgspec.to_builtins(old.server.state)

@@ -4,6 +4,7 @@ import random
 
 import pytest
 from msgspec import json
+from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import channels
@@ -44,6 +45,21 @@ def test_a_makers_rollback_passes_over_what_its_hold_kept_out():
     channel = channel.following(operators := released(operators, 2, 3), 0)
     assert way_back(channel.in_force(released(operators, 4), "acme")) == [(3, False), (1, False)]
     assert way_back(channel.in_force(released(operators, 2, 4), "acme"))[0] == (2, False)
+
+
+def test_a_following_makers_rollback_passes_over_what_the_operator_has_rolled_back():
+    operators = released(Shipping(), 1, 2, 3, 4)
+    channel = Channel().held(operators, "acme", 0).following(operators, 0)
+    operators = rolled_back(rolled_back(operators))
+    for _ in range(20):
+        assert way_back(channel.in_force(operators, "acme")) == [(1, False)]
+        operators = rolled_back(operators.release(ref(9), Audience(share=0.5), 0))
+
+
+def test_a_channel_from_before_it_kept_its_past_goes_by_the_dates():
+    operators = released(Shipping(), 1, 2, 3).release(ref(4), EVERYONE, 9).release(ref(5), EVERYONE, 9)
+    channel = Channel(own=Shipping(1).noted("follow", ref(3), 5))
+    assert way_back(channel.in_force(replace(operators, replaced_at=()), "acme")) == [(4, False), (3, False)]
 
 
 def test_a_following_maker_does_not_roll_back_past_a_restore():
@@ -102,7 +118,8 @@ def test_any_history_agrees_with_a_list_of_what_the_phones_were_given(seed):
         seen = channel.in_force(operators, "acme")
         if (now := general(seen)) != given[0]:
             if action == "rollback":
-                del given[0]
+                withdrawn = given.pop(0)
+                own = [one for one in own if one != withdrawn]
                 assert not is_makers or now == given[0]
             given = list(dict.fromkeys([now, *given]))[: 1 + KEPT if channel.is_held else None]
         if was_held and not channel.is_held:

@@ -31,7 +31,13 @@ def paces_for(state: LearningState, settings: LearningSettings, layers: Sequence
     """Those that a round under these settings begins with, each in the unit of its layer's stored state."""
     if settings.optimiser not in _WITH_FEEDBACK:
         return {}
-    found = dict(state.resting.get(settings.optimiser, {}))
+    alike = (
+        (index, pace)
+        for name, paces in state.resting.items()
+        for index, pace in paces.items()
+        if method(name, layers[index]) == method(settings.optimiser, layers[index])
+    )
+    found = dict(sorted(alike, key=lambda each: each[1].steps))  # A head may have rested under two names.
     for index, last in state.paces.items() if state.optimiser in _WITH_FEEDBACK else ():
         layer, unit = layers[index], last.unit or state.median_norms[index]
         if (own := method(settings.optimiser, layer)) == method(state.optimiser, layer):

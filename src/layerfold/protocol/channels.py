@@ -20,7 +20,9 @@ class Channel(Struct, frozen=True):
     own: Shipping = Shipping()
     """Its number, its history and its earlier releases stay while the maker follows the operator."""
     followed_at: int = 0
-    """The operator's number when the maker last began to follow."""
+    """The operator's number when the maker last began to follow. Releases up to 0.5.0 kept none."""
+    shared: tuple[tuple[int, bool], ...] = ()
+    """Those of its earlier releases that the operator could then roll back to, and so withdraw later."""
 
     def in_force(self, operators: Shipping, maker: str) -> Shipping:
         """With nothing of other makers. Both sides' numbers only rise, and so does their sum."""
@@ -40,14 +42,27 @@ class Channel(Struct, frozen=True):
         target = operators.target
         own = self.own.to_everyone(target, bool(target and operators.is_8_bit(target)))
         own = holding(own.with_past(own.past(), None, False).noted("follow", target, date_s)).own
-        return Channel(False, own, operators.number)
+        shared = {one[:2] for one in own.past()} & {one[:2] for one in operators.past()}
+        return Channel(False, own, operators.number, tuple(sorted(shared)))
 
     def _followed(self, operators: Shipping) -> Shipping:
-        """With the earlier releases that this maker's phones were given, and none that a hold kept out."""
-        if not self.own.number:
+        """With the earlier releases that this maker's phones were given, and that nobody has rolled back."""
+        if not self.own.history:
             return operators
-        since = [one for one in operators.past() if one.replaced_at > self.followed_at]
-        return operators.remembering(self.own.past() + since)
+        began = self.own.history[-1]
+        given = {
+            (change.version, change.is_8_bit)
+            for change in operators.history
+            if change.action != "trial"
+            and (change.number > self.followed_at if self.followed_at else change.at >= began.at)
+        }
+        withdrawn = given.union(self.shared) - {one[:2] for one in operators.to_everyone(None).past()}
+        # A record of release 0.5.0 has only its history to show what came after the hold.
+        dated = set() if self.followed_at else {began.version, *(version for version, _ in given)}
+        since = [
+            one for one in operators.past() if one.replaced_at > self.followed_at or one.version in dated
+        ]
+        return operators.remembering([one for one in self.own.past() if one[:2] not in withdrawn] + since)
 
 
 Channels = Mapping[str, Channel]

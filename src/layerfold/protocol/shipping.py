@@ -47,6 +47,7 @@ class Change(Struct, frozen=True):
     version: int | None
     """What its audience has since. None if that is nothing."""
     at: float
+    is_8_bit: bool = False
 
 
 class Past(NamedTuple):
@@ -195,5 +196,7 @@ class Shipping(Struct, frozen=True):
         return replace(self, trial=None).with_past(self.past() + last, ref, is_8_bit)
 
     def noted(self, action: Action, ref: VersionRef | None, date_s: float) -> "Shipping":
-        change = Change(self.number + 1, action, ref.version if ref else None, date_s)
+        change = Change(
+            self.number + 1, action, ref.version if ref else None, date_s, bool(ref and self.is_8_bit(ref))
+        )
         return replace(self, number=change.number, history=(*self.history, change)[-HISTORY:])
