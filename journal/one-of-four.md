@@ -37,3 +37,9 @@ The model has no pending changes and only one forgetting among four, so these tw
 
 One election for each such start, and a read of three logs. It is tried only after 3 s without a quorum.
 It would lose a commit if two of four disks were put back, their nodes could not hear each other, and a third had lagged. That is more than the minority that is promised.
+
+## A second try, in the model alone
+
+[A model with changes of members](who-has-a-vote.md) finds this rule's failure by itself. The obvious repair is that the starting node's own log must have the very members of its two witnesses, with no change pending.
+That fails too, after 289,639 states: `Model(4, rule="one of four, with their members")`, in `tests/storage/model_members.py`.
+D joins anew and is promoted, a disk is copied, a write is committed, the copy is put back and starts, and a member is elected without the write. So it was not built, and the wait stays.

@@ -23,7 +23,15 @@ It calls the product's `startup.decide`. It leaves out entries that are never co
 **The last two were bugs of the released rule, each within the losses allowed.** Neither has been shown on real nodes, where it also takes a lost race or a cut link.
 The model broke our first draft too: a learner that began to join again forgot that it had no vote, and one more lost disk then needed a rescue.
 
-Today's rule passes with a third or a fourth node being added, and with one of three joining anew. The tests run those.
+| Nodes | Change | Entries | Disks lost | States | Today's rule |
+|---|---|---|---|---|---|
+| 3 | One joins anew | 4 | 2 | 233,971 | safe |
+| 4 | One is added | 3 | 1 | 351,047 | safe |
+| 4 | One joins anew | 3 | 1 | 238,533 | safe, in an earlier draft of the model |
+| 3 | Two are added to one | 4 | 1 | 8,808 | **fails**: [a copy of the first node leads alone](bugs/a-copy-of-the-only-voter-led-alone.md) |
+| 5 | Two are added to three | 4 | 1 | 1,311,444 | Failed where the model kept a log that the product gives up. The model was mended, and this was not run again. |
+
+The tests run smaller bounds, and a third node being added.
 
 ## The options
 

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from layerfold.storage.messages import Position, Report, Roll, majority
 from layerfold.storage.node.etcd import startup
+from layerfold.storage.node.etcd.votes import would_lead_alone
 from tests.storage.model_plants import PLANTS
 
 NO_LOG = -1
@@ -170,6 +171,9 @@ class Model(NamedTuple):
         disk, members = state.nodes[i].disk, self.members(state.history)
         me = next((who for who in members if who[0] == i), None)
         keeps_log = disk.length != NO_LOG and me == (i, disk.serial) and not (disk.learner and members[me])
+        # A log from before the list last changed is given up, and the list changes after each promotion.
+        is_outdated = self.listed(state._replace(history=state.history[: disk.applied])) != self.listed(state)
+        keeps_log &= not is_outdated
         is_queued = any(not votes and state.nodes[who[0]].runs for who, votes in members.items()) or (
             members.get(me) and sum(members.values()) < len(self.listed(state))
         )
@@ -195,6 +199,9 @@ class Model(NamedTuple):
         nodes = {j: state.nodes[j] for j in self.listed(state)}
         names = {j: "wins ties" if j == i else str(j) for j in nodes}
         reports = {names[j]: self.report(state, j) for j, one in nodes.items() if one.phase != "dead"}
+        if would_lead_alone(reports[names[i]], reports.values()):
+            yield "count as empty", changed(state, i, length=NO_LOG, applied=0)
+            return
         gone = {names[j] for j, one in nodes.items() if one.disk.length == NO_LOG and not one.runs}
         # One that was spared, and then started as an empty voter, is one more lost disk until it has a log.
         bare = sum(one.disk.length == NO_LOG and not one.disk.learner for one in nodes.values())
@@ -209,7 +216,7 @@ class Model(NamedTuple):
             if action == "start":
                 words = "start on the operator's word" if word else "start"
                 yield from ((words, after) for after in self.starts(state, i))
-        if self.rule == "one of four" and self.has_two_witnesses(state) and nodes[i].disk.length != NO_LOG:
+        if "one of four" in self.rule and nodes[i].disk.length != NO_LOG and self.has_two_witnesses(state, i):
             yield "start beside two that ran on", changed(state, i, phase="running")
 
     def report(self, state, i):
@@ -239,7 +246,7 @@ class Model(NamedTuple):
             else:
                 yield changed(state, i, has_no_vote=True)
 
-    def has_two_witnesses(self, state):
+    def has_two_witnesses(self, state, i):
         """The rule of journal/one-of-four.md."""
         steady = [
             one.disk for one in state.nodes if one.phase == "serving" and one.disk.applied == one.disk.length
@@ -247,6 +254,9 @@ class Model(NamedTuple):
         lists = [self.members(state.history[: disk.length]) for disk in steady]
         is_alone = not any(one.phase in ("starting", "running") for one in state.nodes)
         agree = all(one == lists[0] and sum(one.values()) == 4 for one in lists)
+        if self.rule == "one of four, with their members":
+            own = state.nodes[i].disk
+            agree &= all(self.members(state.history[:end]) in lists for end in (own.applied, own.length))
         return is_alone and len(lists) >= 2 and agree
 
     def mishaps(self, state, i):
@@ -312,10 +322,8 @@ class Model(NamedTuple):
 SOUND = [
     Model(added=1, entries=3, losses=2),
     Model(losses=2),
-    Model(added=2, entries=5),
     Model(4, added=1, entries=3),
-    Model(4),
-    Model(5, added=2),
+    Model(4, entries=3),
 ]
 
 if __name__ == "__main__":

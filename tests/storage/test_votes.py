@@ -9,6 +9,7 @@ import pytest
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import membership, roles
+from layerfold.storage.node.datadir import read_memory
 from layerfold.storage.node.etcd import roll, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from tests.kit.node_faults import one_node_in_this_process, value_at
@@ -73,6 +74,23 @@ async def test_two_copies_of_learners_stop_no_start(tmp_path, monkeypatch):
             put_back()
         await rig.start(*rig.nodes)
         assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"last", None)
+
+
+async def test_a_copy_from_when_a_node_voted_alone_does_not_start_beside_the_second(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        first, second = rig.nodes[0], await list_a_newcomer(rig)
+        await until(lambda: second.name in read_memory(first.data).nodes)
+        put_back = first.copy_disk()
+        await rig.start(second)
+        await rig.set({"x": b"on both"})
+        second.kill()
+        put_back()
+        for node in rig.nodes:
+            node.start()
+        await first.says("too few nodes have a ledger")
+        await membership.declare_lost(rig.cluster, [first.name])
+        await rig.ready()
+        assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"on both", None)
 
 
 async def test_a_members_files_say_who_votes_before_and_after_a_snapshot(tmp_path):

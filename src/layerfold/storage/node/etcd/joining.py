@@ -415,7 +415,12 @@ class _Start:
             log = log._replace(is_outgrown=outgrown.lacks_the_lists(self._turn), judged_by=newness)
             self._wait = replace(self._wait, log=log)
         self._require_one_history(others)
-        decision = self._decision(self._with_rolls(others))
+        others = self._with_rolls(others)
+        if votes.would_lead_alone(self._report("waiting"), (i.report for i in others.values() if i.report)):
+            self._wait = replace(
+                self._wait, record=self._wait.record._replace(is_outgrown=True, replaces=True)
+            )
+        decision = self._decision(others)
         if decision.action == "stop others":
             self._stop([info for info in others.values() if info.running])
         if decision.reason:

@@ -1,6 +1,6 @@
 """Which of the listed nodes have a vote in etcd, for `startup.py`. No I/O. See journal/who-has-a-vote.md."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -54,6 +54,17 @@ def still_counted(
     unheard = roll.counted - {one.peer_url for one in reports.values()}
     silent = [name for name in voters if name not in reports][: len(unheard)]
     return [*silent, *(name for name in voters if name in reports and reports[name].peer_url in roll.counted)]
+
+
+def would_lead_alone(own: Report, others: Iterable[Report]) -> bool:
+    """By its log it is the only voter, and yet a second has gone further. So its disk was put back."""
+    if not own.roll or own.roll.voters != {own.peer_url} or own.in_rescue:
+        return False
+    return any(
+        one.roll and {own.peer_url, one.peer_url} <= one.roll.voters and _end(one) > own.roll.end
+        for one in others
+        if not (one.learner or one.in_rescue)
+    )
 
 
 def as_empty(report: Report) -> Report:
