@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import aiohttp
@@ -75,10 +76,14 @@ async def test_status_advises_on_an_aggregator_that_has_lost_the_ledger_too(cli,
     await (other := cluster.add_aggregator()).start()
     await other.ready()
     (other.directory / "firewall").write_text(" ".join(cluster.storage_urls[1:]))
+    cut_at_s = time.monotonic()
 
     async def has_lost_the_ledger():
         """It believes for 10 s that a node serves it."""
-        return (await call(other.url + "/v1/admin/release", "GET", cluster.operator_token))[0] == 503
+        asked_after_s = time.monotonic() - cut_at_s
+        status, _ = await call(other.url + "/v1/admin/release", "GET", cluster.operator_token)
+        assert status == 503 or asked_after_s < 12
+        return status == 503
 
     await until(has_lost_the_ledger)
     warnings = json.loads((await cli.run("status", "--json"))[1])["warnings"]

@@ -86,7 +86,7 @@ async def test_callers_without_a_certificate_cannot_take_every_connection(tmp_pa
         for _ in range(200):
             stack.enter_context(socket.create_connection(at)).sendall(first_words)
         assert is_heard(call()) and is_heard(earlier)
-        await until(lambda: threading.active_count() <= threads + 3 + 8)
+        await until(lambda: threading.active_count() <= threads + 3 + 8, timeout_s=5)
 
 
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
