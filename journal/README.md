@@ -9,6 +9,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [What a backup folder may believe](backup-folder.md)
 - [Gradient importance without drift](importance-by-default.md)
 - [A layer's state follows the measured length of the deltas](measured-units.md)
+- [The floor falls in a long run](falling-floor.md)
 - [A stalled chaos run checks its receipts](stalled-runs.md)
 - [A second reading of the checks that were loosened](loosened-checks.md)
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)

@@ -42,4 +42,6 @@ The narrow transformer on real text, for 600 rounds. Both sides of a pair have t
 | The same, none recomputing | 0.6639 | 0.6649 |
 | 256 phones | 0.5680 | 0.5672 |
 
+With the mean as the length, and before [the floor fell](falling-floor.md), 2,000 rounds of 1,280 phones gained 0.7869 on both sides. Sixty rounds of 24 phones on distilgpt2 gained 1.130 under 0.5.0, and 1.133 now.
+
 Setting the rates sorts the round's norms once more. Its time was not measured.

@@ -107,6 +107,17 @@ def test_a_wider_model_keeps_its_phones_at_the_top_until_it_has_had_as_much_text
     assert shares_of_phones(of_size(4_000_000), rounds=10**6)[0] < 0.1
 
 
+def test_a_full_floor_falls_in_a_long_run_but_no_lower_than_a_thin_one():
+    def floor(steps):
+        paces = dict.fromkeys(range(6), Pace(1e-5, 1.0, steps - 1, 0.01))
+        state = msgspec.structs.replace(
+            initial_state(LAYOUT), optimiser="muon", paces=paces, median_examples=1
+        )
+        return policy(state).rules([receipt(range(6))] * 200)[0].least
+
+    assert [*map(floor, (300, 1200, 10**6))] == pytest.approx([0.015, 0.0075, 0.007])
+
+
 def test_a_wide_models_floor_stays_low_however_long_it_has_trained():
     layout = Layout(tuple(Layer(f"blocks.{i}", (TensorSpec(f"w{i}", (2_000_000,)),)) for i in range(6)))
     paces = dict.fromkeys(range(6), Pace(1e-5, 1.0, 5000, 0.01))
@@ -123,7 +134,7 @@ def test_the_head_keeps_more_phones_than_a_block_when_coverage_is_even():
 
 def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_recover():
     maker = {"last_round": 700, "examples": 4, "norms": [2] * 6, "reaching": [9] * 6, "credits": [1] * 6}
-    paces = {layer: {"rate": 1e-5, "square": 1.0, "steps": 700} for layer in range(6)}
+    paces = {layer: {"rate": 1e-5, "square": 1.0, "steps": 200} for layer in range(6)}
     old = {"format": 2, "rounds": 700, "median_norms": [2] * 6, "median_examples": 4, "optimiser": "muon"}
     after = policy(decode_state(msgspec.json.encode(old | {"makers": {"a": maker}, "paces": paces})))
     assert (after.clip(0), after.weight("a", ANY, 0, 4), after.meter(0), after.concerns()) == (
@@ -135,10 +146,10 @@ def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_rec
     receipts = [receipt(range(6))]
     rule = after.rules(receipts)[0]
     pace = rule.after(-1.0, 0.0)  # It rises no faster than the limit on swings lets it.
-    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx((MUON.first, MUON.first, 701))
+    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx((MUON.first, MUON.first, 201))
     pace = dataclasses.replace(rule, pace=pace).after(-1.0, 0.0)
     assert (pace.rate, pace.anchor) == pytest.approx((1.5 * MUON.first, MUON.first), rel=0.01)
-    assert pace.steps == 702
+    assert pace.steps == 202
     new = after.advance(receipts, {0: pace})
     assert new.format == 3 and decode_state(msgspec.json.encode(new)) == new
 

@@ -51,6 +51,8 @@ FLOOR_ROUNDS = 64
 """The floor is full if so many rounds give plenty of text. More would not make any one step less noisy."""
 FLOOR_STEPS = 150
 """The floor rises until then, while Muon's memory lengthens."""
+FALLING_STEPS = 300
+"""From then on it falls to `THIN_FLOOR`, or the weights wander between makers: `journal/falling-floor.md`."""
 SMALLEST_RATE = 1e-30
 """No limit goes lower. Rates change by factors, so one of 0 would stay there."""
 FADE_POWER = 2.0
@@ -127,6 +129,7 @@ def converted(pace: Pace, unit: float, factor: float, is_linear: bool) -> Pace:
 
 def floor(layer: Layer, pace: Pace, anchor: float, plenty: float) -> float:
     steps, multiple = pace.steps + 1, THIN_FLOOR + plenty * (FLOORS[layer.kind] - THIN_FLOOR)
+    multiple = max(THIN_FLOOR, multiple * min(1, math.sqrt(FALLING_STEPS / steps)))
     return anchor * multiple * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
 
 
