@@ -212,15 +212,15 @@ def test_both_checkers_follow_the_step_through_zeros_and_sudden_falls():
         assert np.linalg.norm(moved - due) < 1e-3 * np.linalg.norm(due)
 
 
-def weights_after(name, rates, below_q_in=None, sent=None):
-    layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name, clip_factor=0)
+def weights_after(name, rates, below_q_in=None, sent=None, clip_factor=0):
+    layer, learning = layer_of((8, 8)), LearningSettings(optimiser=name, clip_factor=clip_factor)
     layout, checker = Layout((layer,)), Optimiser({"optimiser": name}, layer)
     state, weights, memory, audited, steps = initial_state(layout), np.zeros(64, "f4"), {}, {}, 0
     for number, rate in enumerate(rates):
         policy = Policy(state, layout, RoundSettings(recipe=RecipeSettings(rate=rate), learning=learning))
         counted = CountedLayer(0, 8 * (sent or rate), 1, 0.0, 0)
         receipts = [Receipt(number, "a", "", "", 1, Profile(1), (counted,))] * 5
-        mean = normal(64, number) * np.float32(sent or rate)
+        mean = normal(64, number) * np.float32(min(sent or rate, policy.clip(0) / 8))
         [rule], pace = policy.rules(receipts), None
         if number != below_q_in:
             memory["private_momentum"], old = normal(64), weights  # As after a private round.
@@ -242,6 +242,18 @@ def weights_after(name, rates, below_q_in=None, sent=None):
 def test_lowering_the_phones_rate_leaves_the_steps_as_they_would_have_been(name, below_q_in):
     lowered = weights_after(name, [1e-3] * 10 + [3e-5] * 10, below_q_in)
     np.testing.assert_allclose(lowered, weights_after(name, [1e-3] * 20, below_q_in), atol=1e-5)
+
+
+@pytest.mark.parametrize("name", ["adam", "muon"])
+@pytest.mark.parametrize("below_q_in", [None, 10], ids=["at once", "after a round below Q"])
+def test_under_the_default_clip_a_fall_changes_no_step_and_a_rise_lengthens_none(name, below_q_in):
+    def moved(first, then):
+        after, start = (weights_after(name, [first] * 10 + [then] * n, below_q_in, None, 3) for n in (10, 0))
+        return after - start
+
+    np.testing.assert_allclose(moved(1e-3, 3e-5), moved(1e-3, 1e-3), atol=1e-5)
+    # Adam's variance keeps up with the climbing clip, and its momentum lags.
+    assert 0.4 < np.linalg.norm(moved(3e-5, 1e-3)) / np.linalg.norm(moved(3e-5, 3e-5)) < 1.4
 
 
 @pytest.mark.parametrize("sent", [None, 3e-5], ids=["phones obey", "phones keep their rate"])

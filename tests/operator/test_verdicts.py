@@ -59,6 +59,30 @@ async def test_an_app_that_knows_no_8_bit_files_is_not_asked_to_compare_them(wor
     assert (await server.check_in("old")).compare is None
 
 
+async def test_the_rival_of_an_8_bit_release_is_rounded_too(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await play(cluster, "default")
+    await cli.text("release", 0, "--precision=int8")
+    assert "version 1 in 8 bits with version 0 in 8 bits" in await cli.text("compare", 1)
+
+
+def test_beating_an_8_bit_release_in_float32_says_nothing_for_8_bits():
+    shipping, flattered = Shipping(target=RELEASE, in_8_bits=(1,)), result("better", "average", "int8")
+    assert doubt([flattered], shipping, 2, True, "int8") and not doubt([flattered], shipping, 2, True)
+    assert not doubt([flattered, result("unclear", "int8")], shipping, 2, True, "int8")
+    assert not doubt([result("unclear", "int8"), flattered], shipping, 2, True, "int8")
+
+
+async def test_an_8_bit_verdict_on_the_release_holds_under_its_next_number(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await play(cluster, "default")
+    await cli.text("compare", 0, "--against=1", "--precision=int8")
+    await play(cluster, "default")
+    for command in "release", "revert":
+        await cli.text(command, 0, "--yes")
+    assert "worse for 1" in await cli.error("release", 3, "--precision=int8")
+
+
 def test_only_a_comparison_as_they_ship_proves_a_trial():
     shipping = Shipping(target=RELEASE, trial=Trial(TRIAL, Audience(share=0.1), is_8_bit=True))
     for other in result("better"), result("better", "int8"):

@@ -247,10 +247,11 @@ async def test_a_beat_that_lands_late_does_not_move_the_deadline(world):
     await world.published(1, within_s=8)
 
 
+@pytest.mark.parametrize("clip", [0, 3])
 @simulated
-async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_last_step(world):
+async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_last_step(world, clip):
     [server] = await world.start(
-        servers=1, goal=1, learning=LearningSettings(optimiser="adam", clip_factor=0)
+        servers=1, goal=1, learning=LearningSettings(optimiser="adam", clip_factor=clip)
     )
 
     async def obeyed(layers):
@@ -270,7 +271,10 @@ async def test_a_manifest_states_how_far_the_phones_rate_fell_since_a_layers_las
     ]
     assert stated == [[1, 1], [0.25], [1, 0.25]]
     world.configure(settings=settings)
-    assert [(await obeyed((0,))).layers[0].rising for _ in range(2)] == [1, 4]
+    assert [(await obeyed((0,))).layers[0].rising for _ in range(2)] == [
+        1,
+        pytest.approx(3, rel=0.1) if clip else 4,
+    ]
 
 
 @simulated

@@ -108,7 +108,8 @@ def compare(
     precision: Annotated[
         Precision | None,
         typer.Option(
-            help="The weights that they fetch. Default: each version as it is shipped, or else `average`. "
+            help="The weights that they fetch. Default: each version as it is shipped, or else as the "
+            "other is, or else `average`. "
             "Under `average` and `int8`, a release that is to be beaten stays as it is shipped."
         ),
     ] = None,

@@ -96,14 +96,15 @@ def doubt(
 
     Harm to a maker does, until that maker judges the pair again, in the same precisions or in those that
     ship. So does a result that cannot be read. Before a trial that has been compared with the release goes to
-    everyone, their last comparison as they ship must have found it better.
+    everyone, their last comparison as they ship must have found it better. A version that met an 8-bit
+    release only in float32 has not been judged for 8 bits.
     """
     release = str(shipping.target.version) if shipping.target else None
     released_as = shipping.precision_of(shipping.target.version) if shipping.target else "average"
     if (str(version), precision) == (release, released_as):
         return None
     needs_proof = bool(to_everyone and shipping.trial and shipping.trial.target.version == version)
-    judged, unproven = defaultdict[tuple[str, str, str], set[str]](set), None
+    judged, unproven, is_settled = defaultdict[tuple[str, str, str], set[str]](set), None, False
     for result in results:
         asked = result.comparison
         for (own, other), good, bad in (
@@ -128,9 +129,13 @@ def doubt(
             )
             if harms or is_lost:
                 return headline(result)
-            if needs_proof and rival == release and scored == shipped:
-                needs_proof, unproven = False, None if result.verdict == good else headline(result)
-            elif needs_proof and rival == release:
+            is_flattered = own.precision != other.precision == precision == "int8"
+            if rival == release and not is_settled and scored == shipped:
+                is_settled, unproven = (
+                    True,
+                    headline(result) if needs_proof and result.verdict != good else None,
+                )
+            elif rival == release and not is_settled and (needs_proof or is_flattered):
                 unproven = unproven or f"{headline(result)} They have not been compared as they would ship."
             judged[scored].update(result.makers)
     return unproven

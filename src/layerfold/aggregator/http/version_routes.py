@@ -66,9 +66,12 @@ class _Compare(Struct, forbid_unknown_fields=True):
 
 
 def _precisions(asked: _Compare, shipping: Shipping, guest: int | None) -> tuple[Precision, Precision]:
-    """Each side as phones get it, unless told otherwise. Rounding the release too would flatter its rival."""
-    sides = asked.candidate, asked.against
-    own, rivals = ((Shipping() if side == guest else shipping).precision_of(side) for side in sides)
+    """Unless told otherwise, a side that ships is as phones get it, and any other is like its rival."""
+    shipped = {
+        ref.version: shipping.precision_of(ref.version) for ref in shipping.shipped() if ref.version != guest
+    }
+    own = shipped.get(asked.candidate) or shipped.get(asked.against) or "average"
+    rivals = shipped.get(asked.against, own)
     is_release = shipping.target and shipping.target.version == asked.against != guest
     if is_release and asked.precision in ("average", "int8"):
         return asked.precision, rivals

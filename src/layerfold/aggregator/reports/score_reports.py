@@ -166,12 +166,13 @@ class ScoreReports:
                 weights[adopters[one.guest].version] if one.guest in adopters else ""
             )
 
-        def renamed(one: Comparison, side: VersionRef) -> VersionRef:
+        def renamed(one: Comparison, side: VersionRef, precision: str) -> VersionRef:
             is_asked_about = side.model != GUEST and side.version in (ref.version for ref in asked_about)
+            is_asked_about &= precision == state.view.shipping.precision_of(side.version)
             return side if is_asked_about else standing_for.get(weights_of(one, side), side)
 
         async def result(one: Comparison) -> ComparisonResult:
-            candidate, against = renamed(one, one.candidate), renamed(one, one.against)
+            candidate, against = (renamed(one, *side) for side in one.sides)
             guest = one.guest if GUEST in (candidate.model, against.model) else None
             named = replace(one, candidate=candidate, against=against, guest=guest)
             return replace(await self.result(state, one), comparison=named)
