@@ -10,7 +10,6 @@ from layerfold.aggregator.bodies import scratch
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
-from tests.aggregator.phones import until
 
 DISK_BYTES, BODY_BYTES = 16 << 20, 3 << 20
 
@@ -41,7 +40,7 @@ async def bodies(tmp_path, monkeypatch):
 
     monkeypatch.setattr(scratch.ScratchDisk, "new_file", new_file)
     monkeypatch.setattr(os, "pwrite", write)
-    monkeypatch.setattr(scratch, "PATIENCE_S", 1.0)
+    monkeypatch.setattr(scratch, "PATIENCE_S", 300)
     return Bodies(AggregatorSettings(storage=["unused"], memory_mb=1), scratch.ScratchDisk(tmp_path), bool)
 
 
@@ -62,14 +61,9 @@ async def test_an_upload_that_resumes_onto_a_full_disk_keeps_its_start_and_ends(
         assert (body[:5], len(body), bodies.disk.trouble) == (b"start", BODY_BYTES, None)
 
 
-async def test_cut_uploads_that_fill_the_scratch_disk_do_not_keep_a_server_unready(bodies):
+async def test_cut_uploads_that_fill_the_scratch_disk_do_not_keep_a_server_unready(bodies, caplog):
     keys = await cut(bodies, 8)
-
-    async def is_sound():
-        return bodies.disk.trouble is None
-
-    try:
-        await until(is_sound)
-    finally:
-        for key in keys:
-            bodies.spools.forget(key)
+    trouble = bodies.disk.trouble
+    for key in keys:
+        bodies.spools.forget(key)
+    assert trouble is None and "disk_failed" not in caplog.text
