@@ -6,8 +6,8 @@ kills them for as long.
 
 import asyncio
 
-from tests.known_issues.rigs import core as rig
-from tests.known_issues.rigs.core import LayerfoldError, Profile, need
+from tests.known_issues.rigs import history as rig
+from tests.known_issues.rigs.history import LayerfoldError, Profile, need
 
 
 async def case(folder, control):

@@ -6,9 +6,9 @@ Two of three storage nodes freeze for 30 s, and a phone uploads. --control freez
 import asyncio
 
 import aiohttp
-from tests.known_issues.rigs import core as rig
+from tests.known_issues.rigs import history as rig
 import xxhash
-from tests.known_issues.rigs.core import need, now
+from tests.known_issues.rigs.history import need, now
 
 
 async def case(folder, control):
