@@ -10,4 +10,4 @@
 
 **Test.** `test_a_key_is_taken_once_every_holder_lists_it_and_an_empty_round_then_makes_way` in `tests/simulation/test_holder_faults.py`.
 
-**Cost.** One holder can keep a rival's phones out by not listing its key. A holder that is down when the round opens is still trusted to list it.
+**Cost.** One holder can keep a new key out by not listing it. A holder that is down when the round opens is still trusted to list it.

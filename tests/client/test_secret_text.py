@@ -60,9 +60,9 @@ async def take_turn(client, tiny_gpt2, text):
 
 
 @pytest.fixture
-def masked(start_cluster, tiny_settings, tiny_gpt2):
+def masked(start_cluster, maskable_settings, tiny_gpt2):
     def start(**changes):
-        settings = replace(tiny_settings, goal=100, masks=MaskSettings(), **changes)
+        settings = replace(maskable_settings, goal=100, masks=MaskSettings(), **changes)
         return start_cluster(settings, tiny_gpt2[1], holders=3)
 
     return start
@@ -109,12 +109,12 @@ async def test_a_turn_is_paid_under_a_lock_before_the_app_has_the_model(masked, 
 
 
 @pytest.mark.parametrize("pin", ["root_key", "manifest_key"])
-async def test_another_clusters_namesake_is_another_model(start_cluster, tiny_settings, pin):
+async def test_another_clusters_namesake_is_another_model(start_cluster, maskable_settings, pin):
     from tests.kit import apps
 
     saved = None
     for is_first in True, False:
-        cluster = await start_cluster(replace(tiny_settings, privacy=BUDGET))
+        cluster = await start_cluster(replace(maskable_settings, privacy=BUDGET))
         if pin == "root_key":
             await apps.endorse(cluster)
         pins = {pin: tokens.public_hex(apps.ROOT)} if pin == "root_key" else await cluster.operator.pins()

@@ -557,9 +557,11 @@ ROWS.add("Key holders are awaited")
 
 
 async def test_status_names_the_key_holders_that_are_awaited_and_their_return_loses_nothing(
-    cli, start_cluster, tiny_settings
+    cli, start_cluster, maskable_settings
 ):
-    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=10, masks=MaskSettings()), holders=3))
+    cli.use(
+        cluster := await start_cluster(replace(maskable_settings, goal=10, masks=MaskSettings()), holders=3)
+    )
     case, key = Case(cli, cluster, start_cluster), cluster.maker_keys["maker-0"]
     for name in "abcdefghij":
         token = tokens.sign(key, "phone", maker="maker-0", subject=name)

@@ -20,13 +20,14 @@ def host():
 
 
 @pytest.fixture
-def phone_in(start_cluster, tiny_settings, host, tmp_path, tmp_path_factory):
+def phone_in(start_cluster, tiny_settings, maskable_settings, host, tmp_path, tmp_path_factory):
     """`await phone_in(settings, **options)` gives a cluster with a kit, and the one phone of its round."""
     from tests.kit import apps
 
     async def start(settings=(), **options):
         changes = {"goal": 1, "quorum": 1, "recipe": apps.EXACT, **dict(settings)}
-        chosen, cluster = replace(tiny_settings, **changes), await start_cluster(checkpoint=None, **options)
+        chosen = replace(maskable_settings if "masks" in changes else tiny_settings, **changes)
+        cluster = await start_cluster(checkpoint=None, **options)
         late = cluster.aggregators if chosen.masking else []  # so that the first round's terms name the kit
         await asyncio.gather(*(node.kill() for node in late))
         await cluster.init(apps.model().checkpoint, chosen)

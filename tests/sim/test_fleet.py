@@ -66,8 +66,8 @@ async def test_simulate_plays_rounds_of_a_population_smaller_than_its_workers(st
     assert [(line["version"], line["verified"]) for line in lines] == [(1, True), (2, True), (3, True)]
 
 
-async def test_simulate_masks_for_holders_that_only_the_cluster_lists(start_cluster, tiny_settings):
-    cluster = await start_cluster(replace(tiny_settings, goal=40, masks=MaskSettings()), holders=1)
+async def test_simulate_masks_for_holders_that_only_the_cluster_lists(start_cluster, maskable_settings):
+    cluster = await start_cluster(replace(maskable_settings, goal=40, masks=MaskSettings()), holders=1)
     cluster.config_path.write_text(tomli_w.dumps(config.read_toml(cluster.config_path) | {"holders": {}}))
     status, lines, errors = await layerfold("simulate", "-c", cluster.config_path, "--vanish", 0, "--json")
     assert status == 0 and lines[0]["verified"], errors

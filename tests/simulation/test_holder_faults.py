@@ -197,19 +197,50 @@ async def test_no_aggregator_counts_what_too_few_holders_would_open(world, chang
 async def test_a_key_is_taken_once_every_holder_lists_it_and_an_empty_round_then_makes_way(world):
     [server] = await world.start(servers=1, holders=9, makers=("acme", "bolt"), deadline_s=40)
     every = world.config.makers
-    pin(world, {"acme": every["acme"]}, "h0")
+    pin(world, {"acme": every["acme"]})
     world.configure(ended_round=1)
     await world.published(1)
+    await world.terms()
+    pin(world, every, *(f"h{at}" for at in range(1, 9)))
+    world.configure(ended_round=2)
+    await world.published(2)
     await world.terms()
     assert isinstance(await check_in(server, "b", "bolt"), ComeBack) and "of bolt (at h0)" in await warnings(
         server
     )
     pin(world, every)
-    await world.published(2)
+    await world.published(3)
     await world.terms()
     assert (await check_in(server, "b", "bolt")).terms
     await asyncio.sleep(200)
-    assert 3 not in world.history.manifests
+    assert 4 not in world.history.manifests
+
+
+@simulated
+async def test_two_holders_that_stop_listing_a_key_in_use_do_not_stop_its_phones(world):
+    await world.start(holders=9)
+    pin(world, {}, "h0", "h1")
+    world.configure(ended_round=1)
+    await world.published(1)
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
+@simulated
+async def test_a_round_with_receipts_waits_while_holders_need_larger_buckets_than_its_terms(world):
+    [server] = await world.start(servers=1, goal=5, deadline_s=30)
+
+    def need(phones):
+        for holder in world.holders.values():
+            settings = replace(holder.trust.settings, least_phones=phones)
+            holder.trust = holder.core.trust = holder.trust._replace(settings=settings)
+
+    await fill(world)
+    need(5)
+    await asyncio.sleep(60)
+    assert 1 not in world.history.manifests and "`least_phones`" in await why_late(server)
+    need(3)
+    assert fates(await world.published(1)) == (True, 4, [])
 
 
 @simulated

@@ -56,13 +56,22 @@ def out_of_date(offers: Sequence[Offer], greetings: Mapping[str, Greeting], date
     return off if len(off) > len(offers) - Thresholds.of(len(offers)).votes else []
 
 
-def usable_keys(config: Config, greetings: Mapping[str, Greeting]) -> dict[str, dict[str, str]]:
-    """Those that every holder which answers lists. One that does not is as good as lost already."""
-    is_heard = len(greetings.keys() & config.holders.keys()) >= Thresholds.of(len(config.holders)).votes
+def usable_keys(
+    config: Config, greetings: Mapping[str, Greeting], in_use: Mapping[str, Mapping[str, str]] = {}
+) -> dict[str, dict[str, str]]:
+    """A holder that does not list a key is as good as lost. So a new key needs all that answer.
+
+    For one of the last terms, it counts as a holder that is down. It could otherwise stop all rounds.
+    """
+    heard, needed = len(greetings.keys() & config.holders.keys()), Thresholds.of(len(config.holders)).votes
+
+    def is_usable(maker: str, key_id: str) -> bool:
+        without = len(lacking(config, greetings, maker, key_id))
+        return heard - without >= needed and (not without or key_id in in_use.get(maker, ()))
+
     found = {
-        maker: {key_id: key for key_id, key in keys.items() if not lacking(config, greetings, maker, key_id)}
+        maker: {key_id: key for key_id, key in keys.items() if is_usable(maker, key_id)}
         for maker, keys in sorted(config.makers.items())
-        if is_heard
     }
     return {maker: keys for maker, keys in found.items() if keys}
 
@@ -114,7 +123,7 @@ def draw_up(
     try:
         check_maskable(start.settings)
     except LayerfoldError as error:
-        raise Awaiting(f"{error}. Then run `layerfold end-round`") from None
+        raise Awaiting(str(error)) from None
     if not maker_keys:
         raise Awaiting("no maker has a key that enough key holders list under `makers`")
     settings, kit, (bits, most_phones) = start.settings, view.config.kit, lengths.fitted(masks)

@@ -45,7 +45,8 @@ async def survey(holders: Holders, view: View, date_s: float) -> tuple[list[Hold
     ]
     if unpinned:
         warnings.append(
-            f"Some key holders do not list these keys, so their phones sit out: {listed(unpinned)}."
+            f"Some key holders do not list these keys, and a new key's phones sit out until all do: "
+            f"{listed(unpinned)}."
         )
     if view.has_terms and date_s - view.round.opened_at > _OLD_ROUND_S:
         warnings.append(

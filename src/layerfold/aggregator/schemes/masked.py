@@ -106,7 +106,7 @@ class MaskedScheme(Scheme[CellTotals]):
             key=lambda one: one.date_s,
         )
         offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles, time.time())
-        keys = drawing.usable_keys(view.config, greetings)
+        keys = drawing.usable_keys(view.config, greetings, last.maker_keys if last else {})
         drawn = replace(await self._draw_up(view, offers, keys), seats=view.config.holders)
         await self._services.ledger.write(
             transactions.terms(view, _Terms(drawn).name, msgspec.msgpack.encode(drawn))
@@ -151,7 +151,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._drawn.watch.look(view, self._services.holders, has_counted=bool(view.sequences))
         if found := self._drawn.watch.finding:
             is_idle = view.config.paused or view.round_age_s >= self.settings.deadline_s
-            self.found_shut = found.shut
+            self.found_shut, self.is_barred = found.shut, found.is_barred
             self.is_void = found.is_void or (found.is_behind and (is_idle or self.is_void))
 
     def warnings(self) -> list[str]:
