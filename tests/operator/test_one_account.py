@@ -1,5 +1,6 @@
 """What a model has spent is one fact for every command, from the moment that it is declared."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -127,3 +128,36 @@ async def test_a_round_that_no_longer_fits_after_a_declaration_ends_and_releases
     async with phone(cluster) as client:
         assert isinstance(await client.check_in(Profile(2)), ComeBack)
     assert (await model_of(cluster, 1)).manifest.privacy.epsilon == pytest.approx(8)
+
+
+async def send(cluster, phones):
+    for _ in range(phones):
+        async with phone(cluster) as client:
+            invited = await client.invitation(Profile(2))
+            await client.submit(invited, dict.fromkeys(invited.private_layers, np.ones(72, np.float32)), 1)
+
+
+async def test_a_round_withheld_with_enough_phones_is_not_published_as_applied(start_cluster, tiny_settings):
+    await send(cluster := await start_cluster(private(tiny_settings)), 3)
+    async with connect(cluster.storage_urls) as storage:  # As if those had landed just after a declaration.
+        seen = await storage.ledger.read(records.CONFIG)
+        config = seen.required(records.CONFIG, records.Config)
+        declared = replace(config, settings=having_spent(8, config.settings), ended_round=1)
+        assert await storage.ledger.write(transactions.configure(seen, declared))
+    old, new = [(await model_of(cluster, version)).manifest for version in (0, 1)]
+    assert new.layers == old.layers and max(one.phones for one in new.round.layers) >= new.round.quorum
+    assert not any(one.applied for one in new.round.layers)
+
+
+async def test_a_declaration_is_refused_rather_than_drop_receipts_and_a_raised_budget_keeps_them(
+    cli, start_cluster, tiny_settings
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    await send(cluster, 3)
+    assert "layerfold end-round" in await cli.error("settings", "--set=privacy.spent_at_least=8")
+    assert (await cli.json("settings"))["privacy"]["spent_at_least"] == 0
+    await cli.text("settings", "--set=privacy.epsilon=20", "--set=privacy.spent_at_least=8")
+    await send(cluster, 1)
+    made = (await model_of(cluster, 1)).manifest
+    assert [one.phones for one in made.round.layers if one.applied] == [4, 4]
+    assert 8.1 < made.privacy.epsilon < 20

@@ -68,12 +68,16 @@ def standing(manifest: Manifest, opened: Round | None, config: Config, round_rho
     return carrying(manifest, parts_of(manifest, rho), budget.delta if budget else DEFAULT_DELTA)
 
 
-def overruns(base: Manifest, opened: Round, config: Config) -> bool:
-    """So much has been declared since the round opened that it no longer fits its budget."""
+def overruns(base: Manifest, opened: Round, config: Config, ended_empty: bool = False) -> bool:
+    """So much has been declared since the round opened that it does not fit the budget that is now set.
+
+    One that has `ended_empty` must fit its own too, so that a later raise is not spent on nothing.
+    """
     budget, rho = opened.settings.budget, declared(opened, config)
     if not budget or rho <= accounting.rho_before(budget, base.privacy) * (1 + _ROUNDING):
         return False
-    return _after_a_round(base, budget, rho) > all_of(budget)
+    after = _after_a_round(base, budget, rho)
+    return after > all_of(config.settings.budget or budget) or (ended_empty and after > all_of(budget))
 
 
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:

@@ -121,7 +121,8 @@ class Closer:
             unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
             is_dropped = bool(book.least_phones and revert.pending(view))
-            is_dropped |= across_models.overruns(book.base, view.round, view.config)
+            ended_empty = view.is_ended and not any(view.sequences.values())
+            is_dropped |= across_models.overruns(book.base, view.round, view.config, ended_empty)
             sealed = replace(sealed, least_phones=book.least_phones, is_dropped=is_dropped)
             return await self._move(state, "seal", sealed)
         if leads and not (book.scheme.is_prepared or view.is_ended or view.config.paused or book.failure):

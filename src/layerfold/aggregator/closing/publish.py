@@ -83,6 +83,8 @@ def version_files(
         )
         for layer, count in enumerate(honoured)
     )
+    if book.is_withheld:
+        outcomes = tuple(msgspec.structs.replace(one, applied=False) for one in outcomes)
     spent, loss = None, view.config.loss
     if view.config.privacy_choice == "fresh" and not book.receipts:
         loss = loss or UNCHOSEN  # Nobody has been invited yet, so correcting the choice costs nothing.

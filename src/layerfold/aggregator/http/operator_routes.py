@@ -51,6 +51,7 @@ class OperatorRoutes:
             view, config = state.view, change(state)
             if config.settings != view.config.settings:
                 await self._require_memory(False, settings=config.settings)
+                await self._require_receipts_kept(state, config)
             names_the_round = config.ended_round != view.config.ended_round or view.config.paused
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
@@ -137,6 +138,21 @@ class OperatorRoutes:
             return replace(config, ended_round=number)
 
         return await self._configure(request, change, lambda _: {"round": number})
+
+    async def _require_receipts_kept(self, state: State, config: records.Config) -> None:
+        """This asks the ledger, since only a bookkeeper's view has every aggregator's commits."""
+        view, book = state
+        before, after = (across_models.overruns(book.base, view.round, one) for one in (view.config, config))
+        if config.loss or before or not after:
+            return
+        seen = await self._aggregator.tracker.ledger.read(under(records.SEQUENCE))
+        if seen.decoded_under(records.SEQUENCE, int):
+            raise LayerfoldError(
+                f"not changed. Round {book.number} has acknowledged updates, and would no longer fit the "
+                "budget. Set a higher privacy.epsilon in the same command. Or run `layerfold pause` and "
+                "`layerfold end-round`, which may release them, and then try again, with that round's cost "
+                "included in privacy.spent_at_least"
+            )
 
     async def settings(self, request: web.Request) -> web.Response:
         changes = await changes_in(request)

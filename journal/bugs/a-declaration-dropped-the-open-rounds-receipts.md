@@ -1,0 +1,16 @@
+# A declaration dropped the open round's receipts
+
+**Found by.** A model that tried to break the fix for [declared spending](declared-spending-was-only-a-setting.md), which caused it. No release had it.
+
+**How it showed.** One command raised ε from 8 to 20 and declared 8 spent. It asked nothing, and the open round's acknowledged updates were dropped, with 8.00 of 20 spent.
+
+**Cause.** The declaration was held against the budget that the round opened with, and `settings` ended the round without looking for receipts.
+
+**Fix.** It is held against the budget that is now set. If a round with commits does not fit that, `settings` changes nothing and names the ways on. That includes a sealed round, which used to pass the budget.
+My first version looked for commits in the aggregator's view, but only a bookkeeper's has them all. They are read from the ledger.
+
+**What is left.** An update that lands between that read and the seal of an empty round is still withheld. And after a raise, the open round's phones were invited under the lower budget, which the declaration and the round together may pass.
+
+**Test.** `tests/operator/test_one_account.py::test_a_declaration_is_refused_rather_than_drop_receipts_and_a_raised_budget_keeps_them`.
+
+**Cost.** One more read of the ledger for a change that leaves the round no room. The time was not measured.
