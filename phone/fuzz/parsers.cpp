@@ -43,6 +43,12 @@ void read_tensors(const std::string& bytes) {
     }
 }
 
+void read_notes(const std::string& saved) {
+    int descriptor = memfd_create("notes", 0);
+    auto file = file_of(blake3_hex(saved) + "\n" + saved, descriptor);
+    Notes::read("/proc/self/fd/" + std::to_string(descriptor));
+}
+
 void read_turns(const Invited& invited, const std::string& saved) {
     int descriptor = memfd_create("turns", 0);
     auto file = file_of(saved, descriptor);
@@ -65,7 +71,7 @@ void parse(char kind, const std::string& rest) {
     if (kind == 'M') (void)Terms(rest, "acme");
     if (kind == 'P') problem_in(rest);
     if (kind == 'T') seat_of(rest);
-    if (kind == 'n') Notes::decoded(blake3_hex(rest) + "\n" + rest).encoded();
+    if (kind == 'n') read_notes(rest);
     if (kind == 's') read_turns(Invited(line), after);
     if (kind == 'v')
         Terms(line, "acme").require_own_voucher({{}, std::string(32, 'k'), after}, {7, "acme", "p", ""});
