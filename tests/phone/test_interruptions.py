@@ -16,6 +16,8 @@ from tests.kit.links import counted, request_in, watched_link
 from tests.kit.native import needs_library
 
 pytestmark = needs_library
+NO_LEAK_CHECK = "ASAN_OPTIONS=detect_leaks=0"
+"""It cannot run in a process that is traced."""
 
 
 def report_of(phone):
@@ -221,6 +223,8 @@ async def test_a_turn_spares_a_cut_release_and_one_whose_notes_were_damaged(phon
 async def test_a_release_is_on_the_disk_before_the_app_has_it(phone_in, tmp_path):
     cluster, phone = await phone_in()
     await cluster.operator.release(0)
-    done = await phone.release(prefix=("strace", "-y", "-etrace=fsync", "-o", tmp_path / "calls"))
+    done = await phone.release(
+        prefix=("env", NO_LEAK_CHECK, "strace", "-y", "-etrace=fsync", "-o", tmp_path / "calls")
+    )
     synced = set(re.findall(r"fsync\(\d+<(.*)>\)", (tmp_path / "calls").read_text()))
     assert done.files and {*done.files.values(), str(phone.folder / "files")} <= synced
