@@ -130,7 +130,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Masked rounds keep dropping buckets as {{ $labels.why }}. Each maker sees its own at /v1/maker.
-      - alert: LayerfoldSecondPlan  # For whoever scrapes a key holder.
+
+  - name: layerfold-holder  # For whoever scrapes a key holder.
+    rules:
+      - alert: LayerfoldHolderCertificateExpiring
+        expr: (layerfold_certificate_expiry_seconds and layerfold_holder_shares_bytes) - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of key holder {{ $labels.instance }} ends within 60 days. Get new files from the operator.
+      - alert: LayerfoldSecondPlan
         expr: layerfold_holder_second_plans_total > 0
         labels: {severity: page}
         annotations:

@@ -56,6 +56,15 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 1h}
 
+  - name: a holder's own certificate
+    interval: 1m
+    input_series:
+      - {series: 'up{job="layerfold"}', values: 1x9}
+      - {series: 'layerfold_certificate_expiry_seconds{instance="h"}', values: 1e6x9}
+      - {series: 'layerfold_holder_shares_bytes{instance="h"}', values: 0x9}
+    promql_expr_test:
+      - {expr: 'count by (instance) (ALERTS)', eval_time: 5m, exp_samples: [{labels: '{instance="h"}', value: 1}]}
+
   - name: every rule fires
     interval: 1m
     input_series:

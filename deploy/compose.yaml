@@ -13,7 +13,7 @@ x-server: &server
   restart: unless-stopped
   stop_grace_period: 90s
   cap_drop: [ALL]
-  ulimits: {nofile: 65536, core: 0}
+  ulimits: {nofile: 65536, core: 1}  # 0 would not stop a dump to a pipe.
 
 x-storage: &storage
   <<: *server

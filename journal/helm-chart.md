@@ -38,7 +38,7 @@ The API server, scheduler and controller manager run without a kubelet. The test
 | Pod Security `restricted`, enforced | Every pod is admitted, and the job draws no warning. |
 | 9 storage and 5 ledger nodes, on zones of 14, 5 and 5 machines | 3-3-3 and 2-2-1, on 14 machines. With two zones only two storage nodes are placed. |
 | Unready pods | Each is in its own Service, and none is ready in the phones'. |
-| Evictions | One of each role passes, and the second is refused. A budget does add up over several StatefulSets. |
+| Evictions | One of each role passes, and the second is refused. A budget adds up over several StatefulSets, but [only those that have a pod](bugs/a-drain-took-a-second-storage-node.md). |
 | The commands and Secrets, read back from the API server | 3 storage nodes, 3 ledger nodes, 2 aggregators and 3 holders play a masked round, each in its own network and mount namespace. |
 
 In the middle of that round three servers move to new addresses, and then all eight do. The step was 0.00038 from the true mean, where one phone's part is 0.002. The job's backup verifies.

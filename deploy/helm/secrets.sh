@@ -7,8 +7,17 @@ folder=${1:?usage: secrets.sh FOLDER [KUBECTL OPTIONS]}
 kubectl=(kubectl "${@:2}")
 
 put() {
+  # Given the folder, kubectl would pass over links and subfolders in silence.
+  local file files=()
+  for file in "$2"/*; do
+    if [ ! -f "$file" ]; then
+      echo "$file is neither a file nor a link to one, so a Secret cannot hold it. Keep only files in $2." >&2
+      exit 1
+    fi
+    files+=(--from-file "$file")
+  done
   # Without --server-side, an annotation would get a copy of the keys.
-  "${kubectl[@]}" create secret generic "layerfold-$1" --from-file "$2" --dry-run=client --output json |
+  "${kubectl[@]}" create secret generic "layerfold-$1" "${files[@]}" --dry-run=client --output json |
     "${kubectl[@]}" apply --server-side --force-conflicts --filename -
 }
 

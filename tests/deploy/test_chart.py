@@ -2,6 +2,8 @@
 
 import json
 import os
+import re
+import shutil
 import subprocess
 import sys
 from collections import Counter
@@ -9,6 +11,7 @@ from collections import Counter
 import pytest
 import tomli_w
 import yaml
+from cryptography import x509
 
 from layerfold.operator import deployment
 from layerfold.protocol import tokens
@@ -170,6 +173,101 @@ def test_servers_are_spread_named_before_they_are_ready_and_drained_one_at_a_tim
         assert "disruption budget" in release.evict(f"{role}-2-0").stderr
 
 
+def on_three_sites(kubernetes, tmp_path):
+    add_disks(kubernetes, 9)
+    for site in "abc":
+        add_machines(kubernetes, site, 3)
+    (release := Release(kubernetes, "fl", certs(tmp_path, **hosts()))).install()
+    eventually(lambda: len(machines(release)) == 5)
+    return release
+
+
+def test_a_stopped_node_counts_against_a_drain(kubernetes, tmp_path):
+    release = on_three_sites(kubernetes, tmp_path)
+    release.kubectl("scale", "statefulset", "storage-1", "--replicas=0")
+    eventually(lambda: "deletionTimestamp" in release.get("pods")["storage-1-0"]["metadata"])
+    kubernetes.attempt("kubectl", "delete", "pod", "storage-1-0", "--force", "-n", "fl")
+    for number, pod in enumerate(release.pods(4), 1):
+        kubernetes.report("fl", pod, f"198.51.100.{number}", True)
+    eventually(lambda: release.get("pdb")["layerfold-storage"]["status"]["currentHealthy"] == 2)
+    assert "disruption budget" in release.evict("storage-2-0").stderr
+
+
+def test_no_change_of_nodes_gives_a_site_the_majority(kubernetes, tmp_path):
+    """No garbage is collected here, so a replaced node's pod goes on counting in the spread."""
+
+    def site_of(name):
+        return eventually(lambda: machines(release, name))[0][0]
+
+    release = on_three_sites(kubernetes, tmp_path)
+    first, last = site_of("storage-1"), site_of("storage-3")
+    certs(tmp_path, storage=["storage-4", "storage-5"], forget=["storage-3"])
+    assert "one storage node at a time" in release.refusal()
+    certs(tmp_path, forget=["storage-5"])
+    assert f"site {first} would have most" in release.refusal(f"sites.of.storage-4={first}")
+    kubernetes.run("kubectl", "taint", "nodes", *(f"{last}{n}" for n in range(3)), "dear:PreferNoSchedule")
+    release.install()
+    assert site_of("storage-4") == last
+
+    certs(tmp_path, storage=["storage-5"])
+    release.install(f"sites.of.storage-5={first}")
+    assert site_of("storage-5") == first
+    certs(tmp_path, forget=["storage-2"])
+    assert f"site {first} would have 2 of the 3" in release.refusal()
+    assert "gives site b most" in release.refusal("sites.of.storage-4=b,sites.of.storage-5=b")
+
+
+def rendered(tmp_path, *options):
+    command = [TOOLS / "helm", "template", CHART, "--set=image=layerfold:1,prometheus.enabled=true", *options]
+    text = subprocess.check_output(command, env={"HOME": str(tmp_path)})
+    return {one["kind"]: one["spec"] for one in yaml.safe_load_all(text)}
+
+
+def test_each_release_gets_the_projects_rules_for_its_own_namespace(tmp_path):
+    listed = f"--set-file=hosts={certs(tmp_path, **hosts())}/hosts.toml"
+    releases = [rendered(tmp_path, "-n=fl", one) for one in (listed, "--set=holder.enabled=true")]
+    groups = [group for one in releases for group in one["PrometheusRule"]["groups"]]
+    (tmp_path / "rules.yml").write_text(yaml.safe_dump({"groups": groups}))
+    for rule in (rule for group in groups for rule in group["rules"]):
+        assert not re.search(r'\b(layerfold_\w+|process_\w+|up)\b(?!\{namespace="fl",)', rule["expr"])
+        rule["expr"] = rule["expr"].replace('namespace="fl",', "").replace("{}", "")
+        assert rule["labels"].pop("namespace") == "fl"
+    assert groups == yaml.safe_load((ROOT / "deploy/alerts.yml").read_text())["groups"]
+
+    ups = {"fl": "0x9", "staging": "1x9"}
+    series = [{"series": f'up{{job="layerfold", namespace="{n}"}}', "values": up} for n, up in ups.items()]
+    paged = {"expr": 'count(ALERTS{alertstate="firing"})', "eval_time": "5m", "exp_samples": [{"value": 1}]}
+    test = {"interval": "1m", "input_series": series, "promql_expr_test": [paged]}
+    (tmp_path / "test.yml").write_text(yaml.safe_dump({"rule_files": ["rules.yml"], "tests": [test]}))
+    if shutil.which("promtool"):
+        subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
+
+
+def test_prometheus_needs_no_name_resolved_and_aws_gets_no_affinity(tmp_path):
+    listed = f"--set-file=hosts={certs(tmp_path, **hosts())}/hosts.toml"
+    usual, on_aws = (
+        rendered(tmp_path, listed),
+        rendered(tmp_path, listed, "--kube-version=v1.33.5-eks-113cf36"),
+    )
+    assert [one["Service"]["sessionAffinity"] for one in (usual, on_aws)] == ["ClientIP", "None"]
+    (scrape,) = usual["PodMonitor"]["podMetricsEndpoints"]
+    assert "__address__" not in [one["targetLabel"] for one in scrape["relabelings"]]
+    shown = x509.load_pem_x509_certificate((tmp_path / "certs/hosts/aggregator-1/phones.crt").read_bytes())
+    names = shown.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert x509.DNSName(scrape["tlsConfig"]["serverName"]) in names
+
+
+def test_servers_get_the_one_limit_that_stops_a_piped_core_dump(tmp_path):
+    (container,) = rendered(tmp_path, "--set=holder.enabled=true")["StatefulSet"]["template"]["spec"][
+        "containers"
+    ]
+    look = [*container["command"], "cat", "/proc/self/limits", "/proc/self/coredump_filter"]
+    for before in [], ["prlimit", "--core=0"]:
+        seen = subprocess.check_output([*before, *look], env={"PATH": PATH}, text=True)
+        assert re.search(r"core file size +1 +1 ", seen) or seen.endswith("\n00000000\n")
+    assert ["\nLimitCORE=1\n" in unit.read_text() for unit in ROOT.glob("deploy/*.service")] == [True] * 3
+
+
 def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path):
     add_machines(kubernetes, "a", 2)
     release = Release(kubernetes, "fl", certs(tmp_path, **hosts()))
@@ -195,7 +293,7 @@ def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path)
     assert {one["uid"] for one in left if "deletionTimestamp" not in one} == claims and len(claims) == 4
 
 
-def test_each_pod_has_only_its_own_keys_and_the_rules_are_the_projects(kubernetes, tmp_path):
+def test_each_pod_has_only_its_own_keys(kubernetes, tmp_path):
     folder = certs(tmp_path, **hosts(), holders=["acme.example"])
     release = Release(kubernetes, "fl", folder)
     assert "maker's own" in release.refusal("holder.enabled=true")
@@ -206,14 +304,17 @@ def test_each_pod_has_only_its_own_keys_and_the_rules_are_the_projects(kubernete
         assert why in release.refusal()
         certs(tmp_path, forget=[wrong])
     certs(tmp_path, public_names=["fl.example"])
+    (inner := folder / "hosts/aggregator-1/public").mkdir()
+    refused = kubernetes.attempt(CHART.parent / "secrets.sh", folder, "-n", "fl")
+    assert refused.returncode and str(inner) in refused.stderr
+    inner.rmdir()
+    inner.symlink_to(folder / "operator/ca.crt")
     release.put_secrets()
 
     everything = "image=layerfold:1,operator.enabled=true,prometheus.enabled=true"
     options = CHART, "--set", everything, f"--set-file=hosts={folder}/hosts.toml"
     kubernetes.run("helm", "lint", CHART)
     kubernetes.run("helm", "lint", "--strict", *options)
-    rendered = {one["kind"]: one for one in yaml.safe_load_all(kubernetes.run("helm", "template", *options))}
-    assert rendered["PrometheusRule"]["spec"] == yaml.safe_load((ROOT / "deploy/alerts.yml").read_text())
 
     release.install()
     release.kubectl("create", "job", "backup-0", "--from=cronjob/layerfold-backup")

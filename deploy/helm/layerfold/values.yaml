@@ -13,9 +13,12 @@ sites:
   label: topology.kubernetes.io/zone
   # With fewer sites than this, storage and ledger nodes stay Pending, so that no site gets a majority.
   least: 3
+  # A server's site, such as {storage-4: zone-c}. The rest are spread. An upgrade that removes a node checks that no site
+  # gets a majority, for which Helm must be allowed to read Nodes, unless every node's site is here.
+  of: {}
 
 # A disk's class should have volumeBindingMode: WaitForFirstConsumer, or the disk chooses the site.
-# Kubernetes refuses a later change of `disk`. To grow one, edit its claim.
+# Kubernetes refuses a later change of `disk`. To grow a server's, edit its claim.
 storage:
   disk: {size: 500Gi, class: ""}
   resources: {requests: {cpu: 2, memory: 4Gi}}
@@ -50,11 +53,15 @@ service:
   type: LoadBalancer
   port: 443  # A holder's is holder.port.
   annotations: {}
+  # ClientIP or None. The default is ClientIP, but None on EKS, since AWS's controller gives such a Service no balancer.
+  # With None, a cut upload may start again.
+  sessionAffinity: ""
 
 backup:
   enabled: true
   schedule: "17 */6 * * *"
   # It holds the cluster's secret keys, and outlives `helm uninstall`. Copy it to another site.
+  # To grow it, raise `size` here: this claim is Helm's own.
   disk: {size: 500Gi, class: ""}
   resources: {requests: {cpu: 500m, memory: 1Gi}}
   nodeSelector: {}
@@ -69,8 +76,10 @@ operator:
   nodeSelector: {}
   tolerations: []
 
-# A PodMonitor and the alert rules. Off, since they need the Prometheus Operator, and this Secret:
+# A PodMonitor and the alert rules. Off, since they need the Prometheus Operator, and but for a holder this Secret:
 #   kubectl create secret generic layerfold-viewer --from-file viewer.token --from-file certs/operator/ca.crt
 prometheus:
   enabled: false
   labels: {}
+  # Every certificate from `layerfold certs` has this name. For a public one, give its own, and its authority as ca.crt.
+  serverName: localhost

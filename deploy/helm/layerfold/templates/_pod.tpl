@@ -38,8 +38,9 @@ securityContext:
 {{- define "layerfold.container" -}}
 name: {{ .role }}
 image: {{ required "set `image` to one built from deploy/Dockerfile" .top.Values.image | quote }}
-{{- /* A core file would hold updates and keys, and a pod has no field for that limit. */}}
-command: [tini, --, prlimit, --core=0]
+{{- /* A core file would hold updates and keys, and a pod has no field for that limit. Only a limit of 1 also stops
+a dump to a pipe. Where the machine's hard limit is 0, the dump is left without memory instead. */}}
+command: [tini, --, sh, -ec, 'if prlimit --core=1 true; then exec prlimit --core=1 "$@"; fi; echo 0 >/proc/self/coredump_filter; exec "$@"', sh]
 {{- if not .program }}
 env: [{name: LAYERFOLD_CONFIG, value: /etc/layerfold/operator.toml}]
 {{- end }}

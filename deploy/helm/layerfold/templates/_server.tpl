@@ -1,7 +1,8 @@
-{{/* One server. Takes `top`, `role`, `program`, `name`, `host`, `ports` and `data`. */}}
+{{/* One server. Takes `top`, `role`, `program`, `name`, `host`, `ports`, `data`, and the sites that are `barred`. */}}
 {{- define "layerfold.server" }}
 {{- $values := .top.Values }}
 {{- $isAggregator := eq .role "aggregator" }}
+{{- $site := get $values.sites.of .name }}
 {{- $isStopped := or (eq $values.stop "all") (and $isAggregator (eq $values.stop "aggregators")) }}
 ---
 apiVersion: v1
@@ -50,11 +51,20 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           {{- else }}
           whenUnsatisfiable: DoNotSchedule
-          minDomains: {{ $values.sites.least }}
+          minDomains: {{ ternary $values.sites.least 1 (empty (or $site .barred)) }}
           {{- end }}
           labelSelector:
             matchLabels: {{- include "layerfold.labels" (omit . "name") | nindent 14 }}
       affinity:
+        {{- if or $site .barred }}
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions:
+                  - key: {{ quote $values.sites.label }}
+                    operator: {{ ternary "NotIn" "In" (empty $site) }}
+                    values: {{ toJson (ternary .barred (list $site) (empty $site)) }}
+        {{- end }}
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname

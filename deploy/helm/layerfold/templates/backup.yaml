@@ -18,6 +18,8 @@ spec:
   jobTemplate:
     spec:
       backoffLimit: 2
+      {{- /* One that is stuck would keep out all later ones. The next goes on from the files that this one copied. */}}
+      activeDeadlineSeconds: 86400
       template:
         metadata:
           labels: {{- include "layerfold.labels" $own | nindent 12 }}

@@ -10,6 +10,12 @@
   {{- end }}
   {{- $taken := list "layerfold" "operator" "viewer" }}
   {{- range $role, $listed := dict "storage" $hosts.storage "ledger" $hosts.ledger "aggregator" $hosts.aggregators }}
+    {{- $names := list }}
+    {{- range $host, $_ := $listed }}{{ $names = append $names (splitList "." $host | first) }}{{ end }}
+    {{- $barred := dict }}
+    {{- if and (ne $role "aggregator") (ge (int $.Values.sites.least) 3) }}
+      {{- include "layerfold.sites" (dict "top" $ "role" $role "names" $names "barred" $barred) }}
+    {{- end }}
     {{- range $host, $port := $listed }}
       {{- if not (regexMatch (printf `^[a-z][a-z0-9-]{0,51}(\.%s(\.svc(\..+)?)?)?$` $.Release.Namespace) $host) }}
         {{- fail (printf "%s cannot be a Service's name here: give `layerfold certs` NAME or NAME.%s.svc, with at most 52 characters in NAME" $host $.Release.Namespace) }}
@@ -23,7 +29,7 @@
       {{- if eq $role "aggregator" }}
         {{- $server = dict "program" "aggregator" "ports" (dict "main" $port "peers" (add $port (ternary 1000 -1000 (le $port 64535)))) }}
       {{- end }}
-      {{- include "layerfold.server" (merge (dict "top" $ "role" $role "name" $name "host" $host "data" $hosts.data_dir) $server) }}
+      {{- include "layerfold.server" (merge (dict "top" $ "role" $role "name" $name "host" $host "data" $hosts.data_dir "barred" (get $barred $name)) $server) }}
     {{- end }}
     {{- if $listed }}
 ---
@@ -32,7 +38,8 @@ kind: PodDisruptionBudget
 metadata:
   name: layerfold-{{ $role }}
 spec:
-  maxUnavailable: 1
+  {{- /* `maxUnavailable` would leave a server that has no pod out of the count. */}}
+  minAvailable: {{ sub (len $listed) 1 }}
   selector:
     matchLabels: {{- include "layerfold.labels" (dict "top" $ "role" $role) | nindent 6 }}
     {{- end }}

@@ -7,7 +7,8 @@ metadata:
 spec:
   type: {{ .Values.service.type }}
   {{- /* A cut upload resumes only where it began. */}}
-  sessionAffinity: ClientIP
+  {{- $isFree := or $isHolder (contains "-eks-" .Capabilities.KubeVersion.Version) }}
+  sessionAffinity: {{ .Values.service.sessionAffinity | default (ternary "None" "ClientIP" $isFree) }}
   {{- if ne .Values.service.type "ClusterIP" }}
   externalTrafficPolicy: Local
   {{- end }}
