@@ -2,13 +2,17 @@
 
 import asyncio
 import shutil
+import sys
 
+import numpy as np
 import pytest
 
 from layerfold.client import Client
+from layerfold.models import Checkpoint, tensor_files
 from layerfold.operator import kits
 from layerfold.protocol import keyring, tokens
 from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, transactions
 from tests.storage.rig import blobs_in
 from tests.trust.callers import call, until
@@ -59,6 +63,23 @@ async def test_a_kit_is_kept_by_every_node_until_it_is_replaced(cluster, train_r
         await train_round(cluster)
     await each_holds_only(second)
     assert (await cluster.status()).kit == second.name
+
+
+async def test_a_kit_from_a_file_needs_no_extra_and_must_be_whole_and_this_models(
+    cli, start_cluster, tiny_checkpoint, tiny_settings, tmp_path, monkeypatch
+):
+    cli.use(cluster := await start_cluster())
+    other = Checkpoint(tiny_checkpoint.layout, tiny_checkpoint.tensors, {"config.json": b"[]"})
+    await cluster.add_model("de", other, tiny_settings)
+    manifest = decode_manifest(await cluster.operator.file((await cluster.operator.version()).manifest))
+    data = kits.noted(tensor_files.encode({"plan": np.frombuffer(b"a plan", np.uint8)}), 64, manifest)
+    (path := tmp_path / "kit").write_bytes(data)
+    monkeypatch.setitem(sys.modules, "onnxscript", None)
+    assert "another model" in await cli.error("kit", "--from", path, "--name=de")
+    assert (await cli.json("kit", "--from", path, "--name=default"))["window"] == 64
+    assert await cluster.operator.file((await cluster.status()).kit) == data
+    path.write_bytes(path.read_bytes().replace(b"a plan", b"a flan"))
+    assert "damaged" in await cli.error("kit", "--from", path, "--name=default")
 
 
 async def test_a_new_kit_outlasts_the_replacement_of_every_disk_in_its_round(start_cluster):

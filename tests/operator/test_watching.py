@@ -20,6 +20,7 @@ from layerfold.operator import survey
 from layerfold.operator.settings import load
 from layerfold.protocol import tokens
 from layerfold.storage.node.listener import MAX_CONNECTIONS
+from tests.kit import several
 from tests.kit.operating import status_says
 from tests.storage.rig import until
 from tests.trust.callers import call
@@ -175,3 +176,13 @@ async def test_a_revert_is_listed_after_its_version_has_left_the_history(cli, st
 def test_the_unit_allows_a_thread_for_each_connection():
     [most] = re.findall(r"(?m)^TasksMax=(\d+)$", (DEPLOY / "layerfold-storage.service").read_text())
     assert int(most) > MAX_CONNECTIONS + 1000
+
+
+async def test_metrics_count_a_second_models_warnings_of_holders(
+    start_cluster, tiny_checkpoint, maskable_settings
+):
+    cluster = await start_cluster(holders=1)
+    await cluster.add_model("de", tiny_checkpoint, maskable_settings)
+    await cluster.operator_of("de").change_settings({"masks": {"bits": 12}, "goal": 100})
+    await cluster.holders[0].kill()
+    await several.metrics_have(cluster, 'layerfold_cluster_warnings{model="de"} 1.0')

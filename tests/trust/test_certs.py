@@ -8,10 +8,12 @@ import sys
 import tomllib
 from datetime import timedelta
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import tomli_w
 
+from layerfold.aggregator.reports import trust_warnings
 from layerfold.aggregator.server import require_safe
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError
@@ -339,3 +341,23 @@ def test_a_port_in_the_list_of_hosts_is_checked(tmp_path):
     (tmp_path / "hosts.toml").write_text("storage = {a = 7400}\naggregators = {b = 0}")
     with pytest.raises(LayerfoldError, match="aggregators"):
         certs(tmp_path)
+
+
+def test_certs_says_when_a_holder_needs_new_files(tmp_path):
+    hosts = Hosts().changed(storage=["s"], aggregators=["a"], holders=["acme.example"])
+    deployment.write(tmp_path, hosts)
+    assert deployment.write(tmp_path, hosts).notes == []
+    (note,) = deployment.write(tmp_path, hosts, new_authority=True).notes
+    assert note.startswith("Give the holder acme.example the new")
+
+
+def test_no_warning_says_that_apps_refuse_a_certificate_that_the_system_trusts(tmp_path, monkeypatch):
+    own, other, public = (Authority.open_or_create(tmp_path / n).issue("a", []) for n in "abc")
+    monkeypatch.setenv("SSL_CERT_FILE", public.ca)
+    monkeypatch.setattr(authority, "_of_the_system", authority._of_the_system.__wrapped__)
+    monkeypatch.setattr(
+        trust_warnings.keyring, "verify", lambda *_: Mock(authorities=Path(own.ca).read_text())
+    )
+    view = Mock(config=Mock(makers={}, operators={}))
+    found = [trust_warnings.warnings(view, Mock(tls=one), {}, 0) for one in (own, other, public)]
+    assert list(map(len, found)) == [0, 1, 0]

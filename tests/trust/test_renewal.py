@@ -84,3 +84,16 @@ async def test_certificates_warn_and_renew_and_phones_follow_a_new_authority(
     for index in range(3):
         await phone_of(cluster, "maker-1", f"p{index}").take_part()
     await published(cluster.operator, 1)
+
+
+async def test_a_key_holders_certificate_is_warned_of(start_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "CERTIFICATE_LIFE", timedelta(days=20))
+        cluster = await start_cluster(tls=True, holders=1)
+
+    async def greeted():
+        return not (status := await cluster.status()).holders[0].trouble and status
+
+    status = await until(greeted)
+    assert status.certificates["key holder maker-0"] < status.date + 21 * 86_400
+    assert any("certificate of key holder maker-0 runs out" in one for one in status.warnings)

@@ -29,14 +29,27 @@ def kit(
         Path | None,
         typer.Option(dir_okay=False, help="Write it to this file, and leave the cluster as it is."),
     ] = None,
+    source: Annotated[
+        Path | None,
+        typer.Option(
+            "--from", dir_okay=False, help="Give phones the file that --out wrote. It needs no extra."
+        ),
+    ] = None,
     name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Export the kit from which the phone library trains the model, check it, and give it to phones."""
+    if source:
+        if out or window:
+            raise LayerfoldError("--from takes the kit as it is, so leave out --out and --window")
+        return _store(source, OneModel(config, name, is_changed=True), config, name, as_json)
     for needed in ("torch", "onnxscript", "onnxruntime"):
         if importlib.util.find_spec(needed) is None:
-            raise LayerfoldError(f"`layerfold kit` needs {needed}: install Layerfold with its `kit` extra")
+            raise LayerfoldError(
+                f"`layerfold kit` needs {needed}: install Layerfold with its `kit` extra, "
+                "or make the kit elsewhere with --out, and pass it here with --from"
+            )
     from layerfold.client import Client
     from layerfold.operator import kits
     from layerfold.operator.client import OperatorClient
@@ -55,7 +68,7 @@ def kit(
 
     model, asked = asyncio.run(download())
     made = _made(model, window or asked)
-    data, length = made.kit.encode(), made.kit.plan.window
+    data, length = kits.noted(made.kit.encode(), window or asked, model.manifest), made.kit.plan.window
     if out:
         try:
             files.write(out, data)
@@ -73,6 +86,18 @@ def kit(
         f"It has {len(data) / 1e6:,.2f} MB, and reads sequences of up to {length} tokens.",
         f"On other tokens and weights, its gradients are within {made.error:.0e} of PyTorch's.",
     )
+
+
+def _store(source: Path, model: OneModel, config: Path | None, name: str | None, as_json: bool) -> None:
+    from layerfold.operator import kits
+    from layerfold.protocol import model_ids, names
+    from layerfold.protocol.weights import decode_manifest
+
+    latest = model.ask(lambda client: client.version())
+    file = names.scoped(latest.manifest, model_ids.scope_of(latest.model))
+    data, window = kits.read(source, decode_manifest(model.ask(lambda client: client.file(file))))
+    stored = with_storage(load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window), name)
+    show(as_json, stored, f"Invitations now name {stored.name}.")
 
 
 def _made(model: "Model", window: int) -> "Made":

@@ -27,6 +27,7 @@ class Greeting(Struct, frozen=True):
     """All that it still has."""
     trouble: str = ""
     """Why it could not vote now."""
+    certificate_expires_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None
 
 
 class Certificate(Struct, frozen=True):

@@ -109,7 +109,8 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
 
 def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
     async def greet(_: web.Request) -> web.Response:
-        return _packed(msgspec.structs.replace(holder.greet(), trouble=supervisor.trouble or ""))
+        trouble, end = supervisor.trouble or "", tls.expires_at(holder.trust.settings.tls)
+        return _packed(msgspec.structs.replace(holder.greet(), trouble=trouble, certificate_expires_at=end))
 
     async def health(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")

@@ -84,7 +84,12 @@ def parts(tensors: Mapping[str, Tensor], metadata: Mapping[str, str] | None = No
 
 def decode(data: Bytes) -> dict[str, Tensor]:
     """Read-only views into `data`."""
-    return {name: tensor.array(DTYPES) for name, tensor in view(data, _LIMITS).tensors.items()}
+    return with_notes(data)[1]
+
+
+def with_notes(data: Bytes) -> tuple[Mapping[str, str], dict[str, Tensor]]:
+    notes, views = view(data, _LIMITS)
+    return notes, {name: tensor.array(DTYPES) for name, tensor in views.items()}
 
 
 def open_file(path: Path) -> Stored:

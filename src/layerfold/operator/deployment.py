@@ -25,6 +25,7 @@ OPERATOR_KEY = "operator.key"
 _APPLIED_FILE = "applied.toml"
 """The hosts as the settings files last had them. It tells the operator's edits from what is out of date."""
 _AGGREGATOR_FILE = "aggregator.toml"
+_HOLDERS_FILES = "Give the holder {} the new ca.crt, holder.crt and holder.key."
 
 Table = dict[str, Any]
 
@@ -86,7 +87,7 @@ def left_to_replace(folder: Path) -> list[str]:
     return [
         *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
         *_authorities_elsewhere(folder),
-        *(f"Give the holder {host} the new ca.crt, holder.crt and holder.key." for host in hosts.holders),
+        *map(_HOLDERS_FILES.format, hosts.holders),
         *(f"Put {seal_key} where the settings of {host} name it." for host in elsewhere),
     ]
 
@@ -157,11 +158,9 @@ def _write_holder(place: Path, host: str, old: Hosts, hosts: Hosts, authority: A
     def of_a_holder(listed: Hosts) -> Table:
         return {"listen": listen_address(host, listed.holders[host])} if host in listed.holders else {}
 
-    path, tls = (
-        place / "holder.toml",
-        _relative(authority.issue("holder", [host], folder=place, for_phones=True)),
-    )
-    is_new = not path.exists()
+    path, before = place / "holder.toml", _contents(place)
+    tls = _relative(authority.issue("holder", [host], folder=place, for_phones=True))
+    is_new, is_renewed = not path.exists(), _contents(place) != before
     is_practice = is_loopback(host) and hosts.data_dir != Hosts().data_dir  # Else the disk is a maker's.
     first = {
         "data_dir": _data_folder(hosts, "holder", place.name) if is_practice else "/var/lib/layerfold-holder",
@@ -173,7 +172,7 @@ def _write_holder(place: Path, host: str, old: Hosts, hosts: Hosts, authority: A
         f"Give {place} to the maker that runs {host}. It makes identity.key with `layerfold keys generate`, "
         "and adds its `name`, and the keys of `holders` and `makers`, which it must get from them directly."
     )
-    return [note] if is_new else []
+    return [note] if is_new else [_HOLDERS_FILES.format(host)] * is_renewed
 
 
 def _data_folder(hosts: Hosts, role: str, name: str) -> str:

@@ -1,14 +1,45 @@
 """Gives a running cluster its kit, or another one."""
 
+from pathlib import Path
+
+import msgspec
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.models import tensor_files
 from layerfold.operator.catalogue import round_to_configure
 from layerfold.protocol import names, records
+from layerfold.protocol.messages import Manifest
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger
 
 _ATTEMPTS = 20
+
+
+def _mark(manifest: Manifest) -> str:
+    """The same for all versions and models that one kit serves."""
+    assets = sorted((name, file.name.rpartition(".")[2]) for name, file in manifest.assets.items())
+    return names.digest(msgspec.json.encode([manifest.layout, assets], order="sorted"))
+
+
+def noted(data: bytes, window: int, manifest: Manifest) -> bytes:
+    """With the notes by which `read` checks it, on a machine that cannot run a kit."""
+    notes = {"kit_of": _mark(manifest), "kit_window": str(window), "kit_digest": names.digest(data)}
+    return b"".join(tensor_files.parts(tensor_files.decode(data), notes))
+
+
+def read(path: Path, manifest: Manifest) -> tuple[bytes, int]:
+    """What `noted` gave, and the window that it was given."""
+    try:
+        notes, tensors = tensor_files.with_notes(data := path.read_bytes())
+        window = int(notes.get("kit_window", 0))
+    except (OSError, ValueError, LayerfoldError) as error:
+        raise LayerfoldError(f"cannot read a kit from {path}: {error}") from None
+    if notes.get("kit_digest") != names.digest(tensor_files.encode(tensors)):
+        raise LayerfoldError(f"{path} is damaged, or is not from this release's `layerfold kit --out`")
+    if notes.get("kit_of") != _mark(manifest):
+        raise LayerfoldError(f"{path} is the kit of another model")
+    return data, window
 
 
 async def publish(ledger: Ledger, blobs: Blobs, data: bytes, window: int) -> records.Kit:

@@ -86,6 +86,7 @@ class HolderHealth(Struct, frozen=True):
     keys: tuple[str, ...]
     trouble: str
     """Empty if it is ready."""
+    certificate_expires_at: float | None = None
 
 
 class Absence(Struct, frozen=True):
@@ -253,4 +254,4 @@ class Status(Struct, frozen=True, kw_only=True):
     date: float = 0.0
     """By the clock of the aggregator that answers."""
     certificates: dict[str, float] = {}
-    """Holder -> when its first certificate runs out: the aggregator that answers, and each storage node."""
+    """When each one's first certificate runs out: the aggregator that answers, nodes and key holders."""

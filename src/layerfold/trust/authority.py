@@ -5,9 +5,11 @@ with its authority. Its certificate is signed again when it is a month old or it
 A certificate from anyone else is the operator's, and is left alone with its key.
 """
 
+import functools
 import ipaddress
 import re
 import secrets
+import ssl
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -114,6 +116,20 @@ def is_elsewhere(path: Path) -> bool:
 
 def is_foreign(path: Path) -> bool:
     return not _is_ours(_load(path)[0]) if path.exists() else is_elsewhere(path)
+
+
+def is_public(path: Path) -> bool:
+    """Its chain names an authority of this system's, and apps trust their own system's too."""
+    try:
+        issuers = [one.issuer.public_bytes() for one in _load(path)]
+    except LayerfoldError:  # It is being replaced.
+        return False
+    return any(issuer in known for known in _of_the_system() for issuer in issuers)
+
+
+@functools.cache
+def _of_the_system() -> list[bytes]:
+    return ssl.create_default_context().get_ca_certs(binary_form=True)
 
 
 def _is_ours(certificate: x509.Certificate) -> bool:

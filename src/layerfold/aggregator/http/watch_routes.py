@@ -94,7 +94,9 @@ class WatchRoutes:
                         beside = [
                             one for one in map(served.get, scopes) if one and one is not self._aggregator
                         ]
-                        others = await self._others.of(beside, found, _METRICS_HISTORY, until_s)
+                        others = await self._others.of(
+                            beside, self._reporter.servers, _METRICS_HISTORY, until_s
+                        )
                 elif found.is_trusted:
                     storage = found.nodes
             except (Unavailable, Refusal) as error:

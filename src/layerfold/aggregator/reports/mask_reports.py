@@ -1,13 +1,16 @@
 """What `status` says of key holders and of dropped buckets."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from layerfold.aggregator.masking import drawing
 from layerfold.aggregator.reports.diagnosis import listed
 from layerfold.aggregator.state.view import View
 from layerfold.holder.client import Holders
+from layerfold.holder.messages import Greeting
 from layerfold.masks.committee import Thresholds
+from layerfold.protocol.masking import MaskSettings, Seat
 from layerfold.protocol.messages import RoundRecord
 from layerfold.protocol.operator import HolderHealth, VersionSummary
 
@@ -19,17 +22,31 @@ _NAMED_SHARE = 0.02
 _OLD_ROUND_S = 5 * 86_400
 
 
-async def survey(holders: Holders, view: View, date_s: float) -> tuple[list[HolderHealth], list[str]]:
-    """Each seat as this aggregator finds it now, and the warnings."""
+class Heard(NamedTuple):
+    """What the holders have just said. It serves every model."""
+
+    greetings: Mapping[str, Greeting]
+    troubles: Mapping[str, str]
+
+
+async def ask(holders: Holders, view: View) -> Heard:
+    holders.seat(view.config.holders)
+    return Heard(await holders.greetings(drawing.cluster_of(view)), holders.troubles)
+
+
+def _health(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -> HolderHealth:
+    if not (greeting := heard.greetings.get(name)):
+        return HolderHealth(name, seat.url, seat.keys, heard.troubles.get(name, "no answer"))
+    is_stricter = masks and greeting.least_phones > masks.least_phones
+    trouble = f"it needs masks.least_phones to be {greeting.least_phones} at least" if is_stricter else ""
+    return HolderHealth(name, seat.url, seat.keys, trouble, greeting.certificate_expires_at)
+
+
+def survey(heard: Heard, view: View, date_s: float) -> tuple[list[HolderHealth], list[str]]:
+    """Each seat as it stands for this model, and the warnings."""
     config, masks = view.config, view.config.settings.masking or view.round.settings.masking
-    holders.seat(config.holders)
-    greetings = await holders.greetings(drawing.cluster_of(view), masks.least_phones if masks else None)
-    health = [
-        HolderHealth(
-            name, seat.url, seat.keys, "" if name in greetings else holders.troubles.get(name, "no answer")
-        )
-        for name, seat in sorted(config.holders.items())
-    ]
+    health = [_health(name, seat, heard, masks) for name, seat in sorted(config.holders.items())]
+    greetings = {one.name: heard.greetings[one.name] for one in health if not one.trouble}
     if not masks:
         return health, []
     needed, warnings = Thresholds.of(len(health)).votes, []

@@ -11,7 +11,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.reports import diagnosis
-from layerfold.aggregator.reports.status import Reporter
+from layerfold.aggregator.reports.status import Reporter, Servers
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.privacy import accounting, across_models
 from layerfold.protocol import model_ids, names, records
@@ -136,7 +136,7 @@ class OtherStatuses:
         self._last: dict[Aggregator, tuple[object, Status]] = {}
 
     async def of(
-        self, models: Sequence[Aggregator], beside: Status, history: int, until_s: float
+        self, models: Sequence[Aggregator], beside: Servers | None, history: int, until_s: float
     ) -> list[Status]:
         """One that cannot be read by `until_s` is left out."""
         self._reporters = reporters = {one: self._reporters.get(one) or Reporter(one) for one in models}

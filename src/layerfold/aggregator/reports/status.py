@@ -56,6 +56,11 @@ _NOTES = absences.KEYS, under(records.STARTS), records.BACKUP, records.WATCH, un
 _INCOMPLETE = "Storage has not given every recent version's record, so the history is incomplete."
 
 
+class Servers(NamedTuple):
+    nodes: list[NodeHealth]
+    holders: mask_reports.Heard
+
+
 class _Origin(NamedTuple):
     round: RoundRecord | None
     reverted_to: int | None
@@ -104,25 +109,25 @@ class Reporter:
         self._scores = ScoreReports(self._tracker)
         self._kept = Memo(self._count_kept, 1)
         self._turns = asyncio.Semaphore(_READS_AT_ONCE)
+        self.servers: Servers | None = None
+        """As the last status found them."""
 
     async def status(
-        self, state: State, history_length: int, until_s: float = math.inf, beside: Status | None = None
+        self, state: State, history_length: int, until_s: float = math.inf, beside: Servers | None = None
     ) -> Status:
         """It does without the files that storage has not given by `until_s`.
 
-        `beside` is another model's status, which saves asking the nodes and the key holders again.
+        `beside` is from another model's status, and saves asking the nodes and the key holders again.
         """
         invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
-        if beside:
-            nodes, holders, of_holders = beside.storage, beside.holders, list[str]()
-        else:
-            nodes, (holders, of_holders) = await asyncio.gather(
-                self._tracker.blobs.health(), mask_reports.survey(self._tracker.holders, view, date_s)
-            )
+        nodes, heard = self.servers = beside or Servers(
+            *await asyncio.gather(self._tracker.blobs.health(), mask_reports.ask(self._tracker.holders, view))
+        )
+        holders, of_holders = mask_reports.survey(heard, view, date_s)
         storage = [_with_starts(node, notes, date_s) for node in nodes]
         until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
         history, is_whole = await self._history(book.number, max(history_length, _WARNING_HISTORY), until_s)
@@ -138,7 +143,7 @@ class Reporter:
         full_in_s = forecast.full_in_s(
             history, storage, rule, *await self._kept((rule, book.number)), working_bytes
         )
-        certificates = trust_warnings.certificates(self._aggregator.settings, storage)
+        certificates = trust_warnings.certificates(self._aggregator.settings, storage, holders)
         distrust = trust_warnings.warnings(view, self._aggregator.settings, certificates, date_s)
         scores = self._scores.until(until_s)
         alerts, comparison, (curves, baseline) = await asyncio.gather(

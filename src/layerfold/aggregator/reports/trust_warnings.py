@@ -1,19 +1,24 @@
 """What an operator should know about keys and certificates before it locks anyone out."""
 
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import keyring, tokens
-from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.operator import HolderHealth, NodeHealth
 from layerfold.storage import outage
 from layerfold.support import tls
+from layerfold.trust.authority import is_public
 
 
-def certificates(settings: AggregatorSettings, storage: Sequence[NodeHealth]) -> dict[str, float]:
+def certificates(
+    settings: AggregatorSettings, storage: Sequence[NodeHealth], holders: Sequence[HolderHealth]
+) -> dict[str, float]:
     ends_at = {f"aggregator {settings.name}": tls.expires_at(settings.tls, settings.cluster_tls)}
     ends_at |= {f"{outage.kind_of(node)} {node.name}": node.certificate_expires_at for node in storage}
+    ends_at |= {f"key holder {one.name}": one.certificate_expires_at for one in holders}
     return {holder: end for holder, end in ends_at.items() if end is not None}
 
 
@@ -37,7 +42,8 @@ def warnings(
     except LayerfoldError as error:
         return [*found, f"Apps refuse the stored keyring ({error}): run `layerfold keys replace`."]
     mend = "replace" if view.secrets.may_be_replaced else "endorse"
-    if authorities and settings.tls and tls.is_from_others(settings.tls, authorities):
+    own = settings.tls
+    if authorities and own and tls.is_from_others(own, authorities) and not is_public(Path(own.cert)):
         found.append(
             f"The keyring does not name the authority of {settings.name}'s certificate, so apps that pin the "
             f"root key cannot connect: run `layerfold keys {mend}`."
