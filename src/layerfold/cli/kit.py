@@ -90,12 +90,8 @@ def kit(
 
 def _store(source: Path, model: OneModel, config: Path | None, name: str | None, as_json: bool) -> None:
     from layerfold.operator import kits
-    from layerfold.protocol import model_ids, names
-    from layerfold.protocol.weights import decode_manifest
 
-    latest = model.ask(lambda client: client.version())
-    file = names.scoped(latest.manifest, model_ids.scope_of(latest.model))
-    data, window = kits.read(source, decode_manifest(model.ask(lambda client: client.file(file))))
+    data, window = kits.read(source, model.ask(lambda client: client.manifest()))
     stored = with_storage(load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window), name)
     show(as_json, stored, f"Invitations now name {stored.name}.")
 
