@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import sqlite3
@@ -102,6 +103,9 @@ async def test_it_adds_only_the_phones_of_keys_that_it_pins(one):
         lax = Operator(one.parties, Round.of(replace(operator.round.terms, least_phones=3)))
         lax.play("acme", 9).play("bolt", 10)
         votes = await holders.certify(lax.round, lax.plan().digest, 60)
+        with pytest.raises(Unavailable, match="h0 raised `least_phones`"):
+            await open_layer(holders, lax, 0, votes)
+        holders.shares = functools.partial(holders.shares, is_ended=True)
         opened = (await open_layer(holders, lax, 0, votes))[1]
         assert (opened["acme"].buckets[0].fate, opened["bolt"].buckets[0].fate) == ("no_key", "opened")
 

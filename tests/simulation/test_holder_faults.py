@@ -95,11 +95,30 @@ async def test_a_revoked_keys_voucher_is_refused_but_its_earlier_receipt_stands(
     world.configure(makers=only_the_new_key(world))
     await asyncio.sleep(3)
     assert await second.upload(late) == "key_revoked" and isinstance(await second.upload(early), Receipt)
-    answered, world.history.answered = world.history.answered, lambda *_: None
-    assert await second.deliver(late) == "bad_token" and isinstance(await second.upload(early), Receipt)
-    world.history.answered = answered
     await fill(world)
     assert fates(await world.published(1)) == (True, 5, [])
+
+
+@simulated
+async def test_a_voucher_gets_no_final_refusal_while_its_key_could_come_back(world):
+    [server] = await world.start(servers=1)
+    update, every = world.update("late", (0, 1)), world.config.makers
+    world.configure(makers=only_the_new_key(world))
+    await asyncio.sleep(60)
+    assert await server.upload(update) == "key_revoked"
+    world.configure(makers=every)
+    await counted(server, update)
+
+
+@simulated
+async def test_a_holder_with_an_empty_disk_is_no_reason_to_mix_in_a_key_that_others_dropped(world):
+    await world.start()
+    world.may_drop.add("no_key")
+    await fill(world, 1, "old")
+    pin(world, only_the_new_key(world), "h0", "h1")
+    world.holders["h2"].start(is_wiped=True)
+    await fill(world, 3)
+    assert fates(await world.published(1)) == (True, 3, [("acme", "no_key", 1)])
 
 
 @pytest.mark.parametrize("old_phones", [1, 3])
@@ -227,20 +246,48 @@ async def test_two_holders_that_stop_listing_a_key_in_use_do_not_stop_its_phones
 
 
 @simulated
-async def test_a_round_with_receipts_waits_while_holders_need_larger_buckets_than_its_terms(world):
+async def test_a_key_that_sat_out_one_round_is_still_in_use(world):
+    [server] = await world.start(servers=1, holders=9, makers=("acme", "bolt"))
+    pin(world, {"acme": world.config.makers["acme"]}, "h0")
+    stop(world, "h1", "h2")
+    for number in 1, 2:
+        world.configure(ended_round=number)
+        await world.published(number)
+        await world.terms()
+        assert isinstance(await check_in(server, "b", "bolt"), ComeBack) == (number == 1)
+        world.holders["h1"].is_up = world.holders["h2"].is_up = True
+
+
+@pytest.mark.parametrize("beside", ["nothing", "a restart", "an empty disk", "the close", "end-round"])
+@simulated
+async def test_a_round_with_receipts_waits_while_holders_need_larger_buckets_than_its_terms(world, beside):
     [server] = await world.start(servers=1, goal=5, deadline_s=30)
 
     def need(phones):
-        for holder in world.holders.values():
+        for holder in list(world.holders.values())[: 2 if beside == "an empty disk" else 5]:
             settings = replace(holder.trust.settings, least_phones=phones)
             holder.trust = holder.core.trust = holder.trust._replace(settings=settings)
 
     await fill(world)
-    need(5)
+    if beside == "an empty disk":
+        world.holders["h4"].start(is_wiped=True)
+    if beside == "the close":
+        world.ledger.watchers.append(lambda transaction: transaction.label == "seal" and need(5))
+    else:
+        need(5)
     await asyncio.sleep(60)
+    if beside == "a restart":
+        server.crash()
+        server = world.new_server(1)
+        await asyncio.sleep(60)
     assert 1 not in world.history.manifests and "`least_phones`" in await why_late(server)
-    need(3)
-    assert fates(await world.published(1)) == (True, 4, [])
+    if beside == "end-round":
+        world.may_drop.add("no_key")
+        world.configure(ended_round=1)
+        assert fates(await world.published(1)) == (False, 0, [("acme", "no_key", 4)])
+    else:
+        need(3)
+        assert fates(await world.published(1)) == (True, 4, [])
 
 
 @simulated

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
-from layerfold.holder.link import Answer, Fetch, Link, Order, Transport, require_safe
+from layerfold.holder.link import Fetch, Link, Order, Transport, require_safe
 from layerfold.holder.noise import NOTHING, pieces
 from layerfold.masks import committee, sharing, witnesses
 from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
@@ -272,7 +272,7 @@ class Holders:
         shut: Shut | None = None,
         within_s: float = 30.0,
         order: Order = bytes,
-        gives_up_unseated: bool = False,
+        is_ended: bool = False,
     ) -> Shares:
         """From as few holders as will do. Given what opening then raised, from all, for those buckets.
 
@@ -299,7 +299,7 @@ class Holders:
             voters = first & {vote.holder for vote in votes}
             return len(voters - keyless - self.troubles.keys()) < needed.shares
 
-        async def ask(name: str) -> Answer:
+        async def ask(name: str) -> messages.Released:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_SPARES_AFTER_S):
                     while name not in first and not are_spares_needed():
@@ -308,7 +308,7 @@ class Holders:
             keyless.update([] if answer.has_key else [name])
             return answer
 
-        def more_s(answers: Mapping[str, Answer]) -> float:
+        def more_s(answers: Mapping[str, messages.Released]) -> float:
             if len(answers.keys() - keyless) < needed.shares:
                 return within_s
             return 0 if first <= answers.keys() else _PATIENCE_S if shut else _GRACE_S
@@ -316,16 +316,24 @@ class Holders:
         answers, _ = await _gather({name: ask(name) for name in links}, within_s, more_s)
         keyed = len(answers.keys() - keyless)
         is_final = len(answers) == needed.holders
-        is_final |= gives_up_unseated and links.keys() - self._removed <= answers.keys()
+        is_final |= is_ended and links.keys() - self._removed <= answers.keys()
         if not is_final and keyed < needed.shares:
             missing = self._waiting_for(round.positions.keys() - answers)
             raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
         rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
+        silent = needed.holders - len(answers)
+        for at, own in enumerate(rows.values()) if (shut or is_final) and not is_ended else ():
+            strict = sorted(name for name, answer in answers.items() if at in answer.too_small)
+            if strict and len(own) < needed.shares <= len(own) + len(strict) + silent:
+                raise Unavailable(
+                    f"{', '.join(strict)} raised `least_phones` above a bucket of this round. Have them put "
+                    "that back, or give up the smaller buckets with `layerfold end-round`"
+                )
 
         def is_settled(given: int) -> bool:
             """Not while the silent holders could bring a bucket up to enough shares."""
-            may_yet_open = given < needed.shares <= given + needed.holders - len(answers)
+            may_yet_open = given < needed.shares <= given + silent
             return is_final or (shut is not None and keyed >= needed.votes and not may_yet_open)
 
         settled = (mark for mark, own in rows.items() if is_settled(len(own)))
@@ -374,7 +382,7 @@ def first_asked(round: Round) -> set[str]:
 
 
 def _by_bucket(
-    round: Round, slot: int, rolls: Sequence[Roll], answers: Mapping[str, Answer]
+    round: Round, slot: int, rolls: Sequence[Roll], answers: Mapping[str, messages.Released]
 ) -> dict[bytes, dict[int, bytes]]:
     rows: dict[bytes, dict[int, bytes]] = {roll.marks[:MARK_BYTES]: {} for roll in rolls}
     for name, answer in answers.items():

@@ -9,7 +9,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -45,11 +45,6 @@ _BATCH_S = 25.0
 _REASONS = {reason.value: reason for reason in Reason}
 _context_of = functools.cache(tls.client_context)
 """From the process's start, so that a model which begins in a failed renewal has the last sound pair."""
-
-
-class Answer(NamedTuple):
-    has_key: bool
-    shares: Sequence[bytes | None]
 
 
 def require_safe(name: str, url: str, identity: tls.Identity | None) -> None:
@@ -231,7 +226,9 @@ class Link:
         self._refused.difference_update(batch)
         self._refused.update(mark for place, mark in enumerate(batch) if place in refused)
 
-    async def shares(self, round: Round, request: messages.Release, fetch: Fetch, order: Order) -> Answer:
+    async def shares(
+        self, round: Round, request: messages.Release, fetch: Fetch, order: Order
+    ) -> messages.Released:
         """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
         position, hopeless = round.positions[self.name], set[bytes]()
         for attempt in range(_MOST_ATTEMPTS):
@@ -243,7 +240,7 @@ class Link:
                 else []
             )
             if not lacking:
-                return Answer(answer.has_key, answer.shares)
+                return answer
             if not attempt:  # Other aggregators' last batches may be on their way.
                 await asyncio.sleep(_RETRY_S)
                 continue

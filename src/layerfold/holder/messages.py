@@ -86,3 +86,5 @@ class Released(Struct, frozen=True):
     """For each wanted roll: its share of the sum of the rows, if it gives one."""
     unheard: bytes = b""
     """The marks of the envelopes that it lacks, joined."""
+    too_small: list[int] = []
+    """The places among `shares` that it withheld by its own `least_phones`, which its maker can lower."""

@@ -68,18 +68,19 @@ class Shelf:
         """Only for the rolls of a certified plan. One that breaks a rule costs the others nothing."""
         if self._key is None:
             return Released(has_key=False)
-        shares, unheard = list[bytes | None](), list[bytes]()
+        shares, unheard, too_small = list[bytes | None](), list[bytes](), list[int]()
         for roll in rolls:
             marks = split_marks(roll.marks)
             entries = list(filter(None, map(self._slots[slot].get, marks)))
             if 0 < len(set(roll.phones) - {NOISE}) < least_phones:  # Its own rule, whatever the terms say.
+                too_small.append(len(shares))
                 shares.append(None)
             elif entries and len(entries) == len(marks):
                 shares.append(self._share(slot, roll, entries, makers))
             else:
                 shares.append(None)
                 unheard += (mark for mark in marks if mark not in self._heard)
-        return Released(True, shares, b"".join(unheard))
+        return Released(True, shares, b"".join(unheard), too_small)
 
     def _share(
         self, slot: int, roll: plan.Roll, entries: list[_Entry], makers: vouchers.MakerKeys

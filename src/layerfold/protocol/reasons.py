@@ -63,8 +63,8 @@ class Reason(Enum):
     """The key that signed the phone's token was revoked, or the ticket key was replaced. Check in again at
     once, at the same server. If the new invitation has the same base, `private_layers` and `terms`, send the
     same bytes under its ticket. Otherwise go on asking with the old one, since an earlier attempt may have
-    been counted. This becomes `stale` when the round is sealed. A voucher gets it for 30 s after its key was
-    revoked, and `bad_token` from then on."""
+    been counted. This becomes `stale` when the round is sealed. A voucher gets it in the round in which its
+    key was revoked, and `bad_token` in later ones."""
     NOT_RECEIVED = "not_received", 404, False
     """The round is open and does not have this update. Send it at once. With the header
     `Layerfold-Server-Lost`, the cluster has just lost a server, so do not wait for one that fell silent."""

@@ -6,7 +6,7 @@ from typing import Literal
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 
-Hold = Literal["paused", "spent", "barred", "phones", "thin", "any_quorum", "quorum", "reopened"]
+Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
@@ -29,8 +29,6 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "spent" if view.config.settings.privacy == book.settings.privacy else None
     if (book.scheme.is_outdated or book.scheme.is_void) and view.is_booked and not book.counted:
         return None
-    if book.scheme.is_barred:
-        return "barred"
     if due_for_s is None:
         return "phones"
     if book.lacking:

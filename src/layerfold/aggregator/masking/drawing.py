@@ -2,7 +2,7 @@
 
 import os
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -25,6 +25,8 @@ from layerfold.protocol.settings import check_maskable
 _MOST_BYTES = 1_400_000
 """One transaction's."""
 _SPARE_S = 12 * 3600
+Key = tuple[str, str]
+"""A maker, and the id of one of its keys."""
 
 
 class Drawn(Struct, frozen=True):
@@ -37,6 +39,8 @@ class Drawn(Struct, frozen=True):
     """The one that the terms name. A later one waits for the next round."""
     seats: dict[str, Seat] = {}
     """Its holders are asked there, even once they are removed."""
+    used_keys: list[Key] = []
+    """Those of earlier terms that are still in use."""
 
 
 def cluster_of(view: View) -> str:
@@ -56,18 +60,29 @@ def out_of_date(offers: Sequence[Offer], greetings: Mapping[str, Greeting], date
     return off if len(off) > len(offers) - Thresholds.of(len(offers)).votes else []
 
 
+def still_used(config: Config, greetings: Mapping[str, Greeting], used: Collection[Key]) -> list[Key]:
+    """A key is new again once too many holders have dropped it, and not because some were silent."""
+    spare = len(config.holders) - Thresholds.of(len(config.holders)).votes
+    return [
+        (maker, key_id)
+        for maker, keys in config.makers.items()
+        for key_id in keys
+        if (maker, key_id) in used and len(lacking(config, greetings, maker, key_id)) <= spare
+    ]
+
+
 def usable_keys(
-    config: Config, greetings: Mapping[str, Greeting], in_use: Mapping[str, Mapping[str, str]] = {}
+    config: Config, greetings: Mapping[str, Greeting], in_use: Collection[Key] = ()
 ) -> dict[str, dict[str, str]]:
     """A holder that does not list a key is as good as lost. So a new key needs all that answer.
 
-    For one of the last terms, it counts as a holder that is down. It could otherwise stop all rounds.
+    For one of earlier terms, it counts as a holder that is down. It could otherwise stop all rounds.
     """
     heard, needed = len(greetings.keys() & config.holders.keys()), Thresholds.of(len(config.holders)).votes
 
     def is_usable(maker: str, key_id: str) -> bool:
         without = len(lacking(config, greetings, maker, key_id))
-        return heard - without >= needed and (not without or key_id in in_use.get(maker, ()))
+        return heard - without >= needed and (not without or (maker, key_id) in in_use)
 
     found = {
         maker: {key_id: key for key_id, key in keys.items() if is_usable(maker, key_id)}

@@ -65,9 +65,10 @@ class Keys:
         seen, round = await self._read(view, records.DROPPED_KEYS), self._round
         if records.DROPPED_KEYS not in seen.entries:
             greetings = await self._holders.greetings(round.terms.cluster)
-            greetings = {name: one for name, one in greetings.items() if name in round.positions}
-            dropped, is_in_doubt = signers.judge(self._roster.mixed, greetings, round.thresholds)
+            heard = [(offer, one) for offer in round.terms.holders if (one := greetings.get(offer.holder))]
+            able = [one for offer, one in heard if offer.box_key in one.box_keys]
             silent = round.positions.keys() - greetings.keys()
+            dropped, is_in_doubt = signers.judge(self._roster.mixed, able, len(silent), round.thresholds)
             if is_in_doubt and not (view.is_ended and silent.isdisjoint(view.config.holders)):
                 awaited = listed(silent, self._holders.troubles)
                 raise Awaiting(f"too few key holders have said that they list the makers' keys. {awaited}")

@@ -32,8 +32,6 @@ class Finding(NamedTuple):
     """Every update would be dropped, or apps refuse the terms. An empty round ends at once."""
     is_behind: bool = False
     """New terms would take another key. An empty round ends when no phone can be at work for it."""
-    is_barred: bool = False
-    """Too many holders now need larger buckets than the terms do."""
 
 
 def judge(
@@ -61,10 +59,7 @@ def judge(
         if maker in config.holders or not round.terms.budget
     )
     is_refused = bool(drawing.out_of_date(offers, greetings, date_s)) and len(heard) >= needed.votes
-    is_barred = (
-        len(offers) - sum(one.least_phones > round.terms.least_phones for _, one in heard) < needed.shares
-    )
-    return Finding(shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key, is_barred)
+    return Finding(shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key)
 
 
 class Watch:

@@ -109,11 +109,6 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 "The privacy budget is spent, so no phone is invited. To spend more, raise it with "
                 "`layerfold settings --set privacy.epsilon=N`."
             )
-        case "barred":
-            return (
-                "Key holders have raised `least_phones` above this round's, so it stays open. Have them put "
-                "that back, or give up its smaller buckets with `layerfold end-round`."
-            )
         case "phones" | "thin" | "any_quorum" if not view.config.makers:
             return "No maker has a key, so no phone can check in. Admit one with `layerfold makers add`."
         case "phones" if book.is_idle:

@@ -42,7 +42,6 @@ from layerfold.protocol.tokens import Caller
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support.clock import now_s
 from layerfold.support.tasks import each
 
 
@@ -53,6 +52,9 @@ class _Terms:
         self.round, self.maker_keys, self.kit = terms.Round(drawn.terms), drawn.maker_keys, drawn.kit
         self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
         self.dealer, self.signers = Dealer(self.round.terms), Signers(drawn.maker_keys)
+        self.used_keys = drawn.used_keys + [
+            (maker, key) for maker, own in self.maker_keys.items() for key in own
+        ]
         self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
 
 
@@ -106,8 +108,9 @@ class MaskedScheme(Scheme[CellTotals]):
             key=lambda one: one.date_s,
         )
         offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles, time.time())
-        keys = drawing.usable_keys(view.config, greetings, last.maker_keys if last else {})
-        drawn = replace(await self._draw_up(view, offers, keys), seats=view.config.holders)
+        used = drawing.still_used(view.config, greetings, last.used_keys if last else ())
+        keys = drawing.usable_keys(view.config, greetings, used)
+        drawn = replace(await self._draw_up(view, offers, keys), seats=view.config.holders, used_keys=used)
         await self._services.ledger.write(
             transactions.terms(view, _Terms(drawn).name, msgspec.msgpack.encode(drawn))
         )
@@ -140,7 +143,7 @@ class MaskedScheme(Scheme[CellTotals]):
         if (beat := view.beats.get(view.leader or "")) and beat.round == self.number:
             self.shut_keys = beat.shut_keys
         if self._drawn:
-            self._drawn.signers.follow(view.config.makers, now_s())
+            self._drawn.signers.trusted = view.config.makers
         if (drawn := self._drawn) and self._judged != (now := (drawn, view.revision_of(records.CONFIG))):
             self._judged = now
             self.is_outdated = drawing.is_outdated(drawn.round.terms, drawn.maker_keys, view.config)
@@ -151,7 +154,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._drawn.watch.look(view, self._services.holders, has_counted=bool(view.sequences))
         if found := self._drawn.watch.finding:
             is_idle = view.config.paused or view.round_age_s >= self.settings.deadline_s
-            self.found_shut, self.is_barred = found.shut, found.is_barred
+            self.found_shut = found.shut
             self.is_void = found.is_void or (found.is_behind and (is_idle or self.is_void))
 
     def warnings(self) -> list[str]:

@@ -141,8 +141,6 @@ class Scheme(ABC, Generic[TotalT]):
         self.shut_keys: tuple[str, ...] = ()
         """The ids of the makers' keys whose phones it cannot take now, by the leader's beat."""
         self.found_shut: tuple[str, ...] | None = None
-        self.is_barred = False
-        """A close now could drop buckets, for a reason that key holders can undo."""
         self.is_void = False
         """Only the leader finds these two. It closes a void round if that is empty."""
         self.least_phones = 0

@@ -31,7 +31,7 @@ RECEIPT_WAIT_S = 30.0
 _ANSWER_EARLY_S = 0.5
 """Before a phone's patience ends, since its body may have waited to be heard."""
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
-_WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING, Reason.KEY_REVOKED, Reason.BAD_TOKEN)
+_WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING, Reason.KEY_REVOKED)
 """Seats, the body's reader and its voucher give these, and know nothing of the phone's other attempts."""
 _SETBACKS = (Reason.UNAVAILABLE, Reason.BEHIND, Reason.DRAINING, Reason.IN_PROGRESS, Reason.RATE_LIMITED)
 """An upload that is told one of these unread keeps its place in a close. `overloaded` gives it none."""
