@@ -12,6 +12,7 @@ import aiohttp
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from playwright.async_api import expect
 from safetensors.numpy import save_file
 
 from layerfold.client import Client
@@ -25,7 +26,9 @@ from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
 from layerfold.trust.authority import Authority
 from tests.aggregator.phones import until
+from tests.kit import browser
 
+page = browser.page
 NGINX = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
 pytestmark = pytest.mark.skipif(not NGINX, reason="nginx is not installed")
 BALANCER = Path(__file__).parents[2] / "deploy/nginx-balancer.conf"
@@ -79,6 +82,20 @@ async def invited(cluster, port, ca, name):
         layout = (await client.download(invitation)).manifest.layout
         deltas = {n: np.random.default_rng(n).normal(size=VALUES).astype("f4") for n in range(2)}
         yield client, invitation, encode_update(layout, deltas, 1)
+
+
+async def test_the_web_page_works_over_tls_and_behind_the_balancer_with_a_server_dead(
+    cluster, tmp_path, page
+):
+    """Chromium takes an authority only from its user's own store, so it checks no certificate here."""
+    session = await page.context.new_cdp_session(page)
+    await session.send("Security.setIgnoreCertificateErrors", {"ignore": True})
+    async with balancing(cluster, tmp_path) as (port, _):
+        for url in cluster.urls[0], f"https://127.0.0.1:{port}":
+            await page.goto(f"{url}/#token={tokens.sign(cluster.operator_key, 'viewer')}")
+            await expect(page.locator("#round-number")).to_have_text("Round 1", timeout=60_000)
+        await cluster.aggregators[0].kill()
+        await expect(page.locator("#nodes .pill.bad")).to_have_text("gone", timeout=60_000)
 
 
 async def test_a_large_upload_that_is_cut_resumes_where_it_began(cluster, tmp_path):

@@ -3,7 +3,7 @@
 import pytest
 
 from layerfold.aggregator.reports import diagnosis
-from layerfold.protocol.operator import VersionSummary
+from layerfold.protocol.operator import DroppedLayer, VersionSummary
 from tests.simulation.world import counted, simulated, why_late
 
 
@@ -59,3 +59,13 @@ def summary(by_layer=(5, 5), **more):
 def test_warnings_about_learning(history, expected):
     found = diagnosis.warnings(["bottom", "top"], history)
     assert [expected in warning for warning in found] == [True] if expected else not found
+
+
+def test_a_layer_whose_buckets_are_dropped_is_not_called_starved():
+    usual = {"published_at": 0, "close_s": 0, "phones": 20, "quorum": 10, "evaluation": None}
+    dropped = [DroppedLayer(0, "acme", "too_long", 20)]
+    history = [VersionSummary(version=n, by_layer=[0, 0], dropped_layers=dropped, **usual) for n in range(3)]
+    assert diagnosis.warnings(["a", "b"], history) == [
+        "Starved, below quorum for 3 rounds running: b.",
+        "Held still by dropped buckets, below quorum for 3 rounds running: a.",
+    ]

@@ -2,12 +2,16 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator import absences
+from layerfold.aggregator.reports.status import Reporter
 from layerfold.operator.rekey import with_new_keys
 from layerfold.protocol import records, tickets
 from layerfold.protocol.reasons import Refusal
+from layerfold.storage.interfaces import Entry, Snapshot
 from tests.kit import senders
 from tests.simulation.world import World, counted, simulated
 
@@ -172,3 +176,19 @@ async def test_a_model_is_ready_though_the_first_loses_touch_in_a_doze(world, at
     first.link.refuses = lambda call: True
     await world.until(lambda: first.core.why_unready, 12)
     await world.until(lambda: not second.core.why_unready, 0.5)
+
+
+@simulated
+async def test_an_idle_models_status_misses_an_aggregator_as_soon_as_the_first_does(world):
+    _, dead, server = await dozing_beside_the_first(world)
+    dead.crash()
+    name, tracker = dead.core.settings.name, server.core.tracker
+
+    async def missing(revision):
+        entry = Entry(msgspec.json.encode(absences.of(name, "it fell silent")), revision)
+        missed = Snapshot(revision, {records.ABSENT + name: entry})
+        status = await Reporter(server.core).status(tracker.state, 0, missed=missed)
+        return [one.name for one in status.absent], len(status.aggregators)
+
+    assert await missing(1) == ([], 2)
+    assert await missing(10**9) == ([name], 1)

@@ -6,9 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import shipping_report
 from layerfold.operator.backup import Backup
-from layerfold.protocol import records
+from layerfold.protocol import records, shipping_report
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.shipping import EVERYONE, Shipping

@@ -132,6 +132,7 @@ async def test_charts_survive_a_restore_and_a_huge_loss_and_old_scores_say_so(st
         status["next_settings"]["privacy"] = {"epsilon": 8, "delta": 1e-7, "rounds": 9}
         trial = {"target": {"version": 3}, "audience": {"share": 0.1}}
         status["shipping"] |= {"number": 1, "trial": trial}
+        status["on_trial"] = [3]
         await route.fulfill(json=status)
 
     await page.route("**/v1/admin/status*", with_a_past)
@@ -269,6 +270,11 @@ async def test_the_pages_advice_to_revert_ends_with_the_revert(start_cluster, ti
         await play(cluster, acme=loss)
     await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
     await expect(page.locator("#warnings")).to_contain_text("layerfold revert 0")
+    await page.goto(
+        f"{cluster.urls[0]}/#token={tokens.sign(cluster.maker_keys['acme'], 'maker', maker='acme')}"
+    )
+    await expect(page.locator("#own-warnings")).to_contain_text("from 4.000 at version 0")
+    await page.goto(f"{cluster.urls[0]}/#token={cluster.operator_token}")
     await cluster.operator.revert(0)
     await expect(page.locator("#round-number")).to_have_text("Round 6")
     assert "revert" not in await page.locator("#warnings").inner_text()
@@ -371,5 +377,5 @@ async def test_the_page_offers_the_models_that_the_token_allows(
     await cluster.operator_of("fr").release(0)
     token = tokens.sign(cluster.maker_keys["maker-0"], "maker", maker="maker-0", models=["fr"])
     await page.goto(f"{cluster.urls[0]}/#token={token}")
-    await expect(page.locator("#own-shipped")).to_contain_text("Phones use version 0.")
+    await expect(page.locator("#own-shipped")).to_contain_text("Release 1 is version 0.")
     await expect(page.locator("#models b")).to_have_text(["fr"])

@@ -129,8 +129,7 @@ def restore(
 
 
 def _came_back(index: "Index", settings: "RoundSettings", makers: dict[str, dict[str, str]]) -> list[str]:
-    from layerfold.operator import shipping_report
-    from layerfold.protocol import tokens, weights
+    from layerfold.protocol import shipping_report, tokens, weights
 
     config = index.config
     lines = [
@@ -152,7 +151,7 @@ def _came_back(index: "Index", settings: "RoundSettings", makers: dict[str, dict
 
 
 def _shipped(heading: str, index: "Index") -> list[str]:
-    from layerfold.operator import shipping_report
+    from layerfold.protocol import shipping_report
 
     lines = shipping_report.lines(index.release) if index.release else ["Nothing."]
     lines += shipping_report.held_lines(

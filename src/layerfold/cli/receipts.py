@@ -142,7 +142,7 @@ def channel(
     as_json: JsonOption = False,
 ) -> None:
     """Show or set what one maker's phones use. This needs that maker's private key."""
-    from layerfold.operator import shipping_report
+    from layerfold.protocol import shipping_report
     from layerfold.protocol.channels import Order
 
     if (fraction_of(share) < 1 or precision or version is not None) and action != "approve":
@@ -154,14 +154,10 @@ def channel(
             asyncio.run(require_one_model(client))
         order = Order(action, found.shipping.number, version, fraction_of(share), precision)
         found = asyncio.run(client.change_channel(order))
-    offered = "nothing" if found.offered is None else f"version {found.offered}"
     show(
         as_json,
         found,
-        f"{maker} holds its own channel, until `channel follow`. The operator offers {offered}."
-        if found.is_held
-        else f"{maker} follows the operator.",
-        *shipping_report.lines(found.shipping, maker),
+        *shipping_report.channel_lines(found, maker),
         *([] if action else shipping_report.history_lines(found.shipping)),
     )
 
@@ -176,7 +172,7 @@ def figures(
     as_json: JsonOption = False,
 ) -> None:
     """Show one maker's own phones and scores in the last ten rounds. This needs that maker's private key."""
-    from layerfold.operator import score_report
+    from layerfold.operator import report, score_report
     from layerfold.operator.tables import table
 
     found = asyncio.run(_client(maker, key, server, ca, config, name).maker_figures())
@@ -186,15 +182,19 @@ def figures(
             "-" if past.phones is None else past.phones,
             f"{past.score.loss:.4f}" if past.score else "-",
             *(score_report.cells(past.on_phones) if past.on_phones else ["-"] * len(score_report.COLUMNS)),
+            past.event,
         ]
         for past in found.history
     ]
     show(
         as_json,
         found,
+        f"Model {found.model}",
         f"Round {found.round} has counted {found.counted:,} phones of {maker}. Keys: {' '.join(found.keys)}",
-        *table(["Version", "Phones", "Central loss", *score_report.COLUMNS], rows),
-        *([score_report.rise_line(found.rise)] if found.rise else []),
+        *table(["Version", "Phones", "Central loss", *score_report.COLUMNS, ""], rows),
+        *found.warnings.values(),
+        *found.dropped_lines,
+        *report.turn_lines({maker: found.last_turns}),
         *(score_report.comparison_lines(found.comparison, maker) if found.comparison else []),
     )
 

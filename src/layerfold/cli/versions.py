@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
-from layerfold.cli._operator import OneModel, confirm, say, show
+from layerfold.cli._operator import OneModel, confirm, show
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.recipe import ReleasePrecision
@@ -51,13 +51,14 @@ def _confirm_shipping(
 
 
 def _show_shipping(model: OneModel, as_json: bool, shipping: "Shipping", with_history: bool = False) -> None:
-    from layerfold.operator import shipping_report
+    from layerfold.protocol import shipping_report
 
-    show(as_json, shipping, *shipping_report.lines(shipping))
+    lines = [*shipping_report.lines(shipping), "That leaves out any maker that holds its own channel."]
     if not as_json:
         with contextlib.suppress(Unavailable):  # The change has been made.
-            say(shipping_report.held_lines(model.ask(lambda client: client.status(0)).held))
-        say(shipping_report.history_lines(shipping) if with_history else [])
+            status = model.ask(lambda client: client.status(0))
+            lines = shipping_report.every_channel(shipping, status.held, status.makers)
+    show(as_json, shipping, *lines, *(shipping_report.history_lines(shipping) if with_history else []))
 
 
 def release(
@@ -242,7 +243,7 @@ def retention(
     It spares pinned versions, and those that `release` lists or `rollback` can return to, in any channel.
     Only the two newest versions keep the optimiser's state.
     """
-    from layerfold.operator import shipping_report
+    from layerfold.protocol import shipping_report
     from layerfold.protocol.settings import Retention
     from layerfold.support.config import convert
 

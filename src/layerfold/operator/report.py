@@ -2,26 +2,26 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import asdict
 from rich.filesize import decimal
 
-from layerfold.operator import score_report, shipping_report
+from layerfold.operator import score_report
 from layerfold.operator.survey import Outage
 from layerfold.operator.tables import table
+from layerfold.protocol import shipping_report, wording
 from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.protocol.operator import (
     AggregatorHealth,
     HolderHealth,
-    ModelRow,
     NodeHealth,
-    OverallPrivacy,
     Overview,
     Status,
     VersionSummary,
 )
 from layerfold.protocol.privacy import shown
+from layerfold.protocol.turn_reports import Turns
 
 _BAR_CELLS = 30
 _FAILURES_SHOWN = 12
@@ -53,35 +53,18 @@ def overview_lines(overview: Overview) -> list[str]:
             one.state,
             *("" if number is None else str(number) for number in (one.version, one.released)),
             shipping_report.utc(one.published_at) if one.published_at else "",
-            _epsilon(one),
+            one.spending,
             "on" * one.has_masks,
         ]
         for one in overview.models
     ]
     lines = table(["Model", "State", "Version", "Release", "Published (UTC)", "Epsilon", "Masks"], rows)
-    return [*lines, *(overall_lines(overview.privacy) if overview.privacy else [])]
-
-
-def _epsilon(model: ModelRow) -> str:
-    if model.budget is None:
-        return "" if model.version is None else "off"
-    return f"{'?' if model.epsilon is None else shown(model.epsilon)} of {model.budget:g}"
-
-
-def overall_lines(spent: OverallPrivacy) -> list[str]:
-    if not spent.epsilon_in_all:
-        return []
-    return [
-        f"Across models, deleted ones included, a phone has spent at most epsilon {shown(spent.epsilon)} at "
-        f"delta {spent.delta:g}.",
-        *[f"That leaves out the rounds without privacy of: {', '.join(spent.unprotected)}."]
-        * bool(spent.unprotected),
-    ]
+    return [*lines, *overview.privacy_lines]
 
 
 def status_lines(status: Status) -> list[str]:
     current, settings = status.round, status.round.settings
-    release = status.release
+    release, reach = status.release, shipping_report.reach(status.shipping, status.held, status.makers)
     lines = [
         *([*overview_lines(status.overview), "", f"Model {status.model}"] if status.overview else []),
         f"Version {status.version}"
@@ -90,7 +73,7 @@ def status_lines(status: Status) -> list[str]:
         f"{current.counted:,} of {settings.goal:,} phones counted, {current.invited:,} invited, "
         f"{current.elapsed_s:.0f} of {settings.deadline_s:.0f} s",
         status.waiting_for,
-        *shipping_report.trial_lines(status.shipping),
+        *shipping_report.trial_lines(status.shipping, reach),
         *shipping_report.held_lines(status.held),
         *([score_report.headline(status.comparison)] if status.comparison else []),
         *_privacy(status),
@@ -107,7 +90,7 @@ def status_lines(status: Status) -> list[str]:
     for title, counts in (("By maker", current.by_maker), ("Refusals", status.refusals)):
         listed = ", ".join(f"{name} {count:,}" for name, count in sorted(counts.items()))
         lines.append(f"{title}: {listed or 'none'}")
-    lines += _last_turns(status)
+    lines += status.dropped_lines + turn_lines(status.last_turns)
     medians = {
         each.version: f"{each.median.loss:.4f}{score_report.basis_note(each, status.scores)}"
         for each in status.scores
@@ -137,14 +120,15 @@ def status_lines(status: Status) -> list[str]:
     if (full_in_s := status.disks_full_in_s) is not None:
         hours = full_in_s / 3600
         when = f"{hours:.1f} hours" if hours < 48 else f"{hours / 24:,.0f} days"
-        lines.append(f"At this pace and retention, the first disk will be full in {when}.")
+        whose = "the pace and retention of this model alone" if status.overview else "this pace and retention"
+        lines.append(f"At {whose}, the first disk will be full in {when}.")
     if last := status.backup:
         return [*lines, f"Last backup: version {last.version}, at {shipping_report.utc(last.taken_at)} UTC."]
     return [*lines, "Last backup: none."]
 
 
-def _last_turns(status: Status) -> list[str]:
-    rows = [(maker, row) for maker, turns in status.last_turns.items() for row in turns]
+def turn_lines(by_maker: Mapping[str, Sequence[Turns]]) -> list[str]:
+    rows = [(maker, row) for maker, turns in by_maker.items() for row in turns]
     if not rows:
         return []
     failed = sorted((one for one in rows if one[1].outcome != "finished"), key=lambda one: -one[1].phones)
@@ -167,6 +151,8 @@ def _privacy(status: Status) -> list[str]:
         ]
     else:
         lines = ["Privacy: off." + f" Earlier rounds spent epsilon {shown(epsilon)}." * bool(status.privacy)]
+    if status.unsettled:
+        lines.append("Unsettled since a recovery: more may have been spent.")
     if coming != budget:
         before, after = (asdict(each) if each else {} for each in (budget, coming))
         changes = ", ".join(f"{name} {value:g}" for name, value in after.items() if before.get(name) != value)
@@ -201,10 +187,8 @@ def _role(aggregator: AggregatorHealth) -> str:
 
 
 def _layers_at_quorum(version: VersionSummary) -> str:
-    if version.taken_from:
-        return f"from {version.taken_from}"
-    if version.reverted_to is not None:
-        return f"revert to {version.reverted_to}"
+    if event := wording.event(version.reverted_to, version.taken_from, version.recovered_from):
+        return event
     reached = sum(count >= version.quorum for count in version.by_layer)
     return f"{reached} of {len(version.by_layer) - version.first_layer}" if version.phones else ""
 

@@ -21,7 +21,7 @@ from layerfold.privacy import across_models, lost_rounds, worth
 from layerfold.protocol import channels, names, numbering, receipt_table, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
-from layerfold.protocol.privacy import UNCHOSEN, Loss, Settlement
+from layerfold.protocol.privacy import Loss, Settlement
 from layerfold.protocol.settings import check_reachable
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
@@ -303,8 +303,7 @@ async def settlement(
     if config.loss is None or config.loss.settlement:
         raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
     loss, latest, said = config.loss, opened.base.version, word.last_version or 0
-    may_have_masks = config.holders or loss.had_masks or word.knows_holders
-    if may_have_masks and not (config.settings.masking or word.without_masks or loss == UNCHOSEN):
+    if lost_rounds.may_have_lost_masks(config, loss, word.knows_holders) and not word.without_masks:
         raise LayerfoldError(
             "not resumed: there are key holders, so masks may have been switched on since. Run "
             "`layerfold settings --set masks.bits=12` first, or add --without-masks"

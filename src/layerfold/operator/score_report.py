@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from layerfold.operator.tables import table
 from layerfold.protocol.recipe import ReleasePrecision
-from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, Rise, VersionScores, verdict_of
+from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, VersionScores, verdict_of
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 
@@ -58,17 +58,12 @@ def curve_lines(
     return table(["Version", "Median", *makers], rows)
 
 
-def rise_line(rise: Rise) -> str:
-    return (
-        f"The loss on the phones of {rise.maker} has risen and stayed up: "
-        f"{rise.loss:.3f}, from {rise.best_loss:.3f} at version {rise.best_version}."
-    )
-
-
 def headline(result: ComparisonResult, maker: str | None = None) -> str:
     """With a `maker`, the result is only its own part."""
     asked = result.comparison
     new, old = asked.pair
+    if result.is_void:
+        return f"Round {asked.round} left no comparison of version {new} with {old}."
     if result.unreadable:
         return f"Round {asked.round} compared version {new} with {old}, and the result cannot be read."
     if result.verdict is None:

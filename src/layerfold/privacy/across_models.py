@@ -189,7 +189,7 @@ def require_paid(config: Config, number: int) -> None:
     """Before round `number` takes in another model's cost, which the price of lost rounds would leave out."""
     loss = config.loss
     if loss and not (choice.is_about_choice(loss) or (loss.settlement and loss.settlement.round < number)):
-        raise LayerfoldError(f"not adopted. {lost_rounds.advice(loss, config.settings.budget)}")
+        raise LayerfoldError(f"not adopted. {lost_rounds.advice_in(config, loss)}")
 
 
 def overall(known: Models, delta: float) -> OverallPrivacy:

@@ -13,6 +13,7 @@ from layerfold.privacy import accounting
 from layerfold.protocol import numbering
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.privacy import DEFAULT_DELTA, UNCHOSEN, Budget, Loss, Runs, Settlement, Spending
+from layerfold.protocol.records import Config
 
 _ROUNDED_UP = 1 + 1e-12
 """A rho that has been to an epsilon and back can lose its last bit."""
@@ -35,7 +36,16 @@ def _is_enough_to_count_rounds(loss: Loss, budget: Budget | None) -> bool:
     return bool(loss.open_budget or loss.next_budget) and budget == loss.next_budget and not loss.is_repeated
 
 
-def advice(loss: Loss, budget: Budget | None) -> str:
+def advice_in(config: Config, loss: Loss) -> str:
+    return advice(loss, config.settings.budget, may_have_lost_masks(config, loss))
+
+
+def may_have_lost_masks(config: Config, loss: Loss, knows_holders: bool = False) -> bool:
+    could_mask = bool(config.holders or loss.had_masks or knows_holders)
+    return could_mask and not config.settings.masking and loss != UNCHOSEN
+
+
+def advice(loss: Loss, budget: Budget | None, doubts_masks: bool = False) -> str:
     """`budget` is that of the next round."""
     if loss.settlement:
         return f"`layerfold resume` starts the rounds once version {loss.settlement.round} is published."
@@ -46,7 +56,10 @@ def advice(loss: Loss, budget: Budget | None) -> str:
             "or `layerfold settings --set privacy=off`, and then `layerfold resume`."
         )
     begun = f"Rounds after version {loss.version} may have been lost, and with them some privacy budget."
-    off = "" if budget else " --without-privacy"
+    bare = " --without-masks" * doubts_masks
+    if doubts_masks:
+        begun += " If masks had been switched on, first run `layerfold settings --set masks.bits=12`."
+    off = bare if budget else f" --without-privacy{bare}"
     last = " --last-version N" if holds_the_round(loss) else ""
     by_epsilon = f"`layerfold resume{last} --spent EPSILON{off}`, with the most that it can have spent"
     known = min(loss.version, loss.sure_version)
@@ -61,10 +74,9 @@ def advice(loss: Loss, budget: Budget | None) -> str:
         return f"{begun} Run {by_epsilon}."
     return (
         f"{begun} If a budget was set after version {known}, set it again with `layerfold settings`, and run "
-        f"`layerfold resume{last} --spent EPSILON`. "
-        f"If none was, run `layerfold resume{last} --without-privacy`. "
-        "If masks had been switched on, first see that `layerfold settings` has them."
-    )
+        f"`layerfold resume{last} --spent EPSILON{bare}`. "
+        f"If none was, run `layerfold resume{last}{off}`."
+    ) + " If masks had been switched on, first see that `layerfold settings` has them." * (not doubts_masks)
 
 
 def holds_the_round(loss: Loss | None) -> bool:

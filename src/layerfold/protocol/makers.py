@@ -20,6 +20,8 @@ class MakerRound(Struct, frozen=True):
     """Its top-1 and top-3 for whole words. Makers' programs may refuse a new field inside `score`."""
     dropped: dict[int, list[Dropped]] | UnsetType = UNSET
     """By layer: this maker's buckets that a masked round counted and did not apply, if any."""
+    event: str = ""
+    """Where its weights came from, unless its round trained them."""
 
 
 class MakerFigures(Struct, frozen=True):
@@ -37,3 +39,8 @@ class MakerFigures(Struct, frozen=True):
     last_turns: list[Turns] = []
     """What its phones reported today and yesterday, up to a minute late."""
     channel: Standing | None = None
+    model: str = ""
+    warnings: dict[str, str] = {}
+    """A few words -> a sentence. What keeps its phones from taking part, and a rise in their loss."""
+    shipping_lines: list[str] = []
+    dropped_lines: list[str] = []

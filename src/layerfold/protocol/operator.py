@@ -129,6 +129,13 @@ class RoundStatus(Struct, frozen=True, kw_only=True):
     """Of each masked value. It can be more than the setting."""
 
 
+class DroppedLayer(Struct, frozen=True):
+    layer: int
+    maker: str
+    why: str
+    phones: int
+
+
 class VersionSummary(Struct, frozen=True, kw_only=True):
     version: int
     published_at: float
@@ -139,10 +146,13 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     """Of a masked round, the phones whose buckets were opened."""
     dropped: dict[str, int] = {}
     """How many phones' layers were in buckets that it did not apply, by reason."""
+    dropped_layers: list[DroppedLayer] = []
     first_layer: int = 0
     evaluation: Evaluation | None
     reverted_to: int | None = None
     taken_from: Origin | None = None
+    recovered_from: int | None = None
+    """The version whose weights a restore or a rescue gave this number."""
     rates: list[float] = []
     """What the optimiser stepped each layer with. 0 for a layer that carried over."""
     new_bytes: int = 0
@@ -176,6 +186,10 @@ class OverallPrivacy(Struct, frozen=True, kw_only=True):
     delta: float
     unprotected: tuple[str, ...]
     """The models that had, or may have had, rounds without privacy. No figure covers those rounds."""
+    unsettled: tuple[str, ...] = ()
+    """The models whose lost rounds are not paid for. They count with their whole budgets."""
+    was_recovered: bool = False
+    """So there may have been models of which nothing is known."""
 
 
 class ModelRow(Struct, frozen=True):
@@ -191,12 +205,17 @@ class ModelRow(Struct, frozen=True):
     budget: float | None = None
     epsilon: float | None = None
     """What it has spent. Only an `Overview` has this."""
+    is_unsettled: bool = False
+    """It may have spent more, in rounds that were lost."""
+    spending: str = ""
+    """The last three in words."""
 
 
 class Overview(Struct, frozen=True):
     models: list[ModelRow]
     privacy: OverallPrivacy | None
     """None if a manifest cannot be read now, or if the token is only for some models."""
+    privacy_lines: list[str] = []
 
 
 class Status(Struct, frozen=True, kw_only=True):
@@ -218,10 +237,15 @@ class Status(Struct, frozen=True, kw_only=True):
     shipping: Shipping = Shipping()
     held: dict[str, Shipping] = {}
     """What the makers that do not follow `shipping` have in its place."""
+    on_trial: list[int] = []
+    """The versions that some phones have on trial, the operator's or a maker's."""
+    shipping_lines: list[str] = []
+    dropped_lines: list[str] = []
+    """The buckets that the rounds of `history` dropped, in words."""
     reverts: list[Reverted] = []
     """The last few, oldest first, however long ago."""
     disks_full_in_s: float | None = None
-    """At the recent pace. None if the retention prevents it, or it is too soon to say."""
+    """At this model's recent pace. None if the retention prevents it, or it is too soon to say."""
     makers: dict[str, list[str]]
     """Maker -> its key ids."""
     history: list[VersionSummary]

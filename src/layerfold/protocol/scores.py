@@ -240,12 +240,16 @@ class ComparisonResult(Struct, frozen=True):
     """The candidate's scores less the other version's, on the same text."""
     unreadable: bool = False
     """Its round is over, and what it found is lost or out of reach."""
+    is_void: bool = False
+    """It is `unreadable` for good: its round ended without it, or has no record."""
 
     def of(self, maker: str) -> "ComparisonResult":
         """What one maker may see."""
         if own := self.makers.get(maker):
             return ComparisonResult(self.comparison, verdict_of(own), {maker: own})
-        return ComparisonResult(self.comparison, self.verdict and "unclear", {}, self.unreadable)
+        return ComparisonResult(
+            self.comparison, self.verdict and "unclear", {}, self.unreadable, self.is_void
+        )
 
 
 def verdict_of(difference: Figures) -> Verdict:

@@ -11,24 +11,28 @@ from msgspec import UNSET
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import caller, json_answer
 from layerfold.aggregator.http.counts import with_counts
+from layerfold.aggregator.reports import maker_reports, mask_reports
 from layerfold.aggregator.reports.score_reports import ScoreReports
+from layerfold.aggregator.reports.status import recovered_from
 from layerfold.aggregator.state.notary import named, sign_receipt
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import Unavailable
-from layerfold.protocol import channels, records
+from layerfold.protocol import channels, model_ids, records, shipping_report, wording
 from layerfold.protocol.makers import MakerFigures, MakerRound
 from layerfold.protocol.masking import Dropped
 from layerfold.protocol.messages import Receipt
-from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.operator import DroppedLayer, Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.receipts import Proof, statement
 from layerfold.protocol.scores import Score
 from layerfold.protocol.turn_reports import Day, since_yesterday
 from layerfold.protocol.weights import decode_manifest
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 from layerfold.support.turns import Turns
 
 _ROUNDS_SHOWN = 10
+_HOLDERS_S = 4.0
 _WHOLE_S = 12.0
 """An `OperatorClient` waits 15 s for a server."""
 _SLOWEST_BYTES_PER_S = 1 << 20
@@ -58,21 +62,35 @@ def _published_round(request: web.Request, state: State) -> int:
     return number
 
 
+def _dropped_lines(history: list[MakerRound], layers: list[str]) -> list[str]:
+    def flat(dropped: dict[int, list[Dropped]]) -> list[DroppedLayer]:
+        return [DroppedLayer(at, d.maker, d.why, d.phones) for at, own in dropped.items() for d in own]
+
+    return wording.dropped_lines({past.version: flat(past.dropped or {}) for past in history}, layers)
+
+
 class MakerRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator, self._archive, self._tracker = aggregator, aggregator.archive, aggregator.tracker
         self._scores = ScoreReports(self._tracker, insists=True)
-        self._dropped = Memo(self._read_dropped, _ROUNDS_SHOWN)
+        self._outcome = Memo(self._read_outcome, _ROUNDS_SHOWN)
 
-    async def _read_dropped(self, manifest: str) -> dict[str, dict[int, list[Dropped]]]:
-        record, found = (
-            decode_manifest(await self._tracker.blobs.get(manifest)).round,
-            dict[str, dict[int, list[Dropped]]](),
-        )
-        for layer, outcome in enumerate(record.layers if record else ()):
+    async def _read_outcome(self, name: str) -> tuple[str, dict[str, dict[int, list[Dropped]]]]:
+        """A version's event, and each maker's dropped buckets."""
+        made = decode_manifest(await self._tracker.blobs.get(name))
+        found = dict[str, dict[int, list[Dropped]]]()
+        for layer, outcome in enumerate(made.round.layers if made.round else ()):
             for one in outcome.dropped or ():
                 found.setdefault(one.maker, {}).setdefault(layer, []).append(one)
-        return found
+        return wording.event(made.reverted_to, made.taken_from or None, recovered_from(made)), found
+
+    async def _warnings(self, state: State, maker: str) -> dict[str, str]:
+        found, heard = maker_reports.of_the_round(state, now_s()), None
+        if not state.book.settings.masking:
+            return found
+        with contextlib.suppress(TimeoutError):
+            heard = await asyncio.wait_for(mask_reports.ask(self._tracker.holders, state.view), _HOLDERS_S)
+        return maker_reports.of_holders(state, maker, heard) | found
 
     @contextlib.asynccontextmanager
     async def _own(self, request: web.Request) -> AsyncIterator[tuple[State, str, int, list[Receipt]]]:
@@ -154,15 +172,15 @@ class MakerRoutes:
                 phones, by_layer = None, None
             version = entry.ref.version
             of_tokens, of_words = (Score(*score.tokens), score.words) if score else (None, None)
-            scores, dropped = (
-                (of_tokens, on_phones.get(version), of_words),
-                await self._dropped(entry.ref.manifest),
-            )
-            history.append(MakerRound(version, phones, by_layer, *scores, dropped.get(maker, UNSET)))
+            event, dropped = await self._outcome(entry.ref.manifest)
+            scores = of_tokens, on_phones.get(version), of_words
+            history.append(MakerRound(version, phones, by_layer, *scores, dropped.get(maker, UNSET), event))
         rise = next((each for each in (await self._scores.alerts(state)).rises if each.maker == maker), None)
         compared = await self._scores.comparison(state)
         turns = since_yesterday(snapshot.decoded(records.TURNS + maker, list[Day]), time.time())
         keys = sorted(view.config.makers[maker])
+        channel = channels.standing(view.channels, view.shipping, maker)
+        warnings = await self._warnings(state, maker)
         return json_answer(
             MakerFigures(
                 maker,
@@ -173,6 +191,10 @@ class MakerRoutes:
                 rise,
                 compared and compared.of(maker),
                 turns,
-                channels.standing(view.channels, view.shipping, maker),
+                channel,
+                model_ids.name_of(view.model),
+                warnings | ({"loss rising": wording.rise_line(rise)} if rise else {}),
+                shipping_report.channel_lines(channel, maker),
+                _dropped_lines(history, [layer.name for layer in book.base.layout.layers]),
             )
         )

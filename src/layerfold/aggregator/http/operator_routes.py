@@ -116,7 +116,7 @@ class OperatorRoutes:
             if paused:
                 return replace(config, paused=True)
             if (loss := config.loss) and not (loss.settlement and loss.settlement.round < state.book.number):
-                why = lost_rounds.advice(loss, config.settings.budget)
+                why = lost_rounds.advice_in(config, loss)
                 raise Unavailable(why) if loss.settlement else LayerfoldError(why)
             if config.privacy_choice == "fresh" and state.view.is_ended:
                 raise Unavailable(f"round {state.book.number} is ending, since it opened under other terms")

@@ -10,7 +10,7 @@ from aiohttp import web
 from msgspec import json, structs
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from layerfold.aggregator import metrics
+from layerfold.aggregator import absences, metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
@@ -118,7 +118,10 @@ class WatchRoutes:
                 state, who = await caller(request, *_ROLES)
             async with asyncio.timeout_at(until_s):
                 counted = await with_counts(self._tracker, state)
-                own = self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S)
+                first, missed = request.app[HOST].first, None
+                if first is not self._aggregator:
+                    missed = await first.tracker.ledger.read(absences.KEYS)
+                own = self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S, missed=missed)
                 status, overview = await asyncio.gather(own, self._cluster(request).unless_alone(who))
                 named = functools.partial(
                     advice.about, status.model if overview or model_ids.scope_of(state.view.model) else None

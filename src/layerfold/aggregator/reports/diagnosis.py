@@ -10,14 +10,11 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import lost_rounds
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSummary
+from layerfold.protocol.wording import listed
 from layerfold.storage import outage
 
 STARVED_ROUNDS = 3
 _LIVE_BEAT_S = 30.0
-
-
-def listed(names: Sequence[str]) -> str:
-    return ", ".join(names[:6]) + (f" and {len(names) - 6} more" if len(names) > 6 else "")
 
 
 def none_ready(members: Sequence[AggregatorHealth]) -> str | None:
@@ -59,7 +56,7 @@ def _failed_steps(view: View, book: Book) -> list[str]:
     return [beat.failed_step for beat in beats if beat.failed_step and beat.round == book.number]
 
 
-def _awaited(view: View, book: Book) -> list[str]:
+def awaited(view: View, book: Book) -> list[str]:
     return [beat.awaits for beat in view.beats.values() if beat.awaits and beat.round == book.number]
 
 
@@ -68,7 +65,7 @@ def is_stalled(view: View, book: Book, now_s: float) -> bool:
     if view.config.loss or (held == "phones" and not view.config.makers):
         return True
     return held in ("spent", "thin", "any_quorum") or bool(
-        _lost_blobs(view, book) or _failed_steps(view, book) or _awaited(view, book)
+        _lost_blobs(view, book) or _failed_steps(view, book) or awaited(view, book)
     )
 
 
@@ -77,7 +74,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
     if view.leader is None:
         return "No aggregator leads. One takes over within seconds."
     if (loss := view.config.loss) and lost_rounds.holds_the_round(loss):
-        return lost_rounds.advice(loss, view.config.settings.budget)
+        return lost_rounds.advice_in(view.config, loss)
     if lost := _lost_blobs(view, book):
         return (
             f"The round cannot finish, because {lost[0]}. Bring back a disk that has it, or give up those "
@@ -88,10 +85,10 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             f"The round cannot finish, because {failed[0]}. Publish it without that with "
             "`layerfold end-round`, or go back to older weights with `layerfold revert`."
         )
-    if awaited := _awaited(view, book):
+    if whom := awaited(view, book):
         if view.round.phase == "open":
-            return f"The round can invite no phone: {awaited[0]}. New settings need `layerfold end-round`."
-        return f"The round is sealed, and waits: {awaited[0]}."
+            return f"The round can invite no phone: {whom[0]}. New settings need `layerfold end-round`."
+        return f"The round is sealed, and waits: {whom[0]}."
     if view.round.phase == "sealed":
         return "The round is sealed, and its layers are being reduced and stored."
     if view.round.phase == "closing":
@@ -101,7 +98,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         )
     match hold(view, book, 0.0 if book.is_due(now_s) else None):
         case "paused" if view.config.loss:
-            return lost_rounds.advice(view.config.loss, view.config.settings.budget)
+            return lost_rounds.advice_in(view.config, view.config.loss)
         case "paused":
             return "An operator paused the rounds. `layerfold resume` starts them again."
         case "spent":
@@ -161,11 +158,19 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
 def warnings(layers: Sequence[str], history: Sequence[VersionSummary]) -> list[str]:
     # A round with no phone was ended by an operator, or by the privacy budget.
     rounds = [summary for summary in history if summary.by_layer and summary.phones][-STARVED_ROUNDS:]
-    starved = [
-        name
-        for i, name in enumerate(layers)
+    short = [
+        i
+        for i in range(len(layers) if len(rounds) == STARVED_ROUNDS else 0)
         if all(i >= past.first_layer and past.by_layer[i] < past.quorum for past in rounds)
     ]
-    if starved and len(rounds) == STARVED_ROUNDS:
-        return [f"Starved, below quorum for {STARVED_ROUNDS} rounds running: {listed(starved)}."]
-    return []
+
+    def had_enough(past: VersionSummary, i: int) -> bool:
+        return past.by_layer[i] + sum(d.phones for d in past.dropped_layers if d.layer == i) >= past.quorum
+
+    held = [i for i in short if any(had_enough(past, i) for past in rounds)]
+    whys = {"Starved": [i for i in short if i not in held], "Held still by dropped buckets": held}
+    return [
+        f"{why}, below quorum for {STARVED_ROUNDS} rounds running: {listed([layers[i] for i in own])}."
+        for why, own in whys.items()
+        if own
+    ]

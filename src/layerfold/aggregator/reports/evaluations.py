@@ -10,12 +10,12 @@ from collections.abc import Sequence
 import msgspec
 
 from layerfold.aggregator.closing import revert
-from layerfold.aggregator.reports.diagnosis import listed
 from layerfold.aggregator.state.view import View
 from layerfold.learning import trends
 from layerfold.protocol import records
 from layerfold.protocol.operator import Evaluation, EvaluationWatch
 from layerfold.protocol.scores import Estimate, Rise
+from layerfold.protocol.wording import listed
 from layerfold.storage import paging
 from layerfold.storage.interfaces import Ledger, Snapshot
 

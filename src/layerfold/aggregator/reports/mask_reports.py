@@ -5,14 +5,14 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.masking import drawing
-from layerfold.aggregator.reports.diagnosis import listed
 from layerfold.aggregator.state.view import View
 from layerfold.holder.client import Holders
 from layerfold.holder.messages import Greeting
 from layerfold.masks.committee import Thresholds
 from layerfold.protocol.masking import MaskSettings, Seat
 from layerfold.protocol.messages import RoundRecord
-from layerfold.protocol.operator import HolderHealth, VersionSummary
+from layerfold.protocol.operator import DroppedLayer, HolderHealth, VersionSummary
+from layerfold.protocol.wording import listed
 
 OUTDATED = (
     "The release, the kit, the key holders or the makers' keys have changed since this round's terms were "
@@ -34,7 +34,7 @@ async def ask(holders: Holders, view: View) -> Heard:
     return Heard(await holders.greetings(drawing.cluster_of(view)), holders.troubles)
 
 
-def _health(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -> HolderHealth:
+def health_of(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -> HolderHealth:
     if not (greeting := heard.greetings.get(name)):
         return HolderHealth(name, seat.url, seat.keys, heard.troubles.get(name, "no answer"))
     is_stricter = masks and greeting.least_phones > masks.least_phones
@@ -45,7 +45,7 @@ def _health(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -> 
 def survey(heard: Heard, view: View, date_s: float) -> tuple[list[HolderHealth], list[str]]:
     """Each seat as it stands for this model, and the warnings."""
     config, masks = view.config, view.config.settings.masking or view.round.settings.masking
-    health = [_health(name, seat, heard, masks) for name, seat in sorted(config.holders.items())]
+    health = [health_of(name, seat, heard, masks) for name, seat in sorted(config.holders.items())]
     greetings = {one.name: heard.greetings[one.name] for one in health if not one.trouble}
     if not masks:
         return health, []
@@ -73,9 +73,17 @@ def survey(heard: Heard, view: View, date_s: float) -> tuple[list[HolderHealth],
     return health, warnings
 
 
+def dropped_layers(record: RoundRecord | None) -> list[DroppedLayer]:
+    return [
+        DroppedLayer(layer, one.maker, one.why, one.phones)
+        for layer, outcome in enumerate(record.layers if record else ())
+        for one in outcome.dropped or ()
+    ]
+
+
 def dropped(record: RoundRecord) -> dict[str, int]:
     found = Counter[str]()
-    for one in (one for outcome in record.layers for one in outcome.dropped or ()):
+    for one in dropped_layers(record):
         found[one.why] += one.phones
     return dict(found.most_common())
 

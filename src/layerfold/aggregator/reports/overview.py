@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,13 +14,13 @@ from layerfold.aggregator.host import Host
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.status import Reporter, Servers
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.privacy import accounting, across_models
-from layerfold.protocol import model_ids, names, records
+from layerfold.privacy import accounting, across_models, choice
+from layerfold.protocol import model_ids, names, numbering, records, wording
 from layerfold.protocol.channels import Channel
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import ModelRow, Overview, Status
-from layerfold.protocol.privacy import DEFAULT_DELTA
+from layerfold.protocol.privacy import DEFAULT_DELTA, Loss
 from layerfold.protocol.shipping import Shipping
 from layerfold.protocol.tokens import MAKERS_ROLES, Caller
 from layerfold.protocol.weights import decode_manifest
@@ -35,6 +36,14 @@ _FILES_S, _ASKED_FOR_S = 1.5, 8.0
 _UNCHANGED_S = 60.0
 _AT_ONCE = 8
 _JOINING_S = 60.0
+
+
+class _Account(NamedTuple):
+    model: str
+    epsilon: float
+    """What it is known to have spent."""
+    delta: float
+    at_most: records.Models
 
 
 def _is_deserted(model: Aggregator) -> bool:
@@ -65,7 +74,17 @@ def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
         shipping.target.version if shipping.target else None,
         opened.settings.masking is not None,
         budget.epsilon if budget else None,
+        is_unsettled=bool(_unpaid(config)),
     )
+
+
+def _unpaid(config: records.Config) -> Loss | None:
+    """Until a version states the price."""
+    return config.loss if config.loss and not choice.is_about_choice(config.loss) else None
+
+
+def _worded(row: ModelRow) -> ModelRow:
+    return replace(row, spending=wording.spending(row))
 
 
 def _rows(every: EveryModel, who: Caller, host: Host) -> list[ModelRow]:
@@ -77,7 +96,7 @@ def _rows(every: EveryModel, who: Caller, host: Host) -> list[ModelRow]:
         if its not in served
     ]
     rows += [ModelRow(name, model_ids.of(name, its), "lost") for its, name in listed.lost.items()]
-    return [row for row in rows if who.may_use(row.id)]
+    return [_worded(row) for row in rows if who.may_use(row.id)]
 
 
 class Overviews:
@@ -102,19 +121,29 @@ class Overviews:
                 found = await asyncio.gather(*map(self._account, every.having(records.ROUND).values()))
         except (Unavailable, TimeoutError):
             return Overview(rows, None)
-        spent = {model: accounting.epsilon_of(sum(own.spent.values()), delta) for model, own, delta in found}
-        known = across_models.merged(every.listed, *(own for _, own, _ in found))
-        delta = min((delta for model, _, delta in found if spent[model]), default=DEFAULT_DELTA)
-        overall = None if who.models else across_models.overall(known, delta)
-        return Overview([replace(row, epsilon=spent.get(row.id)) for row in rows], overall)
+        spent = {one.model: one.epsilon for one in found}
+        rows = [_worded(replace(row, epsilon=spent.get(row.id))) for row in rows]
+        if who.models:
+            return Overview(rows, None)
+        known = across_models.merged(every.listed, *(one.at_most for one in found))
+        delta = min((one.delta for one in found if any(one.at_most.spent.values())), default=DEFAULT_DELTA)
+        overall = replace(
+            across_models.overall(known, delta),
+            unsettled=tuple(row.name for row in rows if row.is_unsettled),
+            was_recovered=any(numbering.may_have_jumped(0, row.version or 0) for row in rows),
+        )
+        return Overview(rows, overall, wording.overall_lines(overall))
 
-    async def _account(self, seen: Snapshot) -> tuple[str, records.Models, float]:
-        """With the model's id and its delta."""
+    async def _account(self, seen: Snapshot) -> _Account:
         opened, config = every_model.open_round(seen), seen.required(records.CONFIG, records.Config)
         base = await self._manifest(names.scoped(opened.base.manifest, model_ids.scope_of(opened.base.model)))
-        terms = base.privacy or opened.settings.budget
-        account = across_models.account(base, across_models.declared(opened, config))
-        return opened.base.model, account, terms.delta if terms else DEFAULT_DELTA
+        terms, rho = base.privacy or opened.settings.budget, across_models.declared(opened, config)
+        delta = terms.delta if terms else DEFAULT_DELTA
+        epsilon = accounting.epsilon_of(sum(across_models.parts_of(base, rho).values()), delta)
+        if loss := _unpaid(config):
+            paid = loss.settlement
+            rho = max(rho, paid.rho if paid else 0.0, across_models.at_its_end(base, opened, config))
+        return _Account(opened.base.model, epsilon, delta, across_models.account(base, rho))
 
     async def _read(self) -> EveryModel:
         return await every_model.read(

@@ -207,7 +207,7 @@ class ScoreReports:
         found = await self._of(entry.ref.manifest) if entry else None
         if found and found.compared and found.compared.comparison == asked:  # Another may have replaced it.
             return found.compared
-        return ComparisonResult(asked, unreadable=True)
+        return ComparisonResult(asked, unreadable=True, is_void=not entry or found is not None)
 
     async def _of(self, manifest: str) -> RoundScores | None:
         """None if it cannot be read."""

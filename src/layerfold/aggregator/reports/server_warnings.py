@@ -82,7 +82,8 @@ def _wrong_clocks(aggregators: Sequence[AggregatorHealth], storage: Sequence[Nod
             way = "ahead of" if off_s > 0 else "behind"
             yield (
                 f"The clock of {name} is {abs(off_s) / 60:,.1f} minutes {way} the others. Rounds keep their "
-                "pace, but tokens and certificates go by the date: run `timedatectl set-ntp true` there."
+                "pace, but tokens and certificates go by the date: run `timedatectl set-ntp true` there, "
+                "or on the others if its date is the right one."
             )
 
 

@@ -26,11 +26,12 @@ from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing, Unavailable
-from layerfold.privacy import worth
+from layerfold.privacy import choice, worth
 from layerfold.privacy.record import unprotected
-from layerfold.protocol import model_ids, records
+from layerfold.protocol import model_ids, records, shipping_report, wording
 from layerfold.protocol.messages import Manifest, Origin, RoundRecord
 from layerfold.protocol.operator import (
+    Absence,
     AggregatorHealth,
     Evaluation,
     LastBackup,
@@ -43,6 +44,7 @@ from layerfold.protocol.settings import Retention
 from layerfold.protocol.turn_reports import Day, Turns, since_yesterday
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import outage, paging
+from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Snapshot, Span, under
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
@@ -68,6 +70,7 @@ class _Origin(NamedTuple):
     record_bytes: int
     first_layer: int
     taken_from: Origin | None
+    recovered_from: int | None
 
 
 def _members(view: View, date_s: float) -> list[AggregatorHealth]:
@@ -80,6 +83,16 @@ def _members(view: View, date_s: float) -> list[AggregatorHealth]:
     return found
 
 
+def _gone(members: list[AggregatorHealth], missed: Snapshot, beats: Snapshot) -> dict[str, Absence]:
+    """Those that have not beaten here since another model missed them."""
+    return {
+        name: absence
+        for name, absence in missed.decoded_under(records.ABSENT, Absence).items()
+        if (own := [beats.revision_of(records.BEAT + m.incarnation) for m in members if m.name == name])
+        and max(own) < missed.revision_of(records.ABSENT + name)
+    }
+
+
 def _with_starts(node: NodeHealth, notes: Snapshot, date_s: float) -> NodeHealth:
     own_date_s = date_s + (node.clock_ahead_s or 0.0)
     starts = notes.decoded(records.STARTS + node.name, list[float]) or ()
@@ -89,6 +102,10 @@ def _with_starts(node: NodeHealth, notes: Snapshot, date_s: float) -> NodeHealth
 def _first_layer(manifest: Manifest) -> int:
     """The lowest that its period of privacy trains."""
     return manifest.privacy.period.first_layer if manifest.privacy and manifest.privacy.period else 0
+
+
+def recovered_from(manifest: Manifest) -> int | None:
+    return number_in(manifest.previous) if manifest.previous and not manifest.round else None
 
 
 def _last_turns(notes: Snapshot, date_s: float) -> dict[str, list[Turns]]:
@@ -113,17 +130,28 @@ class Reporter:
         """As the last status found them."""
 
     async def status(
-        self, state: State, history_length: int, until_s: float = math.inf, beside: Servers | None = None
+        self,
+        state: State,
+        history_length: int,
+        until_s: float = math.inf,
+        beside: Servers | None = None,
+        missed: Snapshot | None = None,
     ) -> Status:
         """It does without the files that storage has not given by `until_s`.
 
         `beside` is from another model's status, and saves asking the nodes and the key holders again.
+        `missed` has the first model's absences, since an idle model is slow to notice one.
         """
         invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
         members, absent = _members(view, date_s), absences.current(notes, view, date_s)
+        if missed and missed.entries:
+            beats = await self._tracker.ledger.read(under(records.BEAT))
+            gone = _gone(members, missed, beats)
+            members = [one for one in members if one.name not in gone]
+            absent = list((gone | {one.name: one for one in absent}).values())
         nodes, heard = self.servers = beside or Servers(
             *await asyncio.gather(self._tracker.blobs.health(), mask_reports.ask(self._tracker.holders, view))
         )
@@ -158,6 +186,7 @@ class Reporter:
             [one for one in members if not me or one.incarnation != me.id], storage
         )
         obstacle = None if is_cut_off else outage.cannot_store(storage) or diagnosis.none_ready(members)
+        held = {maker: one.own for maker, one in sorted(view.channels.items()) if one.is_held}
         return Status(
             model=model_ids.name_of(view.model),
             version=book.base.version,
@@ -198,7 +227,10 @@ class Reporter:
             retention=view.config.retention,
             release=view.release,
             shipping=view.shipping,
-            held={maker: one.own for maker, one in sorted(view.channels.items()) if one.is_held},
+            held=held,
+            on_trial=shipping_report.on_trial(view.shipping, held, view.config.makers),
+            shipping_lines=shipping_report.every_channel(view.shipping, held, view.config.makers),
+            dropped_lines=wording.dropped_lines({one.version: one.dropped_layers for one in shown}, layers),
             reverts=[each for each in (revert.last if revert else ()) if each.version < book.number],
             disks_full_in_s=full_in_s,
             makers={maker: sorted(keys) for maker, keys in view.config.makers.items()},
@@ -210,7 +242,7 @@ class Reporter:
             comparison=comparison,
             privacy=(spent := book.scheme.spent()) and replace(spent, turns=()),
             unprotected=unprotected(book.base),
-            unsettled=view.config.loss is not None,
+            unsettled=bool(view.config.loss and not choice.is_about_choice(view.config.loss)),
             refusals=dict(refusals),
             last_turns=_last_turns(notes, date_s),
             kit=view.config.kit.name if view.config.kit else None,
@@ -269,6 +301,8 @@ class Reporter:
                 rates=[outcome.rate for outcome in record.layers] if record else [],
                 reverted_to=origin.reverted_to,
                 taken_from=origin.taken_from,
+                recovered_from=origin.recovered_from,
+                dropped_layers=mask_reports.dropped_layers(record),
                 new_bytes=origin.new_bytes,
                 record_bytes=origin.record_bytes,
             )
@@ -282,4 +316,11 @@ class Reporter:
         if manifest.is_private and manifest.round and not manifest.round.phones and manifest.previous:
             with contextlib.suppress(Missing):  # A round with no budget left has no period of its own.
                 first_layer = first_layer or (await self._origin(manifest.previous)).first_layer
-        return _Origin(manifest.round, manifest.reverted_to, *sizes, first_layer, manifest.taken_from or None)
+        return _Origin(
+            manifest.round,
+            manifest.reverted_to,
+            *sizes,
+            first_layer,
+            manifest.taken_from or None,
+            recovered_from(manifest),
+        )

@@ -31,6 +31,7 @@ function key(quorum) {
   return [
     entry("short", "below Q: carried over"),
     entry("pending", "not at Q yet"),
+    entry("closed", "not trained, or not applied"),
     ...LEVELS.map((multiple, i) => entry(`level-${i}`, i ? `${multiple}Q` : `Q = ${count(quorum)}`)),
   ];
 }
@@ -50,11 +51,12 @@ export function drawCoverage({ layers, round, history }) {
   const bottom = top + row * layers.length;
   const y = (layer) => bottom - row * (layer + 1);
 
-  const column = (number, { by_layer, first_layer, reverted_to, taken_from }, quorum, x, size, open) =>
+  const column = (number, { by_layer, first_layer, reverted_to, taken_from, dropped_layers = [] }, quorum, x, size, open) =>
     by_layer.map((phones, layer) => {
       const box = { x, y: y(layer), width: size - Math.min(1.5, size / 6), height: row - 1.5, rx: Math.min(2, size / 4) };
-      const unused = reverted_to != null || taken_from ? "dropped by a revert" : layer < first_layer && "not trained under privacy";
-      const said = unused || `${count(phones)} phones, Q = ${count(quorum)}`;
+      const unused = taken_from ? "dropped by an adoption" : reverted_to != null ? "dropped by a revert" : layer < first_layer && "not trained under privacy";
+      const dropped = dropped_layers.filter((one) => one.layer === layer).map((one) => `; ${count(one.phones)} more of ${one.maker} dropped as ${one.why}`);
+      const said = unused || `${count(phones)} phones, Q = ${count(quorum)}${dropped.join("")}`;
       return svg(
         "rect",
         { ...box, class: unused ? "closed" : level(phones, quorum, open), "data-round": number, "data-layer": layer },

@@ -9,6 +9,7 @@ const POLL_MS = 2000;
 const PATIENCE_MS = 10000;
 const TOKEN = "layerfold-token";
 const MODEL = "layerfold-model";
+const CONNECTING = { link: "connecting", colour: "" };
 
 const PAGES = {
   viewer: { ...viewers, route: "/v1/admin/status?history=50&", main: document.querySelector("main") },
@@ -17,6 +18,8 @@ const PAGES = {
 let page = PAGES.viewer;
 let models = [];
 let shown = null; // {status, at}
+let listedAt = null; // When `models` came.
+let failure = null; // What `show` was given, if the last poll failed.
 let generation = 0; // Rises when the token or the model changes, so that a late answer to the old one is dropped.
 
 function show({ link, colour = "bad", trouble = "", storage = [] }) {
@@ -29,18 +32,21 @@ function show({ link, colour = "bad", trouble = "", storage = [] }) {
   fill("trouble", prose(trouble));
   byId("outage").hidden = !storage.length;
   fill("outage", viewers.storageRows(storage));
-  fill("as-of", trouble && shown ? `What follows is old: the state at ${shown.at.toLocaleTimeString()}.` : "");
   document.title = signedIn && link !== "live" ? `Layerfold: ${link}` : "Layerfold";
   for (const each of Object.values(PAGES)) each.main.hidden = !shown || each !== page;
   fill("versions", shown ? (trouble ? "Current version and release unknown" : page.headline(shown.status)) : "");
   drawModels(signedIn ? models : [], sessionStorage.getItem(MODEL), trouble ? null : shown?.status.overview);
-  page.main.classList.toggle("old", Boolean(trouble));
+  for (const part of [page.main, byId("overview")]) part.classList.toggle("old", Boolean(trouble));
+  const at = shown?.at ?? (!byId("overview").hidden && listedAt);
+  fill("as-of", trouble && at ? `What follows is old: the state at ${at.toLocaleTimeString()}.` : "");
+  failure = signedIn && trouble ? { link, trouble, storage } : null;
 }
 
 function signOut(trouble) {
   generation++;
   shown = null;
   sessionStorage.removeItem(TOKEN);
+  fill("notice");
   show({ trouble });
   byId("token").focus();
 }
@@ -59,7 +65,8 @@ function signIn(pasted) {
   if (!/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) return signOut("That is not a token: a token is three parts joined by dots.");
   sessionStorage.setItem(TOKEN, token);
   [page, shown, models] = [isMakers(token) ? PAGES.maker : PAGES.viewer, null, []];
-  show({ link: "connecting", colour: "" });
+  fill("notice");
+  show(CONNECTING);
   poll(token, ++generation);
 }
 
@@ -82,9 +89,16 @@ async function poll(token, mine) {
   const query = new URLSearchParams(chosen ? { model: chosen } : {});
   const [listed, { code, body }] = await Promise.all([ask(token, "/v1/models"), ask(token, page.route + query)]);
   if (mine !== generation) return;
-  if (Array.isArray(listed.body)) models = listed.body;
+  const wasListed = served(models).includes(chosen);
+  if (Array.isArray(listed.body)) [models, listedAt] = [listed.body, new Date()];
+  else if (code === 200) models = body?.overview?.models ?? []; // Or old rows would stand beside new figures.
   if (served(models).length && !served(models).includes(chosen)) {
     sessionStorage.setItem(MODEL, served(models)[0]); // It was deleted, or the token is for others.
+    if (wasListed) {
+      shown = null;
+      fill("notice", `The model ${chosen} was deleted or lost. This is ${served(models)[0]}.`);
+      show(failure ?? CONNECTING);
+    }
     if (chosen || code !== 200) return poll(token, mine);
   }
   if (code === 401 || code === 403) return signOut(`The server refused the token: ${body?.message ?? code}`);
@@ -117,7 +131,8 @@ byId("sign-in").addEventListener("submit", (event) => {
 byId("model").addEventListener("change", ({ target }) => {
   sessionStorage.setItem(MODEL, target.value);
   shown = null;
-  show({ link: "connecting", colour: "" });
+  fill("notice");
+  show(failure ?? CONNECTING);
   poll(sessionStorage.getItem(TOKEN), ++generation);
 });
 byId("sign-out").addEventListener("click", () => signOut());

@@ -30,3 +30,10 @@ export const date = (seconds) => new Date(1000 * seconds).toLocaleString([], { d
 
 // The servers' messages put commands between backticks.
 export const prose = (words) => words.split("`").map((part, i) => (i % 2 ? html("code", {}, part) : part));
+export const banners = (lines) => lines.map((line) => html("p", { class: "banner" }, prose(line)));
+
+// Its card shows only while it has a line.
+export function fillList(id, lines) {
+  byId(id).closest(".card").hidden = !lines.length;
+  fill(id, lines.map((line) => html("li", {}, line)));
+}

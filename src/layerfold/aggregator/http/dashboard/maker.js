@@ -1,21 +1,27 @@
 // Draws one answer of GET /v1/maker.
 
-import { count, date, fill, heading, html, row } from "./dom.js";
-import { changesOf, shipped } from "./shipping.js";
+import { banners, count, date, fill, fillList, heading, html, prose, row } from "./dom.js";
+import { changesOf } from "./shipping.js";
 
 export const headline = ({ maker, round }) => `${maker} · round ${round}`;
-export const verdict = ({ rise }) => (rise ? ["warn", "loss rising"] : ["good", "live"]);
 
-export function draw({ maker, counted, round, history, channel: { is_held, shipping, offered } }) {
-  const offer = offered === null ? "nothing" : `version ${offered}`;
-  const who = is_held ? `${maker} holds its own channel. The operator offers ${offer}.` : `${maker} follows the operator.`;
-  fill("own-shipped", [who, ...shipped(shipping, maker)].join(" "));
-  fill("own-changes", changesOf(shipping).reverse().map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
+export function verdict({ warnings }) {
+  const [first] = Object.keys(warnings);
+  return first ? ["warn", first] : ["good", "live"];
+}
+
+export function draw({ maker, model, counted, round, history, channel, warnings, shipping_lines, dropped_lines }) {
+  fill("own-warnings", banners(Object.values(warnings)));
+  fill("own-command", `layerfold channel --maker ${maker} --name ${model}`);
+  fill("own-shipped", prose(shipping_lines.join(" ")));
+  fill("own-changes", changesOf(channel.shipping).reverse().map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
   fill("own-counted", `${count(counted)} counted so far in round ${round}.`);
   const rounds = history.toSorted((a, b) => b.version - a.version);
   fill("own-rounds", heading("Version", "Phones", "Loss on the phones", "Held-out loss"), rounds.map(roundRow));
+  fillList("own-dropped", dropped_lines);
 }
 
-function roundRow({ version, phones, on_phones, score }) {
-  return row(`${version}`, phones === null ? "" : count(phones), on_phones?.loss.mean.toFixed(3) ?? "", score?.loss.toFixed(3) ?? "");
+function roundRow({ version, phones, event, on_phones, score }) {
+  const counted = [phones === null ? [] : count(phones), event || []].flat().join(", ");
+  return row(`${version}`, counted, on_phones?.loss.mean.toFixed(3) ?? "", score?.loss.toFixed(3) ?? "");
 }

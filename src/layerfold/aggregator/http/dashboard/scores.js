@@ -33,7 +33,7 @@ export function drawScores(status) {
   drawRate(history);
 }
 
-function drawCard({ history, round, shipping }, id, rises, names, versions, base, pointOf, [summaryName, summaryOf]) {
+function drawCard({ model, history, round, shipping }, id, rises, names, versions, base, pointOf, [summaryName, summaryOf]) {
   const order = positions(history);
   const ages = new Map([...order].map(([version, position]) => [version, order.get(history.at(-1).version) - position]));
   const line = (name, colour, counted, pointIn) => {
@@ -76,7 +76,7 @@ function drawCard({ history, round, shipping }, id, rises, names, versions, base
     id,
     series.some((each) => each.points.length)
       ? lines("Loss for each maker and version", series, marked, widthOf(id), 250)
-      : empty(whyNone(history, round), " For your own text, run ", html("code", {}, "layerfold evaluate"), "."),
+      : empty(whyNone(history, round), " For your own text, run ", html("code", {}, `layerfold evaluate --text FOLDER --name ${model}`), "."),
   );
   const [number, role] = shipping.target ? [shipping.target.version, "the release"] : [0, "the first"];
   const lack = base ? "" : ", which has no such score";

@@ -2,7 +2,7 @@
 
 import { brief } from "./axes.js";
 import { drawCoverage } from "./coverage.js";
-import { byId, count, date, fill, html, pill, prose, row } from "./dom.js";
+import { banners, byId, count, date, fill, fillList, html, pill, prose, row } from "./dom.js";
 import { drawScores } from "./scores.js";
 import { drawShipping } from "./shipping.js";
 
@@ -18,18 +18,19 @@ function span(seconds) {
   return new Intl.NumberFormat("en", { style: "unit", unit, unitDisplay: "long" }).format(Math.round(Math.max(0, seconds) / size));
 }
 
-export function headline({ version, shipping: { number, target, trial } }) {
-  const released = target ? `release ${number} is version ${target.version}` : trial ? [] : "nothing released";
-  return [`Version ${version} published`, released, trial ? `version ${trial.target.version} on trial` : []].flat().join(" · ");
+export function headline({ version, on_trial, shipping: { number, target } }) {
+  const released = target ? `release ${number} is version ${target.version}` : on_trial.length ? [] : "nothing released";
+  return [`Version ${version} published`, released, on_trial.map((one) => `version ${one} on trial`)].flat().join(" · ");
 }
 
 export function draw(status) {
-  fill("warnings", status.warnings.map((warning) => html("p", { class: "banner" }, prose(warning))));
+  fill("warnings", banners(status.warnings));
   drawRound(status);
   drawFacts(status);
   drawCoverage(status);
   drawScores(status);
   drawShipping(status);
+  fillList("dropped", status.dropped_lines);
   fill("nodes", aggregatorRows(status), storageRows(status.storage), holderRows(status));
   drawRefusals(status);
 }
@@ -99,7 +100,7 @@ function drawFacts(status) {
   fill(
     "facts",
     fact("Privacy budget", ...privacyFact(status)),
-    fact("First disk full", disks_full_in_s === null ? "Not in sight" : `In ${span(disks_full_in_s)}`, `${free.length ? `${bytes(Math.min(...free))} free, ` : ""}${kept}`),
+    fact(status.overview ? "First disk full, by this model alone" : "First disk full", disks_full_in_s === null ? "Not in sight" : `In ${span(disks_full_in_s)}`, `${free.length ? `${bytes(Math.min(...free))} free, ` : ""}${kept}`),
     fact("Last backup", ...(backup ? [`${span(status.date - backup.taken_at)} ago`, `version ${backup.version}`] : ["None", prose("run `layerfold backup`")])),
     fact("First certificate ends", ...(first ? [`In ${span(first[1] - status.date)}`, first[0]] : ["No TLS", ""])),
   );
