@@ -72,7 +72,7 @@ To see that the record can show a loss, the driver of sums once spoiled every no
 
 ## What it did not check
 
-- A kill drops no unsynced write, and no clock was wrong. [The audit](../tests/audit/PROMISES.md) covers those.
+- A kill drops no unsynced write, and no clock was wrong. [The audit](../tests/audit/PROMISES.md) has met those only [on separate machines](fault-runs-of-0.3.0.md#on-separate-machines), in release 0.3.0.
 - That masks hide an update, the (ε, δ) bound itself, and that storage nodes cannot open sums. A record of clients cannot show them. The check of the noise would miss a small shortfall.
 - Native phones' masked and private rounds were checked by their counts, and not their values. Of their plain totals, about half were recomputed, since the driver did not catch every body.
 - An app's `max_epsilon`, full disks, and that a flooded model delays no other.

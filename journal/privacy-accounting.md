@@ -95,7 +95,7 @@ A receipt has `examples` and every weight 1, and no norm or multiplier. In place
 Every `init`, restore and rescue draws a new `salt`, so clusters that share a seal key share no blinding and no noise.
 The ticket carries a proof made with the seal key, so a reader of the ledger or a backup cannot ask about a guessed digest.
 No value is refused: a layer with a NaN counts as zeros, and zeros are folded like any values. The manifest's `privacy.period` gives `norm`, `shift` and `decay`, and its `clip` and `unit_exponent` are unused.
-For a layer of n values in an update of k layers, in the notation of the [protocol](../docs/protocol.md#arithmetic):
+For a layer of n values in an update of k layers, in the notation of the [protocol](../docs/reference/tensors.md#arithmetic):
 
 ```
 multiplier = f32((period.norm / sqrt(k) × (1 - 2^-20) - sqrt(n) / 2) / norm)       0 if that is negative, or norm ≤ 1e-30

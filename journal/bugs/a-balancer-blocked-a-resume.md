@@ -11,3 +11,5 @@
 **Test.** `test_an_upload_starts_again_if_its_rest_never_reaches_its_start` in `tests/client/test_answers.py`, and `test_java_waits_out_a_busy_keyring_a_drain_and_a_balancer` in `tests/trust/test_java.py`.
 
 **Cost.** The start is sent twice.
+
+**Since.** The Java phone and its tests went in `5f68bad1`, when the phone library took its place.

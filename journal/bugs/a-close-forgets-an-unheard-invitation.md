@@ -6,6 +6,6 @@
 
 **Cause.** A close waits for a lost aggregator's phones only while more were invited than are counted, and it knows of invitations only from beats.
 
-**Fix.** None yet. Waiting after every loss of an aggregator that had not flushed would cover it, at up to twice `flush_s` each time. That has not been tried.
+**Fix.** It came later, and has [its own entry](close-forgot-an-invitation-that-nobody-heard-of.md).
 
-**Test.** An expected failure, with its control, in `tests/known_issues/test_servers.py`.
+**Test.** `test_a_close_waits_for_a_phone_that_a_dead_aggregator_had_just_invited` in `tests/simulation/test_arrived.py`.

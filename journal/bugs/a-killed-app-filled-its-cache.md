@@ -8,6 +8,6 @@
 
 **Fix.** Nothing in the cache is trusted before it is hashed, so files are written in place, and a cut one is a start to resume from. `make_room` deletes every file that the version does not name, and the old drafts. A comparison reads the cache and writes only its manifests, of which four are kept.
 
-**Test.** `test_the_cache_holds_one_version_after_a_kill_and_a_rollback`, `test_a_comparison_leaves_the_bases_files_in_the_cache` in `tests/client/test_transfers.py`.
+**Test.** `test_the_cache_holds_one_version_after_a_rollback`, `test_a_comparison_leaves_the_bases_files_in_the_cache` in `tests/client/test_transfers.py`.
 
 **Cost.** Downloading an older release now pushes out a newer base.

@@ -6,6 +6,6 @@
 
 **Cause.** The advice comes from comparing the aggregators' statuses. One that is cut off from two nodes of three stops reading the ledger within 10 s, and then gives none. With a pause after the cut, the test passed at 0 to 4 s and failed at 8 and 15 s.
 
-**Fix.** None yet for the advice. The test's cluster now has a ledger node, so the aggregator goes on reading. Its checks are the same, and it passes after pauses of up to 25 s.
+**Fix.** At first only the test's cluster changed, to one with a ledger node. Now an aggregator without the ledger says which nodes it reaches, in the header `Layerfold-Reaches`, and the advice uses that.
 
-**Test.** The old cluster, after 12 s, is an expected failure in `tests/known_issues/test_status.py`. A second case in `tests/operator/test_stalls.py` still checks that mending that cut loses nothing.
+**Test.** `test_status_advises_on_an_aggregator_that_has_lost_the_ledger_too` in `tests/operator/test_watching.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Such an aggregator has its counts from the leader's digest. An outage does not count toward a member's silence, so the dead leader is fenced, and the next writes a digest, only `fence_after_s` after it.
 
-**Fix.** None. Refusing `status` while the digest stands still would also refuse it whenever nobody can lead, which is when an operator needs it most. That was reasoned, and not tried.
+**Fix.** An aggregator that hears from no leader reads the commits itself before it gives counts (`aggregator/http/counts.py`). Refusing `status` while the digest stands still was rejected on paper: it would also refuse whenever nobody can lead, which is when an operator needs it most.
 
-**Test.** An expected failure in `tests/known_issues/test_servers.py`.
+**Test.** `test_counts_are_not_old_after_the_leader_died_in_an_outage_of_the_ledger` in `tests/simulation/test_status.py`.

@@ -11,3 +11,5 @@
 **Test.** `test_java_waits_out_a_busy_keyring_a_drain_and_a_balancer` in `tests/trust/test_java.py`.
 
 **Cost.** None.
+
+**Since.** The Java phone and its tests went in `5f68bad1`, when the phone library took its place.

@@ -11,3 +11,5 @@
 **Test.** `test_the_config_of_an_older_release_is_not_rewritten` in `tests/operator/test_own_keys.py`.
 
 **Cost.** None.
+
+**Since.** That test went in `49d0b121`, with the code that served only older programs.

@@ -13,3 +13,5 @@ The plain check would have broken one sound case. A round keeps the key that it 
 **Test.** `test_only_a_receipt_that_is_signed_for_this_update_is_returned` and the three tests of replaced and pinned keys in `tests/client/test_answers.py`, and `test_java_takes_no_false_answer_for_its_update` in `tests/trust/test_java.py`.
 
 **Cost.** One signature check for each receipt, on the phone. A client with no keyring yet asks `/v1/info`. Off loopback, `upload` now needs `root_key` or `manifest_key`, as downloads did. In a private round nothing ties the receipt to the bytes, only to the phone and round.
+
+**Since.** The Java phone and its tests went in `5f68bad1`, when the phone library took its place.

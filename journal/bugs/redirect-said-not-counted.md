@@ -13,3 +13,5 @@ Reading for the same mistake found three more. An address that has passed to ano
 **Test.** The tests of redirects, of a spoiled request and of another cluster's refusal in `tests/client/test_answers.py`, and `test_java_takes_no_false_answer_for_its_update` in `tests/trust/test_java.py`.
 
 **Cost.** Two more small requests before those four refusals. A redirect within one origin is no longer followed either.
+
+**Since.** The Java phone and its tests went in `5f68bad1`, when the phone library took its place.

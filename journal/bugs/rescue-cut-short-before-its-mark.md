@@ -15,3 +15,5 @@
 **Tries and wrong guesses.** This gap had been seen on paper and judged to last a second. With a silent host each survey waits for it, so it lasted several. The first fix left a hole and made another. A survivor that ran on never looked at its log, so a node with a log now has it start again. And a host whose link healed just after the announcement was taken for one to drop, though the leader needed its vote, so nobody marked the rescue. The mend for that counted a majority of the listed nodes even with nobody to drop, and hung a rescue of four in which one had no vote.
 
 **Since.** [The rescue now begins with one voter](../rescue-from-one-voter.md). The announcement and the drop went, with their unit tests, and `tests/storage/test_rescuing.py` plays these cases on real nodes.
+
+**Since.** From `953f3093` a rescue begins with one voter, and the tests of the earlier way are gone.

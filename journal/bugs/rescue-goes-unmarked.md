@@ -15,3 +15,5 @@
 **Tries and wrong guesses.** The mistake was to borrow the report's `learner` for a second meaning. Each fix passed its own tests and the other's.
 
 **Since.** [The rescue now begins with one voter](../rescue-from-one-voter.md). The announcement and the drop went, with their unit tests, and `tests/storage/test_rescuing.py` plays these cases on real nodes.
+
+**Since.** From `953f3093` a rescue begins with one voter, and the tests of the earlier way are gone.

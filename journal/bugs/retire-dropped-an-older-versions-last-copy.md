@@ -10,3 +10,5 @@
 - **Not taken:** every node hashing all of its disk before the change. A dead node's retirement would wait for that, with rounds slowed meanwhile.
 - **Test.** `test_a_node_with_the_last_sound_copy_of_an_older_version_is_read_before_it_goes`, in `tests/storage/test_membership.py`.
 - **Cost.** `retire` and `replace` return only after the nodes together have read the whole history once. A run that is cut short begins that again.
+
+**Since.** `test_no_node_leaves_while_none_that_stays_could_check_the_versions` went in `a8e277d1`.

@@ -5,5 +5,5 @@
   the key might have been revoked through another.
 - **Cause.** The fallback for an outage did not ask whether the ledger was down or only out of this server's reach.
 - **Fix.** If most of the ledger's nodes say that they are ready, a token that no fresh read has checked learns no more than `/readyz` says.
-- **Test.** `test_a_token_that_a_running_ledger_may_have_revoked_reads_no_nodes`, in `tests/simulation/test_status.py`.
+- **Test.** `test_a_key_that_may_have_been_revoked_reads_no_nodes`, in `tests/simulation/test_status.py`.
 - **Cost.** An aggregator that is cut off from most nodes cannot tell that from an outage, and still gives the names, addresses and states that it sees.

@@ -9,5 +9,5 @@
 - **Fix.** The zombie marks each share that is surely wrong, and reducers mark each share that they take from storage. The run makes zombies until a round is
   published with a wrong share that nobody took from storage. The checker must still catch that one, and has no part in deciding it.
 - **A wrong first try** bounded the zombies by time. Each one holds its close for 24 s, so the bound is a count, of 20.
-- **Test.** `test_a_zombie_is_caught_though_the_first_closes_take_its_shares_from_storage`, in `tests/chaos/test_chaos.py`.
+- **Test.** `test_a_miscount_is_caught_though_the_first_closes_take_its_shares_from_storage`, in `tests/chaos/test_chaos.py`.
 - **Cost.** That test takes over a minute.

@@ -1,4 +1,4 @@
-"""The protocol's arithmetic, written naively from `docs/protocol.md`. It shares no code with the servers."""
+"""The protocol's arithmetic, written naively from `tensors.md`. It shares no code with the servers."""
 
 import math
 

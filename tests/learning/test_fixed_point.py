@@ -1,4 +1,4 @@
-"""The kernel and the running sums against docs/protocol.md's arithmetic, done naively in Python integers."""
+"""The kernel and the running sums against tensors.md's arithmetic, done naively in Python integers."""
 
 import json
 import math

@@ -81,15 +81,16 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """How many waiting updates make it busy."""
     poll_s: Period = 0.5
     """How often the ledger is read. In the middle of a long round, reads are up to three times as far apart,
-    and up to 6 s once no aggregator has had a request for 90 s. A scrape with a token is one. An invitation,
-    `latest` and `release` wait for a read."""
+    and up to 6 s once no aggregator has had a request for 90 s, or 24 s for any model but the first. A scrape
+    with a token is a request. An invitation, `latest` and `release` wait for a read."""
     bookkeepers: Positive = 3
     """How many aggregators read every commit and hold the round's receipts in memory. The others take the
     counts from the leader, up to about 4 s late, so that the ledger's load does not grow with the square of
     the aggregators (journal/bookkeepers.md). Give all the same value."""
     fence_after_s: Period = 2.5
     """An aggregator that is silent this long, or half a second more, is fenced. Until then its phones cannot
-    be counted elsewhere. In an idle cluster it may take 20 s, or this long from the next request."""
+    be counted elsewhere. In an idle cluster it may take 20 s, or 50 s for any model but the first, or this
+    long from the next request."""
     give_up_s: Period = 15.0
     """One that cannot finish a claim, commit or close for this long fences itself. No aggregator joins until
     it reaches most storage nodes."""

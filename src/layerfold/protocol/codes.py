@@ -1,4 +1,4 @@
-"""The packed codes of `docs/protocol.md`: 4 bits a value for uploads, 6 to train from, and 8 for a release.
+"""The packed codes of `tensors.md`: 4 bits a value for uploads, 6 to train from, and 8 for a release.
 
 A packed tensor is an array of bytes with one row for each group of its values.
 """

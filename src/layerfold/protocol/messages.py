@@ -168,7 +168,7 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
 
 
 class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
-    """How one layer of an update [entered the total](docs/protocol.md#arithmetic).
+    """How one layer of an update [entered the total](docs/reference/tensors.md#arithmetic).
 
     In a private round, `norm`, `multiplier` and `shift` are 0, and `weight` is 1.
     """
@@ -231,7 +231,7 @@ class LayerFiles(Struct, frozen=True):
         return [value for value in structs.astuple(self) if isinstance(value, FileRef)]
 
     int6: FileRef | None = None
-    """[Packed](docs/protocol.md#packed-tensors), to train from. Without it, take `bfloat16`."""
+    """[Packed](docs/reference/tensors.md#packed-tensors), to train from. Without it, take `bfloat16`."""
     average: FileRef | None = None
     """The recent mean of the weights in float32, to ship and never to train from. Without it, take
     `float32`."""

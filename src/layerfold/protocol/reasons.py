@@ -39,7 +39,7 @@ class Reason(Enum):
     """A download's `Range` starts past the end of the file."""
     BAD_FORMAT = "bad_format", 422, True
     """The body is not a safetensors file, has an unsupported type or lacks a scale. In a masked round, its
-    envelope is malformed."""
+    envelope is malformed, or a layer's checksum is wrong."""
     BAD_LAYOUT = "bad_layout", 422, True
     """The update has an unknown or missing tensor, a wrong shape, no layer, or other layers than
     `private_layers`."""

@@ -60,10 +60,10 @@ class RecipeSettings(Recipe, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """As an operator writes it."""
 
     wire: Literal["float32", "bfloat16", "int8", "int4"] = "int4"
-    """The type of the uploads. Servers count every type in any round. `int8` is read as `int4`."""
+    """The type of the uploads. A round without masks counts every type. `int8` is read as `int4`."""
     factors: bool = True
-    """Asks for `int4` with [a factor for each column](docs/protocol.md#column-factors), which costs less loss
-    for 0.5% more bytes."""
+    """Asks for `int4` with [a factor for each column](docs/reference/tensors.md#column-factors), which costs
+    less loss for 0.5% more bytes."""
     precision: TrainingPrecision = "int6"
     """The files that phones train from."""
 

@@ -64,7 +64,8 @@ def authenticate(
             Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30
         )
     if roles and caller.role not in roles:
-        raise Refusal(Reason.FORBIDDEN, f"this needs the token of: {' or '.join(roles)}")
+        due = "" if roles[1:] else f". It needs the token of: {roles[0]}"  # A command may go on to need more.
+        raise Refusal(Reason.FORBIDDEN, f"no {caller.role}'s token allows this{due}")
     if not (for_any_model or caller.may_use(state.view.model)):
         raise Refusal(
             Reason.FORBIDDEN, f"the token is not for the model {model_ids.name_of(state.view.model)}"

@@ -1,4 +1,4 @@
-"""The protocol's arithmetic, written out again from `docs/protocol.md`, slowly and plainly."""
+"""The protocol's arithmetic, written out again from `tensors.md`, slowly and plainly."""
 
 import json
 import math
