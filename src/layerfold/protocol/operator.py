@@ -188,6 +188,8 @@ class OverallPrivacy(Struct, frozen=True, kw_only=True):
     """The models that had, or may have had, rounds without privacy. No figure covers those rounds."""
     unsettled: tuple[str, ...] = ()
     """The models whose lost rounds are not paid for. They count with their whole budgets."""
+    epsilon_known: float = 0.0
+    """Without those lost rounds."""
     was_recovered: bool = False
     """So there may have been models of which nothing is known."""
 

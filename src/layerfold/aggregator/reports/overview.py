@@ -40,9 +40,8 @@ _JOINING_S = 60.0
 
 class _Account(NamedTuple):
     model: str
-    epsilon: float
-    """What it is known to have spent."""
     delta: float
+    known: records.Models
     at_most: records.Models
 
 
@@ -121,14 +120,16 @@ class Overviews:
                 found = await asyncio.gather(*map(self._account, every.having(records.ROUND).values()))
         except (Unavailable, TimeoutError):
             return Overview(rows, None)
-        spent = {one.model: one.epsilon for one in found}
+        spent = {one.model: accounting.epsilon_of(sum(one.known.spent.values()), one.delta) for one in found}
         rows = [_worded(replace(row, epsilon=spent.get(row.id))) for row in rows]
         if who.models:
             return Overview(rows, None)
-        known = across_models.merged(every.listed, *(one.at_most for one in found))
+        known = across_models.merged(every.listed, *(one.known for one in found))
+        at_most = across_models.merged(known, *(one.at_most for one in found))
         delta = min((one.delta for one in found if any(one.at_most.spent.values())), default=DEFAULT_DELTA)
         overall = replace(
-            across_models.overall(known, delta),
+            across_models.overall(at_most, delta),
+            epsilon_known=across_models.overall(known, delta).epsilon,
             unsettled=tuple(row.name for row in rows if row.is_unsettled),
             was_recovered=any(numbering.may_have_jumped(0, row.version or 0) for row in rows),
         )
@@ -139,11 +140,11 @@ class Overviews:
         base = await self._manifest(names.scoped(opened.base.manifest, model_ids.scope_of(opened.base.model)))
         terms, rho = base.privacy or opened.settings.budget, across_models.declared(opened, config)
         delta = terms.delta if terms else DEFAULT_DELTA
-        epsilon = accounting.epsilon_of(sum(across_models.parts_of(base, rho).values()), delta)
+        known = across_models.account(base, rho)
         if loss := _unpaid(config):
             paid = loss.settlement
             rho = max(rho, paid.rho if paid else 0.0, across_models.at_its_end(base, opened, config))
-        return _Account(opened.base.model, epsilon, delta, across_models.account(base, rho))
+        return _Account(opened.base.model, delta, known, across_models.account(base, rho))
 
     async def _read(self) -> EveryModel:
         return await every_model.read(
