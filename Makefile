@@ -6,7 +6,7 @@ FUZZ_RUNS ?= 300
 test test-quick test-newest-python: export PYTHONHASHSEED ?= 0
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-quick test-new-seeds test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64
+.PHONY: setup demo test test-quick test-new-seeds test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -79,6 +79,9 @@ test-phone-sanitized: setup
 
 test-phone-arm64: setup
 	scripts/test-phone-arm64.sh
+
+test-oldest-runtime: setup
+	scripts/test-oldest-runtime.sh
 
 lint: setup
 	.venv/bin/ruff check .

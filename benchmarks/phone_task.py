@@ -66,7 +66,7 @@ class Task:
 def _vocabulary(spelling):
     words, kinds = spelling.words, []
     for token in range(max(*spelling.unknown, *spelling.spaces, len(words._pieces) if words else 0, 0) + 1):
-        in_words = (words._begins(token), words._goes_on(token)) if words else ()
+        in_words = (words.begins(token), words.goes_on(token)) if words else ()
         marks = token in spelling.unknown, token in spelling.spaces, *in_words
         kinds.append(sum(mark << bit for bit, mark in enumerate(marks)))
     return {"kinds": kinds, "dropped_per_token": spelling.dropped_per_token, "start": []}
@@ -157,9 +157,9 @@ class Version:
         return scored, self.trainer.follow(task.invitation, task.profile, task.batches, rng)
 
 
-def hub_version(module, folder, **options):
+def hub_version(module, folder, layers=(), **options):
     module.save_pretrained(folder / "saved")
-    checkpoint = open_checkpoint(str(folder / "saved"), Patterns(), {})
+    checkpoint = open_checkpoint(str(folder / "saved"), Patterns(layers=layers), {})
     module = module.float()
     return Version(folder / "phone", checkpoint, module, plain_logits(module), **options)
 

@@ -23,6 +23,24 @@ The table of pieces takes 0.4 s to make, once for a tokenizer.
 
 No figure is better than a wrong one for scripts without spaces, and for tokenizers that mark where words end. A line's first word has no space before it, and is not counted. A word that the vocabulary lacks is a miss.
 
+## A model of letters
+
+Where every word begins with a lone space, one place for each first token leaves one word in the strip. A search for the three likeliest words needs a pass for each prefix, which no phone can afford.
+So such a token may win all three places, and each later step shares the places that it has by highest averages: a token's second claim counts some nats less than its first. That needs only the chances along the true word.
+`journal/experiments/letter_strips.py` trains a small recurrent model on this journal, and scores 790 words, in one run:
+
+| Strip | Word 1 | Word 3 |
+|---|---|---|
+| An exact search | 11.1% | 18.7% |
+| One place for the space | 10.4% | 10.4% |
+| Claims 0.5 nats apart | 10.4% | 16.6% |
+| 1 nat | 10.4% | 18.0% |
+| **2 nats** | 10.4% | 18.2% |
+| 3 nats | 10.4% | 18.4% |
+| 99 nats | 10.4% | 18.2% |
+
+The last four differ by three words. The last would never show "the", "that" and "this" together. First tokens with letters keep one place each, so other models' figures stay.
+
 ## Beside phones that send none
 
 | Option | Why it lost |

@@ -139,12 +139,12 @@ class Pass {
             double target = running.target[t], top = std::max<double>(target, running.reference[t]);
             double rescaling = std::exp(running.reference[t] - top), others = running.others[t] * rescaling;
             double total = others + std::exp(target - top), factor = 1 / total / targets_.size();
-            Prediction prediction{std::log(total) + top - target, running.unknown[t] * rescaling / total, 0,
-                                  0, running.likeliest[t]};
+            Prediction prediction{std::log(total) + top - target, running.unknown[t] * rescaling / total, {},
+                                  {}, running.likeliest[t]};
             for (size_t i = 0; i < 3; i++)
-                prediction.rank += running.known[i][t] >= target,
-                    prediction.word_rank += running.beginning[i][t] >= target;
-            if (!prediction.rank && !kinds_.empty() && !(kinds_[targets_[token]] & LF_UNKNOWN))
+                prediction.leads[i] = running.known[i][t] - target,
+                    prediction.word_leads[i] = running.beginning[i][t] - target;
+            if (prediction.leads[0] < 0 && !kinds_.empty() && !(kinds_[targets_[token]] & LF_UNKNOWN))
                 prediction.likeliest = targets_[token];
             result_.predictions.push_back(prediction);
 

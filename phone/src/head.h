@@ -1,5 +1,7 @@
 // The head, the softmax and the loss's gradient, in one pass over the words. No logits are kept.
 #pragma once
+#include <array>
+
 #include "panels.h"
 #include "plan.h"
 #include "weights.h"
@@ -8,10 +10,11 @@ namespace layerfold {
 
 /// How well one token was predicted.
 struct Prediction {
+    using Leads = std::array<double, 3>;
     double nats;
     double unknown_share;  ///< The chance that was given to unknown tokens.
-    size_t rank;           ///< How many other known tokens were at least as likely, up to 3.
-    size_t word_rank;      ///< The same among those that begin a word.
+    Leads leads;           ///< By how many nats the likeliest other known tokens lead it, falling.
+    Leads word_leads;      ///< The same among those that begin a word.
     int32_t likeliest;     ///< Of the known tokens.
 };
 

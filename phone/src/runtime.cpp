@@ -58,9 +58,10 @@ Session::Session(const Runtime& runtime, const std::string& model)
     runtime.check(api.SetIntraOpNumThreads(options.get(), 1));
     runtime.check(api.AddSessionConfigEntry(options.get(), "session.use_env_allocators", "1"));
     runtime.check(api.DisableMemPattern(options.get()));
-    // It would compute outside the arena, and the export has done it.
+    // Folding would compute outside the arena, and the export has done it. Before 1.22, that fusion gives all
+    // the nodes that it makes of nameless ones the same name, and then refuses them.
     runtime.check(api.AddSessionConfigEntry(options.get(), "optimization.disable_specified_optimizers",
-                                            "ConstantFolding"));
+                                            "ConstantFolding;GatherSliceToSplitFusion"));
     runtime.check(api.AddSessionConfigEntry(options.get(), "session.load_model_format", "ONNX"));
     OrtSession* session = nullptr;
     runtime.check(api.CreateSessionFromArray(runtime.environment_.get(), model.data(), model.size(),

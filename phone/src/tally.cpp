@@ -5,7 +5,8 @@
 namespace layerfold {
 namespace {
 
-constexpr double WORST_NATS = 1e6, MOST_LOSS = 30;
+constexpr double WORST_NATS = 1e6, MOST_LOSS = 30, NATS_A_PLACE = 2;
+constexpr size_t PLACES = 3;
 
 /// Nine characters. printf would write a comma in some languages.
 std::string decimal(double value, double most = 1) {
@@ -14,20 +15,28 @@ std::string decimal(double value, double most = 1) {
     return digits.substr(1, 2) + "." + digits.substr(3);
 }
 
-}  // namespace
+using Places = std::vector<size_t>;
 
-Tally::Tally(const lf_vocabulary& vocabulary, size_t words)
-    : kinds_(words), dropped_per_token_(vocabulary.dropped_per_token) {
-    require(dropped_per_token_ >= 0 && std::isfinite(dropped_per_token_), LF_BAD_ARGUMENT,
-            "dropped_per_token must be 0 or more");
-    std::copy_n(vocabulary.kinds, std::min(words, vocabulary.kind_count), kinds_.begin());
+/// Those of the strip's `places` that go to a token whose rivals lead it by so many nats.
+Places won(const Places& places, const Prediction::Leads& leads, size_t claims, size_t rivals_claims) {
+    Places own;
+    for (size_t claim = 0; claim < claims; claim++) {
+        size_t index = claim;
+        for (double lead : leads)
+            for (size_t n = 0; n < rivals_claims; n++) index += lead + claim * NATS_A_PLACE >= n * NATS_A_PLACE;
+        if (index < places.size()) own.push_back(places[index]);
+    }
+    return own;
 }
+
+}  // namespace
 
 void Tally::add(const Batch& batch, const Prediction* predictions) {
     for (size_t first = 0; first < batch.targets.size(); first += batch.length) {
         add_tokens(&batch.targets[first], predictions + first, batch.length);
         if (!batch.word_lengths.empty())
-            add_words(&batch.targets[first], predictions + first, &batch.word_lengths[first], batch.length);
+            add_words(batch.tokens[batch.place(first)], &batch.targets[first], predictions + first,
+                      &batch.word_lengths[first], batch.length);
     }
 }
 
@@ -36,50 +45,57 @@ void Tally::add_tokens(const int32_t* targets, const Prediction* predictions, si
         std::any_of(targets, targets + count, [&](int32_t token) { return is(token, LF_UNKNOWN); });
     for (size_t i = 0; i < count; i++) {
         bool is_before_one =
-            dropped_per_token_ > 0 || (i + 1 < count ? is(targets[i + 1], LF_UNKNOWN) : has_unknown);
-        unknown_ += is(targets[i], LF_UNKNOWN) + dropped_per_token_;
+            vocabulary_.dropped_per_token > 0 || (i + 1 < count ? is(targets[i + 1], LF_UNKNOWN) : has_unknown);
+        unknown_ += is(targets[i], LF_UNKNOWN) + vocabulary_.dropped_per_token;
         if (is(targets[i], LF_UNKNOWN) || (is_before_one && is(targets[i], LF_LONE_SPACE))) continue;
         const Prediction& prediction = predictions[i];
         bool is_finite = std::isfinite(prediction.nats);
         double spared = -std::log1p(-prediction.unknown_share);
         known_++, nats_ += is_finite ? prediction.nats : WORST_NATS,
             spared_nats_ += std::isnan(spared) ? 0 : spared;
-        top1_ += is_finite && prediction.rank < 1, top3_ += is_finite && prediction.rank < 3;
+        top1_ += is_finite && prediction.leads[0] < 0, top3_ += is_finite && prediction.leads[2] < 0;
     }
 }
 
-/// A keyboard's strip takes the likeliest tokens that begin a word, and finishes each with the likeliest
-/// tokens.
-void Tally::add_words(const int32_t* targets, const Prediction* predictions, const uint8_t* lengths,
-                      size_t count) {
-    auto goes_on = [&](int32_t token) { return is(token, LF_CONTINUES_WORD); };
+/// A word's place in a keyboard's strip, from 0, or PLACES if it has none.
+size_t Tally::place_of(const int32_t* targets, const Prediction* predictions, size_t length) const {
+    for (size_t i = 0; i < length; i++)
+        if (!std::isfinite(predictions[i].nats)) return PLACES;
+    bool has_a_first_letter = is(targets[0], LF_BEGINS_WORD) && !is(targets[0], NO_FIRST_LETTER);
+    Places places = won({0, 1, 2}, predictions[0].word_leads, has_a_first_letter ? 1 : PLACES, 1);
+    for (size_t i = 1; i < length + is(predictions[length].likeliest, LF_CONTINUES_WORD); i++)
+        places = won(places, predictions[i].leads, PLACES, PLACES);
+    return places.empty() ? PLACES : places[0];
+}
+
+void Tally::add_words(int32_t before, const int32_t* targets, const Prediction* predictions,
+                      const uint8_t* lengths, size_t count) {
+    auto may_go_on = [&](int32_t token) { return is(token, LF_CONTINUES_WORD) || is(token, JOINS_WORD); };
     for (size_t start = 0; start < count; start++) {
-        words_ += dropped_per_token_;
+        words_ += vocabulary_.dropped_per_token;
+        unspaced_ += is(targets[start], UNSPACED);
         if (!lengths[start]) continue;
         if (is(targets[start], LF_UNKNOWN)) {
-            words_++;
+            words_ += !is(start ? targets[start - 1] : before, UNSPACED);
             continue;
         }
         size_t end = start + lengths[start];
-        if (end >= count || std::all_of(targets + end, targets + count, goes_on))
+        if (end >= count || std::all_of(targets + end, targets + count, may_go_on))
             continue;  // Its end is out of sight.
-        bool is_shown = std::isfinite(predictions[start].nats) &&
-                        (predictions[end].likeliest == targets[end] || !goes_on(predictions[end].likeliest));
-        for (size_t i = start + 1; i < end; i++) is_shown &= predictions[i].likeliest == targets[i];
-        words_++, word_top1_ += is_shown && predictions[start].word_rank < 1,
-            word_top3_ += is_shown && predictions[start].word_rank < 3;
+        size_t place = place_of(targets + start, predictions + start, lengths[start]);
+        words_++, word_top1_ += place < 1, word_top3_ += place < PLACES;
     }
 }
 
 Metadata Tally::metadata(const std::string& suffix) const {
     double count = std::max(1.0, known_ + unknown_);
-    double each_unknown = std::max(std::log(kinds_.size()), nats_ / std::max(1.0, known_)) + 1;
+    double each_unknown = std::max(std::log(vocabulary_.kinds.size()), nats_ / std::max(1.0, known_)) + 1;
     double nats = nats_ + each_unknown * unknown_ - std::min(spared_nats_, unknown_);
     std::string tokens =
         decimal(nats / count, MOST_LOSS) + " " + decimal(top1_ / count) + " " + decimal(top3_ / count);
     std::string words = decimal(word_top1_ / words_) + " " + decimal(word_top3_ / words_);
     return {{"score" + suffix, known_ + unknown_ ? tokens : std::string(tokens.size(), '-')},
-            {"words" + suffix, words_ ? words : std::string(words.size(), '-')}};
+            {"words" + suffix, words_ > unspaced_ ? words : std::string(words.size(), '-')}};
 }
 
 }  // namespace layerfold

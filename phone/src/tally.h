@@ -3,28 +3,29 @@
 #include "batch.h"
 #include "body.h"
 #include "head.h"
+#include "vocabulary.h"
 
 namespace layerfold {
 
 class Tally {
   public:
-    Tally(const lf_vocabulary&, size_t words);
+    explicit Tally(Vocabulary vocabulary = {}) : vocabulary_(std::move(vocabulary)) {}
 
-    const std::vector<uint8_t>& kinds() const { return kinds_; }
     /// `predictions` has one for each of the batch's targets.
     void add(const Batch&, const Prediction* predictions);
     /// Each key ends in `suffix`. The values are as long with a score as without.
     Metadata metadata(const std::string& suffix) const;
 
   private:
-    bool is(int32_t token, int kind) const { return kinds_[token] & kind; }
+    bool is(int32_t token, int kind) const { return vocabulary_.is(token, kind); }
+    size_t place_of(const int32_t* targets, const Prediction*, size_t length) const;
     void add_tokens(const int32_t* targets, const Prediction*, size_t count);
-    void add_words(const int32_t* targets, const Prediction*, const uint8_t* lengths, size_t count);
+    void add_words(int32_t before, const int32_t* targets, const Prediction*, const uint8_t* lengths,
+                   size_t count);
 
-    std::vector<uint8_t> kinds_;
-    double dropped_per_token_;
+    Vocabulary vocabulary_;
     double known_ = 0, unknown_ = 0, nats_ = 0, spared_nats_ = 0, top1_ = 0, top3_ = 0;
-    double words_ = 0, word_top1_ = 0, word_top3_ = 0;
+    double words_ = 0, word_top1_ = 0, word_top3_ = 0, unspaced_ = 0;
 };
 
 }  // namespace layerfold

@@ -47,12 +47,8 @@ std::vector<bool> held_out_of(const lf_text& text) {
 /// Cuts the tokens that it is given into runs, and keeps a few of them, drawn evenly and in a random order.
 class Text::Sample {
   public:
-    Sample(const lf_vocabulary& vocabulary, size_t window, size_t most)
-        : start_{{vocabulary.start, vocabulary.start + vocabulary.start_count},
-                 std::vector<uint8_t>(vocabulary.start_count)},
-          open_(start_),
-          window_(window),
-          most_(most) {}
+    Sample(const std::vector<int32_t>& start, size_t window, size_t most)
+        : start_{start, std::vector<uint8_t>(start.size())}, open_(start_), window_(window), most_(most) {}
 
     void add(const lf_text& text, size_t index) {
         open_.tokens.push_back(text.tokens[index]);
@@ -80,8 +76,8 @@ class Text::Sample {
     std::mt19937 random_{std::random_device()()};
 };
 
-Text::Text(const lf_task& task, size_t window, size_t steps, UsedText& used,
-           const Cancellation& cancellation) {
+Text::Text(const lf_task& task, const std::vector<int32_t>& start, size_t window, size_t steps,
+           UsedText& used, const Cancellation& cancellation) {
     for (size_t i = 0; i < task.batch_count && batches_.size() < steps; i++)
         if (used.takes(task.batches[i])) batches_.push_back(task.batches[i]);
     for (size_t i = 0; i < task.held_out_count; i++)
@@ -90,20 +86,18 @@ Text::Text(const lf_task& task, size_t window, size_t steps, UsedText& used,
     require(!task.batch_count && !task.held_out_count, LF_BAD_ARGUMENT,
             "a task has texts or batches, and not both");
     std::vector<std::vector<bool>> marks;
-    size_t trained = 0;
     bool has_words = true;
     for (const lf_text* text = task.texts; text != task.texts + task.text_count; text++) {
         cancellation.check();
         require(text->name && (text->tokens || !text->count), LF_BAD_ARGUMENT, "a field of a text is NULL");
         marks.push_back(held_out_of(*text));
-        trained += std::count(marks.back().begin(), marks.back().end(), false);
         has_words &= text->word_lengths || !text->count;
     }
-    Sample training(task.vocabulary, window, steps), scoring(task.vocabulary, window, steps);
+    Sample training(start, window, steps), scoring(start, window, steps);
     for (size_t n = 0; n < task.text_count; n++) {
         std::vector<bool> is_used = used.of(task.texts[n]);
         for (size_t i = 0; i < marks[n].size(); i++) {
-            bool is_held = marks[n][i] && trained > 1;  // Or nothing would be left to train on.
+            bool is_held = marks[n][i];
             if (!is_used[i]) (is_held ? scoring : training).add(task.texts[n], i);
             if (!is_held || is_used[i]) scoring.end_run();
         }

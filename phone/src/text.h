@@ -12,7 +12,8 @@ class Text {
     Text() = default;
     /// Takes the task's own batches if it has no texts. A run has at most `window` tokens. It leaves out what
     /// has been used, and notes what it takes.
-    Text(const lf_task&, size_t window, size_t steps, UsedText&, const Cancellation&);
+    Text(const lf_task&, const std::vector<int32_t>& start, size_t window, size_t steps, UsedText&,
+         const Cancellation&);
 
     const std::vector<lf_batch>& batches() const { return batches_; }
     const std::vector<lf_batch>& held_out() const { return held_out_; }

@@ -45,6 +45,7 @@ class Training {
           kit_(tensors_in(folder.verified(task.kit))),
           model_(folder, Manifest(folder.text_of(invitation_.manifest), invitation_.precision), kit_),
           plan_(plan_in(kit_), model_),
+          vocabulary_(task, kit_, plan_.head.linear.outputs()),
           runtime_(runtime),
           graphs_(runtime_, kit_, plan_, cancellation),
           weights_(model_, delta_memory_bytes(), task.body_path, cancellation),
@@ -76,6 +77,8 @@ class Training {
         };
         hooks.used.save();
         if (!unseen(write)) forget_deltas(), write();
+        if (hidden_.empty() && !vocabulary_.has_kinds)
+            return "nothing was scored, since the kit does not describe the tokens: run `layerfold kit` again";
         return hidden_;
     }
 
@@ -93,7 +96,8 @@ class Training {
     }
 
     void read(UsedText& used) {
-        text_ = Text(task_, std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
+        text_ = Text(task_, vocabulary_.start,
+                     std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
                      std::min(invitation_.steps, MOST_STEPS), used, cancellation_);
         steps_ = text_.batches().size();
         if (used.was_lost()) used.save();
@@ -103,10 +107,10 @@ class Training {
     }
 
     Metadata blank_scores() const {
-        Metadata metadata = Tally({}, 1).metadata("");
+        Metadata metadata = Tally().metadata("");
         if (invitation_.is_private())
             for (const VersionRef& ref : invitation_.compared)
-                metadata.merge(Tally({}, 1).metadata("." + std::to_string(ref.version)));
+                metadata.merge(Tally().metadata("." + std::to_string(ref.version)));
         return metadata;
     }
 
@@ -133,14 +137,14 @@ class Training {
 
     Tally score(const Passes& passes) const {
         const std::vector<lf_batch>& held_out = text_.held_out();
-        Tally tally(task_.vocabulary, plan_.head.linear.outputs());
-        for (size_t next = 0; next < held_out.size();) {
+        Tally tally(vocabulary_);
+        for (size_t next = 0; vocabulary_.has_kinds && next < held_out.size();) {
             std::vector<Batch> batches;
             std::vector<Batch*> together;
             while (next < held_out.size() && batches.size() * plan_.places() < SCORED_PLACES)
                 batches.emplace_back(held_out[next++], plan_);
             for (Batch& batch : batches) together.push_back(&batch);
-            std::vector<Prediction> predictions = passes.predict(together, tally.kinds());
+            std::vector<Prediction> predictions = passes.predict(together, vocabulary_.kinds);
             size_t done = 0;
             for (const Batch& batch : batches)
                 tally.add(batch, &predictions[std::exchange(done, done + batch.targets.size())]);
@@ -239,6 +243,7 @@ class Training {
     std::map<std::string, Stored> kit_;
     Model model_;
     Plan plan_;
+    Vocabulary vocabulary_;
     Text text_;
     size_t steps_ = 0;
     Runtime runtime_;

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors, trainers
+from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers, processors, trainers
 from transformers import PreTrainedTokenizerFast
 
 from layerfold.client.training_scores import score
@@ -16,6 +16,7 @@ from layerfold.client.training_vocabulary import Spelling
 from layerfold.client.training_words import Words
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Recipe
+from tests.models.tiny import tokenizer_with
 
 KNOWN, FOREIGN = "the cat sat on a mat ", "привет как дела 😀 "
 MODULE = SimpleNamespace(config=SimpleNamespace(get_text_config=object), named_modules=list)
@@ -192,3 +193,65 @@ def test_a_tokenizer_that_raises_for_what_it_lacks_reads_the_rest(tmp_path):
     assert oracle(text_of(tmp_path, KNOWN * 9, tokenizer), len(tokenizer)).words == (1, 1)
     with pytest.raises(LayerfoldError, match="the tokenizer cannot read"):
         text_of(tmp_path, FOREIGN, tokenizer)
+
+
+def foreseen(text, size, guesses):
+    """The word scores, if each token in `guesses` is followed by those chances, and the rest is foreseen."""
+    logits = 20.0 * torch.nn.functional.one_hot(text.tokens[1:], size)
+    for token, chances in guesses.items():
+        logits[text.tokens[:-1] == token] = torch.tensor([chances.get(n, 1e-6) for n in range(size)]).log()
+    return score(lambda _: logits[None], [text.tokens[None]], text.spelling).words
+
+
+@pytest.mark.parametrize("joint", "'’-")
+@pytest.mark.parametrize("pieces", ["▁l J a b", "▁lJ a b", "▁l Ja Jb", "▁l J a. b."])
+def test_a_word_goes_on_past_an_apostrophe_or_a_hyphen(tmp_path, joint, pieces):
+    tokenizer = tokenizer_with(pieces := pieces.replace("J", joint).split())
+    *stem, one, other = pieces
+    typed = "".join("".join([*stem, end]) for end in (one, one, other, other, other, one)).replace("▁", " ")
+    last, guess = tokenizer.convert_tokens_to_ids([stem[-1], one])
+    assert foreseen(text_of(tmp_path, typed, tokenizer), len(tokenizer), {last: {guess: 1}}) == (0.25, 0.25)
+
+
+def test_a_closing_quotation_mark_is_no_part_of_the_word(tmp_path):
+    tokenizer = tokenizer_with(["▁a", "'", "."])
+    word, stop = tokenizer.convert_tokens_to_ids(["▁a", "."])
+    assert foreseen(text_of(tmp_path, "a' a' a'", tokenizer), len(tokenizer), {word: {stop: 1}}) == (1, 1)
+
+
+@pytest.mark.parametrize("space", "\u00a0\u202f\u2009")
+def test_a_word_after_any_space_is_counted(space):
+    tokenizer = trained(models.BPE(), f"{KNOWN}{space} \u2000 \u00c0 \u00a1", "bytes")
+    for tokens in (
+        tokenizer(f"the cat{space}sat on a").input_ids,
+        in_bytes(tokenizer, f"the cat{space}sat on a"),
+    ):
+        logs = torch.zeros(len(tokens), len(tokenizer))
+        assert len([*Words(tokenizer).ranks(logs, tokens, set())]) == 3
+
+
+def in_bytes(tokenizer, typed):
+    return tokenizer.convert_tokens_to_ids([*"".join(tokenizer.tokenize(typed))])
+
+
+@pytest.mark.parametrize("stem", ["", "th"])
+def test_a_model_of_letters_has_three_words_in_its_strip(tmp_path, stem):
+    tokenizer = tokenizer_with("▁thabcd")
+    text = text_of(tmp_path, " ".join(stem + end for end in "aabcda"), tokenizer)
+    last, *ends = tokenizer.convert_tokens_to_ids([f"▁{stem}"[-1], *"abcd"])
+    chances = dict(zip(ends, (0.6, 0.25, 0.1, 0.05), strict=True))
+    assert foreseen(text, len(tokenizer), {last: chances}) == (0.25, 0.75)
+
+
+@pytest.mark.parametrize("odd", ["🙂", " 🙂 ", " a "])
+def test_text_without_spaces_has_no_word_scores_for_an_odd_sign(tmp_path, odd):
+    tokenizer = tokenizer_with([*"▁我们明天", "▁a"])
+    assert oracle(text_of(tmp_path, f"我们{odd}明天", tokenizer), len(tokenizer)).words is None
+    assert oracle(text_of(tmp_path, "a a a a a 我🙂 a", tokenizer), len(tokenizer)).words == (1, 1)
+
+
+def test_a_tokenizer_that_puts_a_space_before_every_text_has_word_scores(tmp_path):
+    core = (tokenizer := trained(models.BPE())).backend_tokenizer
+    core.pre_tokenizer = pre_tokenizers.Sequence([])
+    core.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    assert oracle(text_of(tmp_path, KNOWN * 9, tokenizer), len(tokenizer)).words == (1, 1)

@@ -174,3 +174,11 @@ def test_a_sound_classifier_passes_untouched(tmp_path):
     checkpoint = opened(tmp_path)
     found, told = loadable.checked(checkpoint, True)
     assert found.layout == checkpoint.layout and not told
+
+
+@pytest.mark.parametrize("start", ["pissa_niter_4", "corda", "lora_ga"])
+def test_an_adapter_whose_base_nobody_can_build_again_is_refused(tmp_path, start):
+    tensors, config = {"model.layers.0.q.lora_A.weight": ONES}, {"peft_type": "LORA"}
+    assert opened(written(tmp_path, tensors, config | {"init_lora_weights": "pissa"}))
+    with pytest.raises(LayerfoldError, match="save it as plain LoRA"):
+        opened(written(tmp_path, tensors, config | {"init_lora_weights": start}))

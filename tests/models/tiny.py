@@ -39,12 +39,19 @@ def saved(folder, kind, auto=transformers.AutoModelForCausalLM, start="", **chan
     return type(module).from_pretrained(folder)
 
 
+def tokenizer_with(pieces):
+    """Its first token stands for whatever these cannot spell."""
+    core = tokenizers.Tokenizer(tokenizers.models.Unigram([(each, -1) for each in ("<unk>", *pieces)], 0))
+    core.pre_tokenizer, core.decoder = tokenizers.pre_tokenizers.Metaspace(), tokenizers.decoders.Metaspace()
+    return transformers.PreTrainedTokenizerFast(tokenizer_object=core)
+
+
 def opened(source, more_files=(), **patterns):
     return open_checkpoint(str(source), Patterns(**patterns), {}, more_files)
 
 
-async def downloaded(source):
-    checkpoint = opened(source)
+async def downloaded(source, **patterns):
+    checkpoint = opened(source, **patterns)
     return Model(await write_version_0(Files(), None, checkpoint), checkpoint.tensors, checkpoint.assets)
 
 

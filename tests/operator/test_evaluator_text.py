@@ -7,6 +7,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from layerfold.client.training_loss import next_token_loss
 from layerfold.errors import LayerfoldError
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.evaluator_text import TextScorer, files_by_maker
@@ -16,11 +17,11 @@ from tests.models.tiny import SIZES, downloaded, opened, saved
 WORDS = [3 + n * n % 21 for n in range(40)]
 
 
-async def evaluated(source, words=WORDS):
+async def evaluated(source, words=WORDS, **patterns):
     folder = source.with_name("text")
     folder.mkdir(exist_ok=True)
     (folder / "acme.txt").write_text(" ".join(map(str, words)))
-    model = await downloaded(source)
+    model = await downloaded(source, **patterns)
     return TextScorer(model, folder, 64, ["acme"])(model)
 
 
@@ -172,3 +173,12 @@ async def test_a_text_model_that_is_wrapped_with_a_vision_tower_is_scored(tmp_pa
     adapter = peft.LoraConfig(r=2, target_modules=["v_proj"], init_lora_weights=False)
     (module := peft.get_peft_model(module, adapter)).save_pretrained(tmp_path / "lora")
     assert (await evaluated(tmp_path / "lora")).overall.loss == mean_loss(module, [WORDS])
+
+
+async def test_a_prompt_tuning_adapter_is_scored_and_trained_on_the_texts_own_places(tmp_path):
+    options = peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=3)
+    module, ids = peft.get_peft_model(saved(tmp_path / "base", "llama"), options), torch.tensor([WORDS])
+    module.save_pretrained(tmp_path / "prompt")
+    wanted = torch.nn.functional.cross_entropy(module(ids).logits[0, 3:-1], ids[0, 1:]).item()
+    scored = await evaluated(tmp_path / "prompt", layers=("prompt_embeddings",))
+    assert [scored.overall.loss, next_token_loss(module)(ids).item()] == pytest.approx([wanted] * 2)

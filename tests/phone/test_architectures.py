@@ -7,10 +7,12 @@ import torch
 from benchmarks import architectures
 from benchmarks.phone_architectures import error_of
 from benchmarks.phone_task import Task, Version, deltas_in, distance
+from layerfold.kit.hub import window_of
+from layerfold.kit.plan import Unsupported
 from layerfold.protocol.messages import Profile
 from layerfold.sim.standin import model as standin
 from tests.kit.native import needs_library
-from tests.kit.phones import llama, text, version_of
+from tests.kit.phones import WINDOW, llama, text, version_of
 
 pytestmark = needs_library
 KINDS = "gpt2 llama mistral qwen3 gemma2 phi gpt_neox opt mixtral mamba"
@@ -29,6 +31,24 @@ def assert_every_layer_trains_alike(version, batches, held_out):
 def test_an_architecture_trains_as_in_the_trainer(kind, tmp_path, monkeypatch):
     monkeypatch.setitem(architectures.SMALL, 5, "sliding_window")  # Shorter than the text, so that it bites.
     assert error_of(kind, tmp_path) < 1e-3
+
+
+def test_a_prompt_trains_in_front_of_the_text(tmp_path):
+    options = peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=3, inference_mode=True)
+    module = peft.get_peft_model(llama(num_hidden_layers=1), options)
+    version = version_of(module, tmp_path, layers=("prompt_embeddings",))
+    assert_every_layer_trains_alike(version, text(41, 20), [])
+
+
+def test_longrope_has_a_kit_up_to_where_it_changes(tmp_path):
+    rope = dict(rope_type="longrope", short_factor=[1.5] * 19, long_factor=[4.0] * 19, factor=2.0)
+    rope |= dict(rope_theta=1e4, original_max_position_embeddings=WINDOW)
+    module = llama(num_hidden_layers=1, rope_parameters=rope)
+    assert_every_layer_trains_alike(
+        version_of(module, tmp_path, window=window_of(module, WINDOW)), text(41, 9), []
+    )
+    with pytest.raises(Unsupported, match="LongRoPE changes past 40 tokens"):
+        window_of(module, WINDOW + 1)
 
 
 def test_the_stand_in_trains_on_several_sequences_at_once(tmp_path):

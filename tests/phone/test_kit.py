@@ -1,12 +1,19 @@
 """Exporting and checking a kit. None of this needs the library."""
 
+import dataclasses
+import itertools
+import re
+from pathlib import Path
+
 import numpy as np
+import onnx
 import pytest
 import torch
 from msgspec.structs import replace
 
 from layerfold.client.training import load_weights
 from layerfold.errors import LayerfoldError
+from layerfold.kit import limits
 from layerfold.kit.making import make_kit
 from layerfold.kit.plan import Product
 from layerfold.kit.reference import Reference
@@ -129,3 +136,46 @@ def test_a_stored_buffer_comes_from_the_version_and_not_from_the_kit():
     load_weights(module, layout, new)
     loss = torch.nn.functional.cross_entropy(module(batch[:, :-1])[0], batch[0, 1:])
     assert Reference(kit, new).run(batch.numpy())[0] == pytest.approx(float(loss), abs=1e-5)
+
+
+def test_a_constant_that_a_recurrence_repeats_is_stored_once():
+    def recurrence(_, stream):
+        states = itertools.accumulate(
+            (stream[:, n] for n in range(stream.shape[1])), lambda a, b: a.tanh() + b
+        )
+        return torch.stack([*states], 1)
+
+    for data in made(before=in_a_block(recurrence)).kit.graphs.values():
+        constants = onnx.load_from_string(data).graph.initializer
+        assert len({(*each.dims, each.data_type, each.raw_data) for each in constants}) == len(constants)
+
+
+@pytest.mark.parametrize(
+    "name", ["MOST_PLACES", "MOST_SLOTS", "MOST_SLOT_VALUES", "LONGEST_SIDE", "MOST_VALUES", "MOST_BYTES"]
+)
+def test_a_kit_that_passes_a_limit_of_the_library_is_refused(name, monkeypatch):
+    monkeypatch.setattr(limits, name, 10)
+    with pytest.raises(LayerfoldError, match="and the phone library takes 10"):
+        made()
+
+
+def test_the_limits_are_the_librarys_own():
+    source = "".join(path.read_text() for path in (Path(__file__).parents[2] / "phone/src").glob("*.*"))
+    for name in filter(str.isupper, vars(limits)):
+        found = re.findall(rf"\b{name} = ([\d']+)(?: << (\d+))?", source)
+        assert getattr(limits, name) in {
+            int(base.replace("'", "")) << int(shift or 0) for base, shift in found
+        }
+
+
+def test_a_kit_is_checked_in_an_arena_as_small_as_a_phones():
+    kit, make = made().kit, onnx.helper.make_node
+    graph = (model := onnx.load_from_string(kit.graphs["forward/0"])).graph
+    for name, value in ("nought", np.float32(0)), ("size", limits.MOST_ARENA_BYTES // 4 + 1):
+        graph.initializer.append(onnx.numpy_helper.from_array(np.array([value]), name))
+    last = graph.node.pop()
+    graph.node.extend([make("Expand", ["nought", "size"], ["many"]), make("ReduceMax", ["many"], ["one"])])
+    graph.node.append(make("Add", [last.input[0], "one"], last.output))
+    greedy = dataclasses.replace(kit, graphs={**kit.graphs, "forward/0": model.SerializeToString()})
+    with pytest.raises(Exception, match="Available memory"):
+        Reference(greedy, standin.checkpoint(standin.StandIn(SHAPE)).tensors).run(np.arange(13)[None])

@@ -1,5 +1,7 @@
 """From whole texts, the library must hold out, cut and score just what the Python client does."""
 
+import dataclasses
+
 import msgspec
 import numpy as np
 import pytest
@@ -10,12 +12,15 @@ import transformers
 from benchmarks.phone_task import Task, deltas_in, distance, run
 from layerfold.client.training_text import Text
 from layerfold.client.training_vocabulary import Vocabulary
+from layerfold.kit.hub import tokens_of
+from layerfold.models import tensor_files
 from layerfold.protocol import tensors
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.scores import BASE
 from layerfold.protocol.update import UpdateFormat
 from tests.kit.native import needs_library
 from tests.kit.phones import WINDOW, WORDS, llama, version_of
+from tests.models.tiny import tokenizer_with
 
 pytestmark = needs_library
 PHRASES = [
@@ -43,16 +48,21 @@ def tokenizer_of(has_start):
     return transformers.PreTrainedTokenizerFast(tokenizer_object=core, unk_token="<unk>", eos_token="</s>")
 
 
-@pytest.fixture(scope="module")
-def fluent(tmp_path_factory):
+def taught(drawn, folder):
     """A model that gets some words right."""
-    module, rng, tokenizer = llama(num_hidden_layers=1), np.random.default_rng(0), tokenizer_of(False)
+    module = llama(num_hidden_layers=1)
     optimiser = torch.optim.Adam(module.parameters(), 0.003)
     for _ in range(40):
-        batch = torch.tensor([tokenizer(prose(rng, 12)).input_ids[:WINDOW] for _ in range(4)])
+        batch = torch.tensor([drawn()[:WINDOW] for _ in range(4)])
         module(batch, labels=batch).loss.backward()
         optimiser.step(), optimiser.zero_grad()
-    return version_of(module, tmp_path_factory.mktemp("fluent"))
+    return version_of(module, folder)
+
+
+@pytest.fixture(scope="module")
+def fluent(tmp_path_factory):
+    rng, tokenizer = np.random.default_rng(0), tokenizer_of(False)
+    return taught(lambda: tokenizer(prose(rng, 12)).input_ids, tmp_path_factory.mktemp("fluent"))
 
 
 def word_lengths(spelling, tokens):
@@ -111,3 +121,73 @@ def test_texts_with_nothing_to_predict_are_refused_unless_the_round_is_private(v
     for private_layers, status in ((), "no_text"), ((1,), "ok"):
         task = Task(version.invitation(private_layers=private_layers), Profile(1), [])
         assert run(version.described(task) | {"texts": texts}).status == status
+
+
+def told_nothing(version, described, tokenizer):
+    """The score of an app that leaves the vocabulary to the kit."""
+    kit = version.add("kit", dataclasses.replace(version.kit, tokens=tokens_of(tokenizer)).encode())
+    return (
+        UpdateFormat(version.layout, 2)
+        .parse(run(described | {"kit": kit, "vocabulary": {}}).body)
+        .report[BASE]
+    )
+
+
+@pytest.mark.parametrize("case", ["start", "end is unknown", "end is only the end", "dropped"])
+def test_the_kit_has_all_that_scores_need_of_the_tokenizer(fluent, case, tmp_path):
+    tokenizer, rng = tokenizer_of(case == "start"), np.random.default_rng(3)
+    texts = [prose(rng, 3).replace("ук", "") for _ in range(300)]
+    if case.startswith("end"):
+        tokenizer.eos_token = "<unk>"
+    if case == "end is only the end":
+        texts = [each.replace("ж", "cat") for each in texts]
+    if case == "dropped":
+        tokenizer.backend_tokenizer.model.unk_token = None
+    task, described = both(fluent, tmp_path, texts, tokenizer, window=31, steps=100, rate=1e-12)
+    got, wanted = told_nothing(fluent, described, tokenizer), fluent.in_trainer(task)[0]
+    assert msgspec.structs.astuple(got) == pytest.approx(msgspec.structs.astuple(wanted), abs=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("pieces", "words", "has_words"),
+    [
+        ("▁abc'-", ["a", "ab", "ac", "b'a", "c-b", "b'"], True),
+        (["▁a", "▁b", "▁c'", "'a", "'", "b"], ["a", "b'a", "c'b", "a'", "a'b"], True),
+        ([*"▁我们天", "▁a"], ["我们天", "我🙂", "们", "🙂", "a"], False),
+        ([*"▁我", "▁a", "▁b"], ["a", "b", "a", "b", "我🙂"], True),
+    ],
+)
+def test_letters_joints_and_scripts_without_spaces_are_scored_alike(pieces, words, has_words, tmp_path):
+    tokenizer, rng = tokenizer_with(pieces), np.random.default_rng(4)
+    tokenizer.add_special_tokens({"eos_token": "</s>"})
+    texts = [" ".join(rng.choice(words, 40)) for _ in range(200)]
+    version = taught(lambda: tokenizer(str(rng.choice(texts))).input_ids, tmp_path)
+    task, described = both(version, tmp_path, texts, tokenizer, window=31, steps=300, rate=1e-12)
+    got, wanted = told_nothing(version, described, tokenizer), version.in_trainer(task)[0]
+    assert msgspec.structs.astuple(got) == pytest.approx(msgspec.structs.astuple(wanted), abs=1e-5)
+    assert got.word_top3 > got.word_top1 + 0.15 if has_words else got.words is None
+
+
+def test_a_kit_that_does_not_describe_the_tokens_scores_only_if_the_app_does(fluent, tmp_path):
+    _, described = both(fluent, tmp_path, PHRASES * 30, tokenizer_of(False))
+    parts = tensor_files.decode(fluent.kit.encode())
+    del parts["kinds"], parts["tokenizer"]
+    described["kit"] = fluent.add("kit", tensor_files.encode(parts))
+    assert UpdateFormat(fluent.layout, 2).parse(run(described).body).report
+    done = run(described | {"vocabulary": {}})
+    assert not UpdateFormat(fluent.layout, 2).parse(done.body).report and "`layerfold kit`" in done.message
+
+
+def test_a_message_that_is_held_out_is_not_trained_on_while_it_is_the_only_one(fluent, tmp_path):
+    tokenizer, terms = tokenizer_of(False), (fluent.invitation().recipe, fluent.trainer.module)
+    (other := tmp_path / "other").write_text(PHRASES[0])
+    for path in (tmp_path / str(number) for number in range(100)):
+        path.write_text("the cat")
+        if Text([path, other], tokenizer).held_out(*terms, rng := np.random.default_rng(0)):
+            break
+    assert not Text([path], tokenizer).batches(*terms, rng)
+    texts = [{"name": path.name, "tokens": Vocabulary(tokenizer).read("the cat")}]
+    assert (
+        run(fluent.described(Task(fluent.invitation(), Profile(1), [])) | {"texts": texts}).status
+        == "no_text"
+    )

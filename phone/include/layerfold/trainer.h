@@ -43,9 +43,10 @@ enum {
     LF_UNKNOWN = 1,       /* It stands for any word that the vocabulary lacks. */
     LF_LONE_SPACE = 2,    /* It is the space that such a word leaves behind. */
     LF_BEGINS_WORD = 4,   /* A space and a letter, and no other space. */
-    LF_CONTINUES_WORD = 8 /* It starts with a letter. */
+    LF_CONTINUES_WORD = 8 /* It starts with a letter, or with an apostrophe or a hyphen and a letter. */
 };
 
+/* The kit has the kinds and the start, unless the cluster's model lacks its tokenizer's files. */
 typedef struct {
     const uint8_t* kinds; /* By token, a sum of the above. Tokens past `kind_count` have none. */
     size_t kind_count;
@@ -61,7 +62,7 @@ typedef struct {
     const int32_t* tokens;
     size_t count;
     /* NULL, or for scores of whole words: for each token, how many tokens the word that begins there has, or
-     * 0. */
+     * 0. A word follows a space of any kind, and includes an apostrophe or a hyphen between its letters. */
     const uint8_t* word_lengths;
 } lf_text;
 

@@ -105,10 +105,9 @@ def _made(model: "Model", window: int) -> "Made":
         module = standin.StandIn(shape := standin.shape_of(model.assets))
         length = min(window, shape.context)
         return make_kit(module, module, layout, model.tensors, window=length, sequences=window // length)
-    from layerfold.client.training_text import context_length
-    from layerfold.kit.hub import plain_logits
+    from layerfold.kit.hub import plain_logits, window_of
     from layerfold.operator.evaluator_text import build
 
-    built, _ = build(model, with_tokenizer=False)
-    length = min(window, context_length(built) or window)
-    return make_kit(built, plain_logits(built), layout, model.tensors, window=length)
+    built, tokenizer = build(model, needs_tokenizer=False)
+    length = window_of(built, window)
+    return make_kit(built, plain_logits(built), layout, model.tensors, window=length, tokenizer=tokenizer)

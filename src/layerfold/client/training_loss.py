@@ -13,7 +13,13 @@ from layerfold.errors import LayerfoldError
 
 def next_token_loss(module: nn.Module) -> Callable[[Tensor], Tensor]:
     """For `Trainer`. A model's own `labels=` will not do, since some types shift them and others do not."""
-    return lambda ids: _cross_entropy(module(ids[:, :-1], use_cache=False).logits.float(), ids[:, 1:])
+    return lambda ids: _cross_entropy(next_token_logits(module, ids[:, :-1]).float(), ids[:, 1:])
+
+
+def next_token_logits(module: nn.Module, ids: Tensor) -> Tensor:
+    """Those that follow each of `ids`. A prompt-tuning adapter puts places of its own before them."""
+    logits: Tensor = module(ids, use_cache=False).logits
+    return logits[:, -ids.shape[1] :]
 
 
 def _cross_entropy(logits: Tensor, wanted: Tensor) -> Tensor:

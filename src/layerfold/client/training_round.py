@@ -11,7 +11,7 @@ from layerfold.client.machine.phone import Model
 from layerfold.client.phone import Client
 from layerfold.client.threads import in_thread
 from layerfold.client.training import Deltas, Trainer
-from layerfold.client.training_loss import refusing_to_copy
+from layerfold.client.training_loss import next_token_logits, refusing_to_copy
 from layerfold.client.training_scores import score
 from layerfold.client.training_text import Text
 from layerfold.protocol.messages import Invitation, Profile, Receipt
@@ -43,7 +43,7 @@ async def train_and_submit(
         modes = {part: part.training for part in module.modules()}
         module.eval()
         try:
-            return score(lambda ids: module(ids, use_cache=False).logits, cut()[0], text.spelling)
+            return score(lambda ids: next_token_logits(module, ids), cut()[0], text.spelling)
         finally:
             for part, mode in modes.items():
                 part.training = mode

@@ -32,6 +32,8 @@ class Tally:
     words: float = 0.0
     word_top1: int = 0
     word_top3: int = 0
+    unspaced: int = 0
+    """Tokens of scripts without spaces. The few words among them are mostly unknown signs."""
 
     def add(self, logits: Tensor, tokens: Tensor) -> None:
         """One sequence, and the logits that follow each of its tokens but the last."""
@@ -60,6 +62,7 @@ class Tally:
             self.words += len(ranks) + spelling.dropped_per_token * len(wanted)
             self.word_top1 += ranks.count(1)
             self.word_top3 += sum(rank <= 3 for rank in ranks)
+            self.unspaced += sum(map(spelling.words.is_unspaced, wanted.tolist()))
 
     @property
     def unknown_share(self) -> float:
@@ -74,7 +77,8 @@ class Tally:
         count = max(1, self.known + self.unknown)
         each = max(self.blind_nats, self.nats / max(1, self.known)) + 1
         nats = self.nats + each * self.unknown - min(self.spared_nats, self.unknown)
-        words = (self.word_top1 / self.words, self.word_top3 / self.words) if self.words else ()
+        has_words = self.words > self.unspaced
+        words = (self.word_top1 / self.words, self.word_top3 / self.words) if has_words else ()
         return Score(nats / count, self.top1 / count, self.top3 / count, *words)
 
 

@@ -78,14 +78,14 @@ class Text:
         self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
     ) -> list[Tensor]:
         """A random window for each of the recipe's steps, as a batch of one sequence. None is held out."""
-        runs = self._cut(self._new(~self._marks(), used), _window(recipe, module))
+        runs = self._cut(self._new(~self._is_held_out, used), _window(recipe, module))
         return self._drawn(runs, recipe.steps, rng, used)
 
     def held_out(
         self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
     ) -> list[Tensor]:
         """Up to as many batches of the tenth that `batches` never gives. No trained text joins it later."""
-        places = self._new(self._marks(), used)
+        places = self._new(self._is_held_out, used)
         passages = places.tensor_split(((places.diff() > 1).nonzero().flatten() + 1).tolist())
         runs = [run for passage in passages for run in self._cut(passage, _window(recipe, module))]
         return self._drawn(runs, recipe.steps, rng, used)
@@ -102,10 +102,6 @@ class Text:
             for places in drawn:
                 used.note(self._all_marks, places.numpy())
         return [self._run(places)[None] for places in drawn]
-
-    def _marks(self) -> Tensor:
-        """A phone that would have nothing left to train on holds nothing out."""
-        return self._is_held_out & ((~self._is_held_out).sum() > 1)
 
 
 def is_held_out(tokens: NDArray[np.int64]) -> NDArray[np.bool_]:

@@ -88,10 +88,10 @@ class Vocabulary:
         )
         trials = [self._tried(f" {word}") for word in islice(filter(str.isalpha, typed), _TRIAL_WORDS)]
         told = words if words.can_be_told(trials) else None
-        return Spelling(self._unknown - ends, self._spaces, dropped / max(1, len(tokens)), told)
+        return Spelling(self.unknown - ends, self.spaces, dropped / max(1, len(tokens)), told)
 
     @cached_property
-    def _spaces(self) -> set[int]:
+    def spaces(self) -> set[int]:
         found = self._tried(f"{_STRANGE[0]} {_STRANGE[0]}")
         return {each for each in found if not self._tokenizer.convert_ids_to_tokens(each).strip(_SPACES)}
 
@@ -102,10 +102,14 @@ class Vocabulary:
         return set(one) if one == other else set()
 
     @cached_property
-    def _unknown(self) -> set[int]:
+    def unknown(self) -> set[int]:
         """A tokenizer may not declare its unknown token. GPT-2's declares its end of text, and needs none."""
         declared = {self._tokenizer.unk_token_id} - {None, self._tokenizer.bos_token_id, *self._end}
-        return declared | (self._stand_ins - self._spaces)
+        return declared | (self._stand_ins - self.spaces)
+
+    @property
+    def drops_letters(self) -> bool:
+        return any(map(self._is_dropped, _STRANGE))
 
     def _is_dropped(self, character: str) -> bool:
         """A normaliser may mean to leave out marks and punctuation."""

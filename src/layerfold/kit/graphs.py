@@ -99,7 +99,14 @@ def _part(
     def plain(old: Sequence[str]) -> list[str]:
         return [names.get(name) or names.setdefault(name, f"v{next(numbers)}") for name in old]
 
-    graph = onnx.GraphProto(name="kit")
+    graph, stored = onnx.GraphProto(name="kit"), dict[bytes, str]()
+    for constant in whole.initializer:
+        if constant.name in needed:  # A recurrence repeats one for each token, so equal ones are stored once.
+            tensor = onnx.numpy_helper.from_array(onnx.numpy_helper.to_array(constant))
+            if (content := tensor.SerializeToString()) not in stored:
+                stored[content] = tensor.name = plain([constant.name])[0]
+                graph.initializer.append(tensor)
+            names[constant.name] = stored[content]
     for node in nodes:
         graph.node.add(
             op_type=node.op_type, input=plain(node.input), output=plain(node.output), attribute=node.attribute
@@ -110,10 +117,5 @@ def _part(
     for name, each in inputs.items():
         if each.name in needed:
             graph.input.add(name=name, type=each.type)
-    for constant in whole.initializer:
-        if constant.name in needed:
-            graph.initializer.append(
-                onnx.numpy_helper.from_array(onnx.numpy_helper.to_array(constant), names[constant.name])
-            )
     model = helper.make_model(graph, opset_imports=[helper.make_opsetid("", _OPSET)], ir_version=_IR_VERSION)
     return bytes(model.SerializeToString())

@@ -4,7 +4,8 @@ import logging
 import warnings
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from typing import NamedTuple
+from dataclasses import replace
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -15,6 +16,8 @@ from layerfold.client.training import Trainer
 from layerfold.errors import LayerfoldError
 from layerfold.kit.cutting import cut
 from layerfold.kit.exact import InFloat64
+from layerfold.kit.hub import tokens_of
+from layerfold.kit.limits import check_limits
 from layerfold.kit.plan import Kit, Unsupported
 from layerfold.kit.reference import Reference
 from layerfold.kit.tracing import Trace
@@ -46,6 +49,7 @@ def make_kit(
     *,
     window: int,
     sequences: int = 1,
+    tokenizer: Any = None,
 ) -> Made:
     """`module` must be in float32. It is left in `eval`, holding `tensors`."""
 
@@ -70,6 +74,9 @@ def make_kit(
     tokens = torch.from_numpy(rng.integers(words, size=(sequences, window)))
     with _refusing("it could not be exported"):
         kit = cut(Trace(trainer, tensors, logits_of, tokens))
+    if tokenizer is not None:
+        kit = replace(kit, tokens=tokens_of(tokenizer))
+    check_limits(kit, {name: each.shape for name, each in tensors.items()})
     others = _nudged(trainer, tensors, rng)
     batches = [
         rng.integers(words, size=(sequences, window + 1)),

@@ -1,7 +1,7 @@
 """What a kit holds, and its file. Weights are named, and are not in it, so one kit serves every version."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
@@ -71,6 +71,17 @@ class Plan(Struct, frozen=True, kw_only=True):
     """Tensors of layers that are not weights to the model. A private round must not add noise to them."""
 
 
+class Tokens(Struct, frozen=True):
+    """What a phone must know of the tokenizer, to cut its text and to score it."""
+
+    kinds: bytes = b""
+    """By token, a sum of the kinds in the library's `vocabulary.h`."""
+    start: tuple[int, ...] = ()
+    """What it puts before a text."""
+    drops_letters: bool = False
+    """It has no token to stand for those that it lacks."""
+
+
 @dataclass(frozen=True)
 class Kit:
     plan: Plan
@@ -78,7 +89,14 @@ class Kit:
     """ONNX models, as `forward/N` and `backward/N`."""
     base: Mapping[str, Floats]
     """The weights that an adapter is for, which the cluster does not hold."""
+    tokens: Tokens = field(default_factory=Tokens)
+
+    def parts(self) -> dict[str, bytes]:
+        """All but the weights."""
+        rest = msgspec.structs.asdict(self.tokens)
+        told = {"kinds": rest.pop("kinds") or b"\0", "tokenizer": msgspec.json.encode(rest)}
+        return {"plan": msgspec.json.encode(self.plan), **told, **self.graphs}
 
     def encode(self) -> bytes:
-        parts = {"plan": msgspec.json.encode(self.plan), **self.graphs}
-        return tensor_files.encode({**{k: np.frombuffer(v, np.uint8) for k, v in parts.items()}, **self.base})
+        parts = {name: np.frombuffer(data, np.uint8) for name, data in self.parts().items()}
+        return tensor_files.encode({**parts, **self.base})

@@ -3,11 +3,13 @@
 import os
 from collections import defaultdict
 from collections.abc import Mapping
+from functools import cache
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from layerfold.kit.limits import MOST_ARENA_BYTES
 from layerfold.kit.plan import Graph, Kit, Lookup, Product
 from layerfold.protocol.weights import Floats
 
@@ -17,13 +19,27 @@ os.environ["ORT_DISABLE_TELEMETRY"] = (
 import onnxruntime
 
 
+@cache
+def _as_on_a_phone() -> onnxruntime.SessionOptions:
+    """As in the library's `runtime.cpp`, all graphs work in one bounded arena."""
+    memory = onnxruntime.OrtMemoryInfo(
+        "Cpu", onnxruntime.OrtAllocatorType.ORT_ARENA_ALLOCATOR, 0, onnxruntime.OrtMemType.DEFAULT
+    )
+    onnxruntime.create_and_register_allocator(memory, onnxruntime.OrtArenaCfg(MOST_ARENA_BYTES, -1, -1, -1))
+    options = onnxruntime.SessionOptions()
+    options.intra_op_num_threads, options.log_severity_level, options.enable_mem_pattern = 1, 4, False
+    options.add_session_config_entry("session.use_env_allocators", "1")
+    options.add_session_config_entry(
+        "optimization.disable_specified_optimizers", "ConstantFolding;GatherSliceToSplitFusion"
+    )
+    return options
+
+
 class Reference:
     def __init__(self, kit: Kit, tensors: Mapping[str, NDArray[Any]]) -> None:
         self._plan, self._tensors = kit.plan, {**tensors, **kit.base}
-        options = onnxruntime.SessionOptions()
-        options.intra_op_num_threads, options.log_severity_level = 1, 4
         self._sessions = {
-            name: onnxruntime.InferenceSession(data, options) for name, data in kit.graphs.items()
+            name: onnxruntime.InferenceSession(data, _as_on_a_phone()) for name, data in kit.graphs.items()
         }
 
     def run(self, batch: NDArray[np.int64]) -> tuple[float, dict[str, Floats]]:

@@ -129,11 +129,20 @@ def _record(
     try:
         with torch.no_grad(), binding.as_stored():
             first = make_fx(run, rewrites.EXPORTABLE, _error_on_data_dependent_ops=False)(*arguments)
-            pure = torch.func.functionalize(first)
+            pure = torch.func.functionalize(_without_stores(first))
             return make_fx(pure, _error_on_data_dependent_ops=False)(*arguments), weights
     finally:
         for hook in hooks:
             hook.remove()
+
+
+def _without_stores(traced: fx.GraphModule) -> fx.GraphModule:
+    """LongRoPE copies its table into a buffer at each call. A pure graph reads what was copied instead."""
+    for node in traced.graph.find_nodes(op="call_function", target=aten.copy_.default):
+        if node.args[0].op == "get_attr":
+            node.target = aten.copy.default
+    traced.recompile()
+    return traced
 
 
 def _cut() -> None:

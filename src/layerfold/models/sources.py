@@ -83,6 +83,7 @@ def open_checkpoint(
     name = assets.ADAPTER_CONFIG if origin == "adapter" else assets.CONFIG
     settings = _decode(name, files.get(name, b"{}"), dict[str, Any])
     whole.check_filled(specs)
+    whole.check_one_base(settings)
     whole.check_unquantised(specs, settings, matching(patterns.freeze, specs, tied))
     unused = unused_by_text(tensors.keys() - masks, settings)
     layout = find_layout(specs, tied, patterns, origin, masks, unused)

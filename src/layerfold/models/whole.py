@@ -1,4 +1,4 @@
-"""Refuses a file whose matrices are not all there as numbers: quantised ones, or placeholders."""
+"""Refuses a file whose matrices are not all there as numbers: quantised, placeholders, or a lost base."""
 
 import re
 from collections.abc import Collection, Mapping
@@ -15,6 +15,8 @@ _BESIDE_CODES = re.compile(r"\.(quant_state|absmax|qzeros)\b")
 _SCALE = re.compile(r"scale|SCB|absmax|zero|quant")
 _MASK = re.compile(r"(bias|mask)$")
 _PARAMETER = re.compile(r"(^|[./])(weight|bias|kernel|lora_\w+)$")
+_CHANGES_THE_BASE_ONCE = ("pissa_niter", "corda", "astra", "lora_ga")
+"""Ways to start an adapter that take out of its base something random, or something learnt from data."""
 _ADVICE = "phones cannot train it. Give `init` the unquantised model, or a PEFT adapter for this one"
 
 
@@ -43,6 +45,14 @@ def check_filled(specs: Collection[TensorSpec]) -> None:
                 f"{spec.name} has the shape {spec.shape}, as when one rank of a sharded run saves a model: "
                 "gather the weights, and save it again"
             )
+
+
+def check_one_base(config: Mapping[str, Any]) -> None:
+    if (start := str(config.get("init_lora_weights"))).startswith(_CHANGES_THE_BASE_ONCE):
+        raise LayerfoldError(
+            f"with init_lora_weights={start}, the adapter changed its base in a way that no phone can "
+            "repeat: save it as plain LoRA, with PEFT's path_initial_model_for_weight_conversion"
+        )
 
 
 def _is_quantised(spec: TensorSpec) -> bool:

@@ -1,5 +1,6 @@
 """Scores a Hugging Face causal model, or an adapter for one, on a folder of text."""
 
+import logging
 import re
 import tempfile
 from collections.abc import Collection, Mapping
@@ -11,13 +12,16 @@ from torch import Tensor, nn
 
 from layerfold.client import Model
 from layerfold.client.training import load_weights
+from layerfold.client.training_loss import next_token_logits
 from layerfold.client.training_names import as_tensor
 from layerfold.client.training_text import Text, context_length, text_files
 from layerfold.errors import LayerfoldError
-from layerfold.models import assets
+from layerfold.models import assets, whole
 from layerfold.models.layers import block_of
 from layerfold.operator.evaluator_scores import HeldOut
 from layerfold.protocol.operator import Evaluation
+
+log = logging.getLogger(__name__)
 
 _LONGEST_WINDOW = 256
 _OTHER_TASK = re.compile(r"For(?!CausalLM|ConditionalGeneration)[A-Z]")
@@ -59,8 +63,8 @@ class TextScorer:
         load_weights(self._module, model.manifest.layout, model.tensors)
         return self._held_out.evaluate(model.manifest.version, self._logits)
 
-    def _logits(self, tokens: Tensor) -> Any:
-        return self._module(input_ids=tokens, use_cache=False).logits
+    def _logits(self, tokens: Tensor) -> Tensor:
+        return next_token_logits(self._module, tokens)
 
     def _check_causal(self) -> None:
         """A config does not always say. A model that sees the token that it predicts would score too well."""
@@ -94,8 +98,8 @@ def files_by_maker(folder: Path, makers: Collection[str]) -> dict[str, list[Path
     return dict(sorted(found.items()))
 
 
-def build(model: Model, with_tokenizer: bool = True) -> tuple[Any, Any]:
-    """The module and its tokenizer, from the files that travel with the weights."""
+def build(model: Model, needs_tokenizer: bool = True) -> tuple[Any, Any]:
+    """The module and its tokenizer, if it has one, from the files that travel with the weights."""
     if "standin.json" in model.assets:
         raise LayerfoldError("the stand-in has no tokenizer, and is scored on generated text: omit --text")
     try:
@@ -107,17 +111,17 @@ def build(model: Model, with_tokenizer: bool = True) -> tuple[Any, Any]:
                 assets.write(Path(scratch), name, data)
             make = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
             module, source, revision = make(model, scratch)
-            if not with_tokenizer:
+            try:
+                return module.eval(), _tokenizer(source, revision)
+            except Exception as error:  # Without its files, each class of tokenizer fails in its own way.
+                if needs_tokenizer:
+                    raise
+                log.warning("with no usable tokenizer, apps must give the tokens' kinds and start: %s", error)
                 return module.eval(), None
-            tokenizer = _tokenizer(source, revision)
     except ModuleNotFoundError as error:
         raise LayerfoldError(f"scoring this model needs `pip install {error.name}`") from None
     except (OSError, ValueError) as error:
         raise LayerfoldError(f"the model has no usable config, base or tokenizer: {error}") from None
-    ordinary = tokenizer.get_vocab().keys() - {*tokenizer.get_added_vocab(), *tokenizer.all_special_tokens}
-    if len(ordinary) < _FEWEST_TOKENS:
-        raise LayerfoldError("the model was loaded without its tokenizer's files")
-    return module.eval(), tokenizer
 
 
 def _tokenizer(source: str, revision: str | None) -> Any:
@@ -128,7 +132,11 @@ def _tokenizer(source: str, revision: str | None) -> Any:
     saved_as = get_tokenizer_config(source, revision=revision).get("tokenizer_class")
     is_own = saved_as in ("TokenizersBackend", "PreTrainedTokenizerFast")
     kind: Any = PreTrainedTokenizerFast if is_own else AutoTokenizer
-    return kind.from_pretrained(source, revision=revision, trust_remote_code=False)
+    tokenizer = kind.from_pretrained(source, revision=revision, trust_remote_code=False)
+    ordinary = tokenizer.get_vocab().keys() - {*tokenizer.get_added_vocab(), *tokenizer.all_special_tokens}
+    if len(ordinary) < _FEWEST_TOKENS:
+        raise LayerfoldError("the model was loaded without its tokenizer's files")
+    return tokenizer
 
 
 def _whole(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
@@ -185,6 +193,7 @@ def _adapted(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:
         raise LayerfoldError(f"{assets.ADAPTER_CONFIG} does not name the base model")
     if adapter.task_type not in (None, "CAUSAL_LM"):
         raise LayerfoldError(f"the adapter is for {adapter.task_type}, not for a causal language model")
+    whole.check_one_base(adapter.to_dict())
     config, kind = _causal_class(source, revision := adapter.revision)
     _refuse_own_code(config)
     base = kind.from_pretrained(
