@@ -69,7 +69,7 @@ def release(
     share: Annotated[str | None, typer.Option(help="Only to this share of phones: 5% or 0.05.")] = None,
     precision: Annotated[
         Literal["average", "int8"],
-        typer.Option(help="`average` is float32. `int8` has 27% of its bytes. Apps of 0.4.0 get float32."),
+        typer.Option(help="`average` is float32, as apps of 0.4.0 get. `int8` shrinks the blocks to 27%."),
     ] = "average",
     yes: YesOption = False,
     name: NameOption = None,
