@@ -168,6 +168,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Where the commands spent their time](operator-timings.md)
 - [Local clusters that leave nothing behind](local-cluster-processes.md)
 - [Commands that ask first, trials, and what phones may read](safe-shipping.md)
+- [One mark a command](one-mark-a-command.md)
 - [A Helm chart, tested without a pod](helm-chart.md)
 - [A first cluster in eleven commands](first-cluster.md)
 

@@ -4,9 +4,7 @@ import asyncio
 import json
 import time
 
-import aiohttp
 import pytest
-from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -16,31 +14,11 @@ from layerfold.protocol import tokens
 from layerfold.protocol.operator import Absence, Evaluation, Score
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect, transactions
+from tests.kit.relay import Relay
 from tests.trust.callers import call, marked
 
 KEY = tokens.public_hex(Ed25519PrivateKey.generate())
 KEY_ID = tokens.key_id(KEY)
-
-
-class Relay:
-    """`on_command(send)` stands for the next command's trip. `send()` passes it on, and gives the answer."""
-
-    def __init__(self, cluster):
-        self.cluster, self.on_command = cluster, None
-
-    async def handle(self, request):
-        body = await request.read()
-        headers = {name: value for name, value in request.headers.items() if name.lower() != "host"}
-
-        async def send():
-            url = self.cluster.urls[0] + request.raw_path
-            async with aiohttp.request(request.method, url, data=body, headers=headers) as answer:
-                return web.Response(status=answer.status, body=await answer.read())
-
-        if request.method == "GET" or not self.on_command:
-            return await send()
-        trip, self.on_command = self.on_command, None
-        return await trip(send) or web.Response(status=502)
 
 
 @pytest.fixture

@@ -64,13 +64,18 @@ def key_in_settings(config: Path | None, maker: str | None) -> Path:
 
 
 def with_aggregators(
-    path: Path | None, work: Callable[["OperatorClient"], Awaitable[T]], name: str | None = None
+    path: Path | None,
+    work: Callable[["OperatorClient"], Awaitable[T]],
+    name: str | None = None,
+    mark: int | None = None,
 ) -> T:
     from layerfold.operator.client import OperatorClient
 
     async def run() -> T:
         return await work(
-            OperatorClient(found.aggregators, found.operator_token(), found.ssl_context(), model=name)
+            OperatorClient(
+                found.aggregators, found.operator_token(), found.ssl_context(), model=name, mark=mark
+            )
         )
 
     found = load(path)
@@ -84,15 +89,24 @@ async def require_one_model(client: "OperatorClient", hint: str = "") -> None:
 
 
 class OneModel:
-    """The model that a command is about."""
+    """The model that a command is about. For a change, that is the one that has the name now.
 
-    def __init__(self, path: Path | None, name: str | None, *, is_changed: bool) -> None:
-        self._path, self._name = path, name
-        if is_changed and name is None:
-            self.ask(require_one_model)
+    Make it before the command reads or asks anything. A rival that comes after that overtakes the command.
+    """
+
+    def __init__(
+        self, path: Path | None, name: str | None, *, is_changed: bool, may_be_all: bool = False
+    ) -> None:
+        self._path, self.id = path, name
+        self.mark: int | None = None
+        if is_changed:
+            marks = self.ask(lambda client: client.marks())
+            self.id, self.mark = name and (marks.model or name), marks.changes
+            if name is None and not may_be_all:
+                self.ask(require_one_model)
 
     def ask(self, work: Callable[["OperatorClient"], Awaitable[T]]) -> T:
-        return with_aggregators(self._path, work, self._name)
+        return with_aggregators(self._path, work, self.id, self.mark)
 
 
 def with_storage(
@@ -111,7 +125,9 @@ def with_storage(
 
 
 def with_cluster(
-    path: Path | None, work: Callable[["Cluster", "OperatorClient"], Awaitable[T]], name: str | None = None
+    path: Path | None,
+    work: Callable[["Cluster", "OperatorClient"], Awaitable[T]],
+    model: OneModel | None = None,
 ) -> T:
     """For work that needs the storage nodes and the aggregators."""
     from layerfold.storage import connect
@@ -121,7 +137,7 @@ def with_cluster(
             return await work(cluster, client)
 
     found = load(path)
-    return with_aggregators(path, run, name)
+    return model.ask(run) if model else with_aggregators(path, run)
 
 
 async def published(client: "OperatorClient", number: int) -> None:

@@ -47,7 +47,7 @@ def pause(name: NameOption = None, config: ConfigOption = None, as_json: JsonOpt
         await client.pause()
         return "Paused. `layerfold resume` carries on."
 
-    show(as_json, {"paused": True}, with_aggregators(config, work, name))
+    show(as_json, {"paused": True}, OneModel(config, name, is_changed=True, may_be_all=True).ask(work))
 
 
 def resume(
@@ -98,28 +98,34 @@ def resume(
 
     word, paid = Word(last_version, spent, without_privacy, without_masks), resuming.Paid()
     still: dict[str, str] = {}
+    model = OneModel(config, name, is_changed=True, may_be_all=True)
     if word != Word():
         # Only an aggregator knows whether real phones can reach the cluster, and it says so as it joins.
-        with_aggregators(config, lambda client: client.status(history=0), name)
+        model.ask(lambda client: client.status(history=0))
         word = word._replace(knows_holders=bool(load(config).holders))
         paid, still = with_storage(
-            load(config), lambda ledger, blobs: resuming.settle(ledger, blobs, word, name, approve)
+            load(config), lambda ledger, blobs: resuming.settle(ledger, blobs, word, model.id, approve)
         )
     elif name is None and not every:
-        with_aggregators(config, lambda client: require_one_model(client, ", or --all"))
-    names = with_aggregators(config, lambda client: client.model_names()) if every else list(paid)
-    names = [one for one in names if every or one not in still]
+        model.ask(lambda client: require_one_model(client, ", or --all"))
+    ids = model.ask(lambda client: client.model_ids()) if name is None else {}
+    names = list(ids) if every else [one for one in paid if one not in still]
     failures = []
     for one in names or (() if still else (name,)):
         try:
-            with_aggregators(config, functools.partial(_resume, paid.get(one or "")), one)
+            with_aggregators(
+                config,
+                functools.partial(_resume, paid.get(one or "")),
+                ids.get(one or "", model.id or one),
+                model.mark,
+            )
         except LayerfoldError as error:
             if len(names) < 2:
                 raise
-            failures.append(f"{one} stays paused: {advice.about(one, str(error))}")
+            failures.append(f"{one} was not resumed: {advice.about(one, str(error))}")
     if failures:
         raise LayerfoldError(
-            "\n".join([f"{len(names) - len(failures)} of {len(names)} models run.", *failures])
+            "\n".join([f"Resumed {len(names) - len(failures)} of {len(names)} models.", *failures])
         )
     show(
         as_json,
@@ -138,7 +144,7 @@ async def _resume(paid: "Settlement | None", client: "OperatorClient") -> None:
     except Unavailable:  # A round that opened under other terms must close first, which can take longer.
         if (ending := (await client.status(history=0)).round).phase != "open":
             await published(client, ending.number)
-        await client.resume()
+        await client.resume()  # A copy, under the same id and mark.
 
 
 def settings(

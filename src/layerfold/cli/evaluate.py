@@ -68,7 +68,7 @@ def evaluate(
 
         kind = StandInEvaluator
 
-    OneModel(config, name, is_changed=True)
+    name = OneModel(config, name, is_changed=True).id
     # The token must last as long as the process, and never leaves it except to the aggregators.
     token, trust = cluster.operator_token(valid_s=365 * 86_400), cluster.ssl_context()
     operator = OperatorClient(cluster.aggregators, token, trust, model=name)

@@ -55,7 +55,7 @@ def kit(
     from layerfold.operator.client import OperatorClient
     from layerfold.support import files
 
-    OneModel(config, name, is_changed=out is None)
+    name = OneModel(config, name, is_changed=out is None).id
     cluster = load(config)
     token, trust = cluster.operator_token(), cluster.ssl_context()
 

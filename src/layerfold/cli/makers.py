@@ -24,6 +24,7 @@ _STORAGE_PATIENCE_S = 3.0
 class Makers(Protocol):
     async def makers(self) -> Listing: ...
     async def add_key(self, maker: str, public_hex: str) -> None: ...
+    async def rotate_key(self, maker: str, public_hex: str) -> None: ...
     async def revoke_key(self, maker: str, key_id: str) -> None: ...
 
 
@@ -62,16 +63,12 @@ def rotate(
     maker: Maker, public_key: PublicKey, config: ConfigOption = None, as_json: JsonOption = False
 ) -> None:
     """Trust a new key and revoke the maker's others now. To let old tokens run out first, use `add`."""
-    from layerfold.protocol.tokens import key_id
     from layerfold.trust import keys
 
     public = keys.load_public_key(public_key)
 
     async def work(client: Makers) -> Listing:
-        old_ids = await _key_ids(client, maker)
-        await client.add_key(maker, public)
-        for old_id in set(old_ids) - {key_id(public)}:
-            await client.revoke_key(maker, old_id)
+        await client.rotate_key(maker, public)
         return await client.makers()
 
     _show(_with_makers(config, work), as_json)
@@ -89,8 +86,6 @@ def revoke(
     """
 
     async def work(client: Makers) -> Listing:
-        if key_id not in (known := await _key_ids(client, maker)):
-            raise LayerfoldError(f"{maker} has no key {key_id!r}, only: {', '.join(known)}")
         await client.revoke_key(maker, key_id)
         return await client.makers()
 
@@ -115,13 +110,6 @@ def _with_makers(config: Path | None, work: Callable[[Makers], Awaitable[Listing
         return with_aggregators(config, work)
     operators = keys.trusted(keys.load_key(settings.key_path))
     return with_storage(settings, lambda ledger, _: work(EarlyMakers(ledger, operators)))
-
-
-async def _key_ids(client: Makers, maker: str) -> list[str]:
-    makers = await client.makers()
-    if maker not in makers:
-        raise LayerfoldError(f"there is no maker {maker!r}, only: {', '.join(sorted(makers))}")
-    return makers[maker]
 
 
 def _show(makers: Listing, as_json: bool) -> None:

@@ -141,8 +141,7 @@ def adopt(
         )
         return await republished(client, number, wait, lambda made: made.taken_from == source.origin)
 
-    OneModel(config, name, is_changed=True)
-    made = with_cluster(config, work, name)
+    made = with_cluster(config, work, OneModel(config, name, is_changed=True))
     show(
         as_json,
         {

@@ -148,6 +148,11 @@ def channel(
     if (fraction_of(share) < 1 or precision or version is not None) and action != "approve":
         raise LayerfoldError("only `approve` takes a version, --share or --precision")
     client = _client(maker, key, server, ca, config, name, "shipper")
+    if action:
+        marks = asyncio.run(client.marks(of_maker=True))
+        client = _client(
+            maker, key, server, ca, config, name and (marks.model or name), "shipper", marks.changes
+        )
     found = asyncio.run(client.channel())
     if action:
         if name is None:
@@ -226,6 +231,7 @@ def _client(
     config: Path | None,
     name: str | None,
     role: Literal["maker", "shipper"] = "maker",
+    mark: int | None = None,
 ) -> "OperatorClient":
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.settings import Servers
@@ -236,4 +242,4 @@ def _client(
     urls = [server_url(url) for url in server or ()]
     servers = convert({"aggregators": urls, "ca": ca}, Servers, "--server") if urls else load(config)
     credential = tokens.sign(keys.load_key(key or key_in_settings(config, maker)), role, maker=maker)
-    return OperatorClient(servers.aggregators, credential, servers.ssl_context(), model=name)
+    return OperatorClient(servers.aggregators, credential, servers.ssl_context(), model=name, mark=mark)

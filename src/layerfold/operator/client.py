@@ -29,7 +29,6 @@ from layerfold.protocol.operator import (
     Overview,
     Status,
 )
-from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision, ReleasePrecision
 from layerfold.protocol.scores import Comparison, ComparisonResult
@@ -66,8 +65,14 @@ class OperatorClient:
         patience_s: float = 10.0,
         timeout_s: float = 15.0,
         model: str | None = None,
+        mark: int | None = None,
     ) -> None:
-        """`model` is a name or an id. Without one, every call is about the cluster's first model."""
+        """`model` is a name or an id. Without one, every call is about the cluster's first model.
+
+        With a `mark`, its changes count as given at that moment, and one that it repeats is a copy.
+        Otherwise each is given when it is called.
+        """
+        self._mark, self._ids = mark, dict[bytes, str]()
         self._query = {} if model is None else {"model": model}
         if model is not None:  # An unset shell variable must not stand for the first model.
             model_ids.checked_name(model.partition(".")[0])
@@ -87,9 +92,17 @@ class OperatorClient:
     async def overview(self) -> Overview:
         return await self._get("/v1/admin/models", Overview)
 
+    async def model_ids(self) -> dict[str, str]:
+        """By name: those that are served, and that the token allows. A maker's will do."""
+        rows = await self._get("/v1/models", list[ModelRow])
+        return {one.name: one.id or one.name for one in rows if one.version is not None}
+
     async def model_names(self) -> list[str]:
-        """Those that are served, and that the token allows. A maker's will do."""
-        return [one.name for one in await self._get("/v1/models", list[ModelRow]) if one.version is not None]
+        return list(await self.model_ids())
+
+    async def marks(self, of_maker: bool = False) -> commands.Marks:
+        """For a client whose changes rest on what it reads or asks first."""
+        return await self._get(f"/v1/{'maker' if of_maker else 'admin'}/marks", commands.Marks)
 
     async def is_public(self) -> bool:
         """Whether an aggregator says that phones on other machines can reach it. This needs no model."""
@@ -137,6 +150,10 @@ class OperatorClient:
 
     async def add_key(self, maker: str, public_hex: str) -> None:
         await self._command("PUT", _key_path(maker, public_hex))
+
+    async def rotate_key(self, maker: str, public_hex: str) -> None:
+        """Trust that key, and revoke the maker's others."""
+        await self._command("PUT", _key_path(maker, public_hex, "only-key"))
 
     async def revoke_key(self, maker: str, key_id: str) -> None:
         await self._command("DELETE", _key_path(maker, key_id))
@@ -268,27 +285,31 @@ class OperatorClient:
         return _decoded(await self._command(method, path, message), kind, path)
 
     async def _command(self, method: str, path: str, message: object = None) -> bytes:
-        """Every copy that is sent names the same id and mark, so at most one acts, and none acts late."""
+        """Every copy has one id, and a mark with no rival before it. So at most one acts, and none late."""
+        mark, query, own_id = self._mark, self._query, secrets.token_hex(8)
+        if mark is None:
+            marks = await self.marks(isinstance(message, Order))
+            mark = marks.scores if isinstance(message, Evaluation) else marks.changes
+            query = {"model": marks.model} if model_ids.scope_of(marks.model) else query
+        else:
+            own_id = self._ids.setdefault(msgspec.json.encode([method, path, message]), own_id)
         for _ in range(_ATTEMPTS):
-            named = await self._new_command(message)
+            named = {commands.HEADER: str(commands.Command(own_id, mark))}
             try:
-                return await self._call(method, path, message, named)
+                return await self._call(method, path, message, named, query)
             except Unavailable as error:
                 raise Unavailable(f"{error}. The change may have been made all the same") from None
-            except Refusal as refusal:
-                if refusal.reason is not Reason.STALE:
-                    raise
+            except commands.Stale as stale:
+                mark = stale.mark
         raise Unavailable("other commands keep getting in first, so this one changed nothing")
 
-    async def _new_command(self, message: object) -> dict[str, str]:
-        marks = await self._get(
-            f"/v1/{'maker' if isinstance(message, Order) else 'admin'}/marks", commands.Marks
-        )
-        mark = marks.scores if isinstance(message, Evaluation) else marks.changes
-        return {commands.HEADER: str(commands.Command(secrets.token_hex(8), mark))}
-
     async def _call(
-        self, method: str, path: str, message: object = None, more: Mapping[str, str] = {}
+        self,
+        method: str,
+        path: str,
+        message: object = None,
+        more: Mapping[str, str] = {},
+        query: Mapping[str, str] = {},
     ) -> bytes:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **more}
         body = None if message is None else msgspec.json.encode(message)
@@ -305,7 +326,7 @@ class OperatorClient:
                     session.request(
                         method,
                         url + path,
-                        params=self._query,
+                        params=query or self._query,
                         data=body,
                         ssl=self._ssl_context or True,
                         allow_redirects=False,
@@ -313,7 +334,10 @@ class OperatorClient:
                 ):
                     if response.status >= 300:
                         self.reaches = response.headers.get(REACHES_HEADER, "")
-                        raise judge(response.status, await read_problem(response.content.iter_any()))
+                        problem = await read_problem(response.content.iter_any())
+                        if problem and problem.mark:
+                            raise commands.Stale(problem.mark)
+                        raise judge(response.status, problem)
                     return await response.read()
 
             self._failover = self._failover or Failover(await self._ready_first(session), RealClock())
@@ -371,5 +395,5 @@ def _decoded(answer: bytes, kind: type[T], path: str) -> T:
         raise LayerfoldError(f"cannot understand the answer to {path}: {error}") from None
 
 
-def _key_path(maker: str, key: str) -> str:
-    return f"/v1/admin/makers/{quote(maker, safe='')}/keys/{quote(key, safe='')}"
+def _key_path(maker: str, key: str, place: str = "keys") -> str:
+    return f"/v1/admin/makers/{quote(maker, safe='')}/{place}/{quote(key, safe='')}"

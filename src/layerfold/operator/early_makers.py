@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
-from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
+from layerfold.protocol.maker_keys import with_maker_key, with_only_key, without_maker_key
 from layerfold.protocol.settings import RoundSettings
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger, Snapshot
@@ -35,6 +35,9 @@ class EarlyMakers:
 
     async def add_key(self, maker: str, public_hex: str) -> None:
         await self._change(lambda config: with_maker_key(config, maker, public_hex))
+
+    async def rotate_key(self, maker: str, public_hex: str) -> None:
+        await self._change(lambda config: with_only_key(config, maker, public_hex))
 
     async def revoke_key(self, maker: str, key_id: str) -> None:
         await self._change(lambda config: without_maker_key(config, maker, key_id))

@@ -69,12 +69,12 @@ async def add(ledger: Ledger, name: str, scope: str | None = None) -> str:
     raise Unavailable(CHANGING)
 
 
-async def delete(ledger: Ledger, blobs: Blobs, scope: str) -> None:
+async def delete(ledger: Ledger, blobs: Blobs, scope: str, *, if_unfinished: bool = False) -> None:
     """By its scope, so that a second try cannot take a newer model of the same name."""
     keys = [scopes.key_in(scope, key) for key in _REMEMBERED]
     for _ in range(ATTEMPTS):
         seen, listed = await read(ledger, records.STORAGE, *keys)
-        if scope in listed.deleted:
+        if scope in listed.deleted or (if_unfinished and scopes.key_in(scope, records.ROUND) in seen.entries):
             return
         if scope not in (*listed.scopes.values(), *listed.lost):
             raise LayerfoldError(f"no model that can be deleted has the scope {scope!r}")

@@ -123,6 +123,9 @@ async def add_model(
             if time.monotonic() >= deadline_s:
                 raise
             await asyncio.sleep(0.2)
+        except LayerfoldError:
+            await adding.withdraw()
+            raise
     raise Unavailable(models.CHANGING)
 
 
@@ -155,6 +158,7 @@ class _Adding:
         self._source, self._config = source, config
         self._ticket_key, self._salt = os.urandom(32), new_salt()
         self._scope: str | None = None
+        self._was_listed = False
         self._written: dict[int, Manifest] = {}
         """By the storage epoch that was read before its files were written."""
         self._ref: VersionRef | None = None
@@ -167,6 +171,7 @@ class _Adding:
             await _require_resumed(self._ledger)
             first = seen.required(records.CONFIG, records.Config)
             every_model.require_room(_shared_config(self._config, first), len(scopes.models(seen).scopes) + 2)
+            self._was_listed = self._name in scopes.models(seen).scopes
             self._scope = await models.add(self._ledger, self._name)
         scope = self._scope
         own_secrets = scopes.key_in(scope, records.SECRETS)
@@ -191,6 +196,11 @@ class _Adding:
             puts[records.CHANNELS] = json.encode(dict.fromkeys(held, Channel(is_held=True)))
         change = transactions.add_model(seen, scope, puts)
         return self._ref if await self._ledger.write(change) else None
+
+    async def withdraw(self) -> None:
+        """Unlist a name that this has listed, unless another `init` has given it a model meanwhile."""
+        if self._scope and not self._was_listed:
+            await models.delete(self._ledger, self._blobs, self._scope, if_unfinished=True)
 
     def _secrets(self, first: records.Secrets) -> records.Secrets:
         """The earlier keys signed none of its rounds, but the oldest names the cluster."""

@@ -1,8 +1,8 @@
 """What makes an operator's command act once, and only on the state that it was given in. No I/O.
 
-The caller first asks for the *mark*, which every change moves. Its request names that mark and an id, and
-lands only while the mark stands. So a copy that arrives late does nothing, and one that is sent again is
-recognised by its id.
+The caller first asks for a *mark*, which is the ledger's revision at that moment. Its request names that mark
+and an id, and lands only if no change has come since. So a copy that arrives late does nothing, and one that
+is sent again is recognised by its id. See journal/one-mark-a-command.md.
 """
 
 import re
@@ -10,6 +10,7 @@ from collections.abc import Collection, Sequence
 from typing import Any, NamedTuple
 
 from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from layerfold.protocol.reasons import Reason, Refusal
 
@@ -19,11 +20,13 @@ _FORM = re.compile(r"([0-9A-Za-z_-]{1,64}) ([0-9]{1,18})")
 
 
 class Marks(Struct, frozen=True):
-    """Scores have their own, so that a scorer cannot keep an operator's command from landing."""
+    """Ask for these before anything that a command is decided on."""
 
     changes: int
     """For every command but one that records scores."""
     scores: int
+    model: str = ""
+    """The model's id. As `?model=`, it keeps the command from a later model of the same name."""
 
 
 class Command(NamedTuple):
@@ -47,28 +50,38 @@ def parse(header: str | None) -> Command:
 
 
 class Done(Struct, frozen=True, kw_only=True):
-    """A command that moved the mark. One that was refused has only `follows`."""
+    """A command that was carried out. One that was refused has only its revisions."""
 
     follows: int
+    """The revision of the change before it."""
+    revision: int = 0
+    """Its own, which is stored only with the next."""
     id: str = ""
     subjects: tuple[str, ...] = ()
     """What it was about."""
     request: str = ""
-    """A hash of what it asked."""
+    """Equal for commands that ask the same."""
     answer: Raw = Raw(b"null")
     logged: dict[str, Any] = {}
     """The fields of its line in the log."""
 
 
-def overtaken(command: Command, subjects: Collection[str], request: str, done: Sequence[Done]) -> Refusal:
-    """For a command whose mark has moved, and whose id is not in `done`. It can never land now."""
-    since = [one for one in done if one.follows >= command.follows]
-    if len(since) >= REMEMBERED and since[0].follows > command.follows:
-        return Refusal(
-            Reason.NO_LONGER_KNOWN, "too many commands came since to say whether this one was done"
+class Stale(Refusal):
+    """Nothing about the same thing has come up to `mark`. A mark that is asked for anew would not say so."""
+
+    def __init__(self, mark: int) -> None:
+        super().__init__(
+            Reason.STALE, "a command about something else came first: send this with the new mark"
         )
+        self.mark, self.problem = mark, replace(self.problem, mark=mark)
+
+
+def require_no_rival(mark: int, subjects: Collection[str], request: str, done: Sequence[Done]) -> None:
+    """For a command whose id is not in `done`."""
+    since = [one for one in done if one.revision > mark or one.follows >= mark]
+    if len(since) >= REMEMBERED and since[0].follows > mark:
+        raise Refusal(Reason.NO_LONGER_KNOWN, "too many commands came since to say whether this one was done")
     for one in since:
         if one.request != request and not set(one.subjects).isdisjoint(subjects):
             rival = f"{one.logged['method']} {one.logged['path']}"
-            return Refusal(Reason.CONFLICT, f"{rival} came first, so this changed nothing: look again")
-    return Refusal(Reason.STALE, "a command about something else came first: send this with the new mark")
+            raise Refusal(Reason.CONFLICT, f"{rival} came first, so this changed nothing: look again")

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import SignedKeyring
+from layerfold.protocol.reasons import Reason, Refusal
 
 _PUBLIC_KEY = re.compile(r"[0-9a-f]{64}")
 _MAX_KEYS = 1000
@@ -47,8 +48,27 @@ def with_maker_key(
     return replace(config, makers=after)
 
 
+def _keys_of(config: records.Config, maker: str) -> dict[str, str]:
+    if maker not in config.makers:
+        known = ", ".join(sorted(config.makers))
+        raise Refusal(Reason.NOT_FOUND, f"there is no maker {maker!r:.80}, only: {known:.2000}")
+    return config.makers[maker]
+
+
+def with_only_key(
+    config: records.Config, maker: str, public: str, keyring: SignedKeyring | None = None
+) -> records.Config:
+    _keys_of(config, maker)
+    return with_maker_key(replace(config, makers=config.makers | {maker: {}}), maker, public, keyring)
+
+
 def without_maker_key(config: records.Config, maker: str, key_id: str) -> records.Config:
-    kept = {known: key for known, key in config.makers.get(maker, {}).items() if known != key_id}
+    """A mistyped id must not look like a revocation."""
+    if key_id not in (own := _keys_of(config, maker)):
+        raise Refusal(
+            Reason.NOT_FOUND, f"{maker} has no key {key_id!r:.80}, only: {', '.join(sorted(own)):.2000}"
+        )
+    kept = {known: key for known, key in own.items() if known != key_id}
     return replace(
         config, makers={name: keys for name, keys in (config.makers | {maker: kept}).items() if keys}
     )

@@ -2,7 +2,7 @@
 
 from enum import Enum
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from layerfold.errors import LayerfoldError
 
@@ -102,6 +102,8 @@ class Problem(Struct, frozen=True):
     final: bool
     retry_after_s: float | None
     """Set exactly when the answer is "try again". It is also in the header `Retry-After`."""
+    mark: int | UnsetType = UNSET
+    """Only for an operator's or a maker's command that is `stale`: the mark to send it with."""
 
 
 class Refusal(LayerfoldError):

@@ -34,9 +34,16 @@ def public_pem(key: Ed25519PrivateKey) -> bytes:
     )
 
 
+def _one_key(path: Path, kind: bytes) -> bytes:
+    """The library reads a file's first key, and ignores the rest."""
+    if (count := len(re.findall(rb"-----BEGIN [A-Z ]*%b KEY-----" % kind, pem := path.read_bytes()))) > 1:
+        raise LayerfoldError(f"{path} holds {count} keys: give each in a file of its own")
+    return pem
+
+
 def load_key(path: Path) -> Ed25519PrivateKey:
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+        key = serialization.load_pem_private_key(_one_key(path, b"PRIVATE"), password=None)
     except _UNREADABLE as error:
         raise LayerfoldError(f"cannot read an unencrypted PEM private key from {path}: {error}") from None
     if not isinstance(key, Ed25519PrivateKey):
@@ -62,7 +69,7 @@ def load_public_key(hex_or_path: str, folder: Path = Path()) -> str:
         return hex_or_path.lower()
     paths.refuse_url(hex_or_path, "a public key")
     try:
-        key = serialization.load_pem_public_key((folder / os.path.expanduser(hex_or_path)).read_bytes())
+        key = serialization.load_pem_public_key(_one_key(folder / os.path.expanduser(hex_or_path), b"PUBLIC"))
     except _UNREADABLE as error:
         raise LayerfoldError(
             f"{hex_or_path} is neither 64 hex digits nor a PEM file with a public key: {error}"

@@ -97,6 +97,7 @@ def _routes_of(aggregator: Aggregator) -> list[tuple[str, str, Handler]]:
         ("PATCH", "/v1/admin/retention", operators.retention),
         ("GET", "/v1/admin/makers", operators.makers),
         ("PUT", "/v1/admin/makers/{maker}/keys/{key}", operators.add_key),
+        ("PUT", "/v1/admin/makers/{maker}/only-key/{key}", operators.add_key),
         ("DELETE", "/v1/admin/makers/{maker}/keys/{key}", operators.revoke_key),
         ("PUT", "/v1/admin/holders/{name}", operators.seat_holder),
         ("DELETE", "/v1/admin/holders/{name}", operators.unseat_holder),

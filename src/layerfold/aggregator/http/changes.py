@@ -1,6 +1,5 @@
 """How every change by an operator or a maker is read, stored and logged."""
 
-import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -9,6 +8,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 from msgspec import Raw
+from msgspec.structs import replace
 
 from layerfold.aggregator.http.answers import (
     AGGREGATOR,
@@ -24,7 +24,7 @@ from layerfold.protocol import commands, names, records, tokens
 from layerfold.protocol.commands import Done
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import Transaction
+from layerfold.storage.interfaces import Ledger, Transaction
 from layerfold.support import config, logs, numbers
 from layerfold.support.clock import now_s
 
@@ -87,26 +87,42 @@ class _Recent(NamedTuple):
 
     done: list[Done]
     guards: transactions.Guards
+    read_at: int
 
     @property
-    def mark(self) -> int:
+    def changed_at(self) -> int:
         return max(self.guards.values())
 
 
-async def _commands(request: web.Request, key: str) -> _Recent:
-    """Some commands write the config straight to the ledger, and must move the mark too."""
+class Across(NamedTuple):
+    """For a command that one in another model's list can overtake."""
+
+    request: str
+    """As in `Done`."""
+    subject: str
+    ledgers: Callable[[int], Awaitable[list[Ledger]]]
+    """Those of the models that may have had such a command since that mark."""
+
+    async def require_no_rival(self, mark: int) -> None:
+        for ledger in await self.ledgers(mark):
+            recent = await _commands(ledger, records.COMMANDS)
+            commands.require_no_rival(mark, [self.subject], self.request, recent.done)
+
+
+async def _commands(ledger: Ledger, key: str) -> _Recent:
+    """Some commands write the config straight to the ledger, and must outdate a mark too."""
     keys = (key, records.CONFIG, records.RELEASE) if key == records.COMMANDS else (key,)
-    seen = await request[AGGREGATOR].tracker.ledger.read(*keys)
-    return _Recent(seen.decoded(key, list[Done]) or [], transactions.unchanged(seen, *keys))
+    seen = await ledger.read(*keys)
+    if done := seen.decoded(key, list[Done]) or []:
+        done[-1] = replace(done[-1], revision=seen.revision_of(key))
+    return _Recent(done, transactions.unchanged(seen, *keys), seen.revision)
 
 
 async def marks(request: web.Request) -> web.Response:
     """For a shipper's, scorer's or operator's token: the `Marks` for the header `Layerfold-Command`."""
-    _, who = await bare_caller(request, "operator", "scorer", "shipper")
-    if who.role == "shipper":
-        return json_answer(commands.Marks((await _commands(request, records.ORDERS + who.maker)).mark, 0))
-    found = await asyncio.gather(*(_commands(request, key) for key in (records.COMMANDS, records.SCORINGS)))
-    return json_answer(commands.Marks(*(one.mark for one in found)))
+    state, _ = await bare_caller(request, "operator", "scorer", "shipper")
+    revision = state.view.revision
+    return json_answer(commands.Marks(revision, revision, state.view.model))
 
 
 def _require_caller(request: web.Request, began_s: float) -> None:
@@ -115,20 +131,29 @@ def _require_caller(request: web.Request, began_s: float) -> None:
         raise Unavailable("the command has waited too long to be carried out")
 
 
-async def make_change(request: web.Request, make: Make, *subjects: str, kind: str = records.COMMANDS) -> Raw:
+async def make_change(
+    request: web.Request,
+    make: Make,
+    *subjects: str,
+    kind: str = records.COMMANDS,
+    across: Across | None = None,
+) -> Raw:
     """Write the transaction that `make` gives, if any, and return its answer. It may be asked again.
 
     Commands that share one of their `subjects` cannot change places.
     """
-    return await _change(request, lambda: caller(request, *_ROLES[kind]), make, subjects, kind)
+    return await _change(request, lambda: caller(request, *_ROLES[kind]), make, subjects, kind, across)
 
 
 async def make_shared_change(
-    request: web.Request, make: Callable[[Bare], Awaitable[tuple[Transaction, object]]], subject: str
+    request: web.Request,
+    make: Callable[[Bare], Awaitable[tuple[Transaction, object]]],
+    *subjects: str,
+    across: Across | None = None,
 ) -> Raw:
     """The same for one that concerns every model."""
     return await _change(
-        request, lambda: bare_caller(request, "operator"), make, (subject,), records.COMMANDS
+        request, lambda: bare_caller(request, "operator"), make, subjects, records.COMMANDS, across
     )
 
 
@@ -138,35 +163,47 @@ async def _change(
     make: Callable[[Seen], Awaitable[tuple[Transaction | None, object]]],
     subjects: tuple[str, ...],
     kind: str,
+    across: Across | None,
 ) -> Raw:
     tracker, began_s = request[AGGREGATOR].tracker, now_s()
     own = None
-    asked = names.digest(f"{request.method} {request.path} ".encode() + await read_body(request))
+    whole = f"{request.method} {request.path} ".encode() + await read_body(request)
+    asked = across.request if across else names.digest(whole)
     for _ in range(_ATTEMPTS):
         state, operator = await read()
         key = kind + operator.maker if kind == records.ORDERS else kind
-        given, last = commands.parse(request.headers.get(commands.HEADER)), await _commands(request, key)
+        given, last = (
+            commands.parse(request.headers.get(commands.HEADER)),
+            await _commands(tracker.ledger, key),
+        )
         if done := next((one for one in last.done if one.id == given.id), None):
             # The server that stored it may not have lived to log it.
             logs.event(logger, "operator" if own else "operator_repeated", **done.logged)
             with suppress(Missing):
                 await tracker.fresh()
             return done.answer
-        if given.follows != last.mark:
-            raise commands.overtaken(given, subjects, asked, last.done)
+        if given.follows > last.read_at:
+            raise Refusal(Reason.NO_LONGER_KNOWN, "that mark is another ledger's, or from before a rescue")
+        if given.follows < last.changed_at:
+            commands.require_no_rival(given.follows, subjects, asked, last.done)
+            if across:
+                await across.require_no_rival(given.follows)
+            raise commands.Stale(last.read_at)
         try:
             with _as_bad_request():
                 change, answer = await make(state)
+            if across:  # Only now, since the change's guards cover what comes after its own reads.
+                await across.require_no_rival(given.follows)
         except Refusal as refusal:
             # Another copy of the command must not succeed later, once the cause has passed.
-            ending = transactions.command(last.guards, key, [*last.done, Done(follows=last.mark)], None)
+            ending = transactions.command(last.guards, key, [*last.done, Done(follows=last.changed_at)], None)
             if not refusal.reason.final or await tracker.ledger.write(ending):
                 raise
             continue
         logged = {"method": request.method, "path": request.path, "key_id": operator.key_id}
         logged |= {"role": operator.role, "command": given.id}
         own = Done(
-            follows=last.mark,
+            follows=last.changed_at,
             id=given.id,
             subjects=subjects,
             request=asked,

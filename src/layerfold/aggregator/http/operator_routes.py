@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import bare_caller, bearer, json_answer, json_body
-from layerfold.aggregator.http.changes import changes_in, make_change, make_shared_change, patched
+from layerfold.aggregator.http.answers import HOST, bare_caller, bearer, json_answer, json_body
+from layerfold.aggregator.http.changes import Across, changes_in, make_change, make_shared_change, patched
 from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.state.tracker import Bare, State
 from layerfold.errors import LayerfoldError, Unavailable
@@ -19,15 +19,17 @@ from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import across_models, choice, lost_rounds, worth
 from layerfold.protocol import model_ids, records, tokens
-from layerfold.protocol.maker_keys import with_maker_key, without_maker_key
+from layerfold.protocol.maker_keys import with_maker_key, with_only_key, without_maker_key
 from layerfold.protocol.masking import MOST_HOLDERS, Seat
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Absence, Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.settings import RoundSettings, check_reachable, check_seated
-from layerfold.storage import every_model, transactions
-from layerfold.storage.interfaces import Span, Transaction, under
+from layerfold.storage import every_model, scopes, transactions
+from layerfold.storage.interfaces import Ledger, Span, Transaction, under
 from layerfold.trust.keys import check_name
+
+_PAUSE_OF_ALL = "pause of all"
 
 
 def _may_waste_budget(old: RoundSettings, new: RoundSettings) -> bool:
@@ -46,6 +48,7 @@ class OperatorRoutes:
         change: Callable[[State], records.Config],
         answer: Callable[[records.Config], object],
         *subjects: str,
+        across: Across | None = None,
     ) -> web.Response:
         async def make(state: State) -> tuple[Transaction, object]:
             view, config = state.view, change(state)
@@ -56,7 +59,7 @@ class OperatorRoutes:
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
 
-        return json_answer(await make_change(request, make, *subjects))
+        return json_answer(await make_change(request, make, *subjects, across=across))
 
     async def _share(
         self,
@@ -64,7 +67,8 @@ class OperatorRoutes:
         change: Callable[[Bare], records.Config],
         field: Literal["makers", "holders", "paused"],
         answer: Callable[[records.Config], object],
-        subject: str,
+        *subjects: str,
+        across: Across | None = None,
     ) -> web.Response:
         """Change the first model's config, and give every other the same `field`, in one transaction."""
 
@@ -84,7 +88,7 @@ class OperatorRoutes:
                 changes.setdefault(scope, transactions.configure(seen, config))
             return every.as_one(changes), answer(first)
 
-        return json_answer(await make_shared_change(request, make, subject))
+        return json_answer(await make_shared_change(request, make, *subjects, across=across))
 
     async def _require_memory(self, is_shared: bool, **changes: object) -> None:
         tracker = self._aggregator.tracker
@@ -106,7 +110,15 @@ class OperatorRoutes:
         def change(state: Bare) -> records.Config:
             return replace(state.view.config, paused=True)
 
-        return await self._share(request, change, "paused", lambda _: {"paused": True}, "pause")
+        async def changed_since(mark: int) -> list[Ledger]:
+            every = await every_model.read(ledger := self._aggregator.tracker.ledger, records.CONFIG)
+            changed = (scope for scope, seen in every.seen.items() if seen.revision_of(records.CONFIG) > mark)
+            return [scopes.ledger_of(ledger, scope) for scope in changed if scope]
+
+        answer, across = {"paused": True}, Across("pause", "pause", changed_since)
+        return await self._share(
+            request, change, "paused", lambda _: answer, "pause", _PAUSE_OF_ALL, across=across
+        )
 
     async def pause(self, request: web.Request) -> web.Response:
         paused = request.path.endswith("/pause")
@@ -122,7 +134,12 @@ class OperatorRoutes:
                 raise Unavailable(f"round {state.book.number} is ending, since it opened under other terms")
             return choice.resumed(config)
 
-        return await self._configure(request, change, lambda _: {"paused": paused}, "pause")
+        async def of_the_first(mark: int) -> list[Ledger]:
+            seen = await self._aggregator.tracker.ledger.read(records.CONFIG)
+            return [request.app[HOST].first.tracker.ledger] * (seen.revision_of(records.CONFIG) > mark)
+
+        across = Across("pause" if paused else "resume", _PAUSE_OF_ALL, of_the_first)
+        return await self._configure(request, change, lambda _: {"paused": paused}, "pause", across=across)
 
     async def end_round(self, request: web.Request) -> web.Response:
         """The round is named, so a request that is sent again cannot end the next one."""
@@ -192,9 +209,10 @@ class OperatorRoutes:
 
     async def add_key(self, request: web.Request) -> web.Response:
         maker, public = request.match_info["maker"], request.match_info["key"]
+        with_key = with_only_key if request.path.split("/")[-2] == "only-key" else with_maker_key
 
         def change(state: Bare) -> records.Config:
-            return with_maker_key(state.view.config, maker, public, state.view.secrets.keyring)
+            return with_key(state.view.config, maker, public, state.view.secrets.keyring)
 
         def answer(_: records.Config) -> object:
             return {"maker": maker, "key_id": tokens.key_id(public)}
@@ -205,9 +223,6 @@ class OperatorRoutes:
         maker, key_id = request.match_info["maker"], request.match_info["key"]
 
         def change(state: Bare) -> records.Config:
-            # A mistyped id must not look like a revocation.
-            if key_id not in state.view.config.makers.get(maker, ()):
-                raise Refusal(Reason.NOT_FOUND, f"{maker!r:.80} has no key {key_id!r:.80}")
             return without_maker_key(state.view.config, maker, key_id)
 
         answer = {"maker": maker, "key_id": key_id}

@@ -7,7 +7,7 @@ import math
 from typing import NamedTuple
 
 from aiohttp import web
-from msgspec import json, structs
+from msgspec import json, structs, to_builtins
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.aggregator import absences, metrics
@@ -76,7 +76,7 @@ class WatchRoutes:
         in_order = sorted(found.nodes, key=lambda node: node.name)
         answer.headers[REACHES_HEADER] = "".join("0" if node.fault == "down" else "1" for node in in_order)
         if found.is_trusted:
-            answer.body = json.encode(structs.asdict(refusal.problem) | {"storage": found.nodes})
+            answer.body = json.encode(to_builtins(refusal.problem) | {"storage": found.nodes})
         return answer
 
     async def metrics(self, request: web.Request) -> web.Response:
