@@ -24,6 +24,7 @@ from layerfold.operator.initialise import first_config, initialise
 from layerfold.protocol import model_ids, receipts, tickets, tokens
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim import shapes
 from layerfold.storage import connect, scopes
@@ -134,6 +135,9 @@ async def test_a_model_that_is_too_large_or_has_lost_its_files_holds_up_no_other
         return ready.status == 200 and "memory_gb" in str(ready.json.get("failing"))
 
     await until(names_the_cause)
+    for one, status in (de, 200), (huge, 503):
+        ticket = tickets.Ticket(1, "m", "p", "k", Profile(1), (), scope=model_ids.scope_of(one.model))
+        assert (await de.ask("GET", "/readyz", tickets.issue(ticket, bytes(32)))).status == status
 
 
 def test_a_flooded_model_leaves_the_others_room_and_a_lone_one_has_it_all():

@@ -21,6 +21,7 @@ from layerfold.local.ports import Ports
 from layerfold.models.layers import Patterns
 from layerfold.models.sources import open_checkpoint
 from layerfold.operator import settings as operator_settings
+from layerfold.operator.client import OperatorClient
 from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
@@ -202,3 +203,21 @@ async def test_refusals_do_not_make_the_cdn_set_the_aggregators_aside(cluster, t
 
         await until(has_heard_three_refusals)
         assert 502 not in statuses
+
+
+async def test_no_phone_is_kept_on_an_aggregator_that_answers_and_cannot_serve(cluster, tmp_path):
+    async with balancing(cluster, tmp_path) as (port, ca):
+        well, ill = cluster.aggregators
+        await ill.stop()
+        ill.config_path.write_text("memory_gb = 0.1\n" + ill.config_path.read_text())
+        await ill.start()
+        operator = OperatorClient([ill.url], "", cluster.ssl_context)
+        await until(operator.is_alive)
+        for name in "abcdefghi":
+            async with asyncio.timeout(120), invited(cluster, port, ca, name) as (client, invitation, body):
+                assert (await client.upload(invitation, body)).phone == name
+
+        await well.kill()
+        url, trust = f"https://127.0.0.1:{port}/v1/updates/0", ssl.create_default_context(cafile=ca)
+        async with aiohttp.ClientSession() as session, session.put(url, data=b"0", ssl=trust) as answer:
+            assert (await answer.json())["reason"], "with none ready, an aggregator still answers"

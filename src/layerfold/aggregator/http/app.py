@@ -17,6 +17,7 @@ from layerfold.aggregator.http.answers import (
     REFUSALS,
     Handler,
     answering,
+    bearer,
     json_answer,
     with_certificate,
 )
@@ -26,7 +27,7 @@ from layerfold.aggregator.http.operator_routes import OperatorRoutes
 from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.http.version_routes import VersionRoutes
 from layerfold.aggregator.http.watch_routes import WatchRoutes
-from layerfold.protocol import model_ids
+from layerfold.protocol import model_ids, tickets
 from layerfold.protocol.reasons import Reason, Refusal
 
 _PAGE_HEADERS = {
@@ -55,8 +56,12 @@ async def _health(request: web.Request) -> web.Response:
 
 
 async def _readiness(request: web.Request) -> web.Response:
-    """Ready while it can serve any model, so that a balancer does not let one model stop the others."""
-    first, *others = request.app[HOST].served.values()
+    """Ready while it can serve any model, so that a balancer does not let one model stop the others.
+
+    With a ticket, only its model counts.
+    """
+    served, ticket = request.app[HOST].served, tickets.peek(bearer(request))
+    first, *others = [served[ticket.scope]] if ticket and ticket.scope in served else served.values()
     if (why := first.why_unready) and all(one.why_unready for one in others):
         reason = Reason.DRAINING if first.fitness.of(Ailment.DRAINING) else Reason.UNAVAILABLE
         return json_answer(Refusal(reason, why).problem, 503)
