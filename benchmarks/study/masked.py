@@ -25,10 +25,13 @@ UNIT = 1e-12
 
 class Masked(Training):
     def __init__(self, run, masks):
-        super().__init__(run)
         self.masks, self.noise = masks, np.random.default_rng(run.seed)
+        super().__init__(run)
         self.maker_of = np.unique([maker for maker, _ in self.fleet.kinds], return_inverse=True)[1]
         self.unmasked, self.engine.train = self.engine.train, self.in_buckets
+
+    def make_server(self, layout, weights, settings):
+        return super().make_server(layout, weights, msgspec.structs.replace(settings, masks=self.masks))
 
     def uploads(self, number, kinds, tokens):
         self.makers = self.maker_of[kinds]

@@ -20,6 +20,7 @@ from benchmarks.study.kernel import Kernel
 from benchmarks.study.run import Curve, Run
 from benchmarks.study.text import Text
 from layerfold.learning import choice, probe
+from layerfold.learning.steering import CLOSED_PRICE
 from layerfold.protocol import codes
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
@@ -179,7 +180,8 @@ class Training:
         plain = self.within_reach(kinds, 0 if run.choice == "random" else -prices[kinds])
         weights = np.array([[policy.weight(*kind, layer, run.windows) for layer in layers] for kind in known])
         usual = np.array([policy.usual_norms(maker) or np.zeros(self.layers) for maker, _ in known])
-        luck, budgets = self.luck(number, len(kinds)), self.fleet.budgets[kinds, None]
+        luck, is_open = self.luck(number, len(kinds)), plain > -CLOSED_PRICE / 2
+        budgets = np.minimum(self.fleet.budgets[kinds], np.maximum(1, is_open.sum(axis=1)))[:, None]
 
         def decide(some: slice, norms: Floats) -> tuple[np.ndarray, np.ndarray]:
             """As `Trainer` does, for many phones at once."""

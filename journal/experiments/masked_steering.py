@@ -31,10 +31,11 @@ def play(goal, recomputing, is_steered):
         worth = np.where(
             np.arange(24) >= own[2, :, None], rng.gumbel(size=(goal, 24)) - prices[own[0]], -np.inf
         )
+        budget, own[3] = own[3].copy(), np.minimum(own[3], (worth > -1000).sum(axis=1))
         phone, layer = np.nonzero((-worth).argsort().argsort() < own[3, :, None])
         ones = np.ones_like(phone)
         cohort = Cohort(list(MAKERS), 24, *own, np.full(goal, 4), phone, layer, ones, ones * 1e-3, 0 * ones)
-        state = policy.advance(dataclasses.replace(cohort, is_pooled=True), {})
+        state = policy.advance(dataclasses.replace(cohort, is_pooled=True, budget=budget), {})
         seen.append(cohort.by_maker_and_layer())
     counts = np.array(seen[20:])
     opened = counts * (counts >= 10)

@@ -89,6 +89,11 @@ def test_each_field_of_an_invitation_is_held_to_the_terms_or_changes_nothing(fie
         assert contents(changed, monkeypatch) == contents(honest, monkeypatch)
 
 
+def test_an_invitation_can_ask_for_fewer_layers_than_the_terms_allow_and_never_for_more():
+    asked = [bound(replace(HONEST, max_layers=most), ROUND).max_layers for most in (1, 999)]
+    assert asked == [1, ROUND.terms.most_layers]
+
+
 def test_a_delta_of_zeros_is_left_out_since_it_would_hide_nobody():
     def slots(*values):
         deltas = {at: np.full(64, value, "f4") for at, value in enumerate(values)}

@@ -29,9 +29,10 @@ def dropped_share(masks, goal=1000):
             rng.choice(9, goal, p=MAKER_SHARES),
         )
         prices = np.array([policy.prices(maker, None, (), False) for maker in MAKERS])[makers]
-        phone, layer = np.nonzero((prices - rng.gumbel(size=prices.shape)).argsort().argsort() < 4)
+        slots = np.minimum(4, (prices < 1000).sum(axis=1))
+        phone, layer = np.nonzero((prices - rng.gumbel(size=prices.shape)).argsort().argsort() < slots[:, None])
         state = policy.advance(
-            cohort := dataclasses.replace(blank, maker=makers, phone=phone, layer=layer), {}
+            cohort := dataclasses.replace(blank, maker=makers, phone=phone, layer=layer, slots=slots, budget=zeros + 4), {}
         )
         seen.append(cohort.by_maker_and_layer())
     counts = np.array(seen[10:])
@@ -40,6 +41,11 @@ def dropped_share(masks, goal=1000):
 
 def test_prices_bring_a_thin_rounds_phones_together():
     assert dropped_share(MaskSettings()) < dropped_share("off") / 2
+
+
+@pytest.mark.parametrize(("goal", "most"), [(1000, 0.005), (5000, 0.0002)])
+def test_hardly_any_bucket_is_left_for_the_wait_to_fill(goal, most):
+    assert dropped_share(MaskSettings(), goal) < most
 
 
 @pytest.mark.parametrize("score", [(-5, 0, 0), (2, -0.5, 0), (2, 0, -1)])

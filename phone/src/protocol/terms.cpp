@@ -139,7 +139,8 @@ void Terms::require_own_voucher(const Masking& masking, const Seat& seat) const 
 }
 
 void Terms::bind(Invitation& invitation) const {
-    static_cast<Recipe&>(invitation) = recipe, invitation.max_layers = most_layers;
+    static_cast<Recipe&>(invitation) = recipe;
+    invitation.max_layers = std::min<size_t>(invitation.max_layers, most_layers);
     for (size_t i = 0; i < layers.size(); i++) invitation.usual_norms[i] = layers[i].usual_norm;
     invitation.compared_precision = is_precision(compared_precision) ? compared_precision : "float32";
     auto names = [](const std::string& manifest, const VersionRef& ref) { return manifest == ref.manifest; };

@@ -148,7 +148,7 @@ def bound(invitation: Invitation, round: Round) -> Invitation:
     return replace(
         invitation,
         recipe=agreed.recipe,
-        max_layers=agreed.most_layers,
+        max_layers=min(invitation.max_layers, agreed.most_layers),
         usual_norms=usual if any(usual) else (),
         compare=compare and replace(compare, precision=agreed.compared_precision),
     )

@@ -34,6 +34,8 @@ class Cohort:
     agreement: Integers
     is_pooled: bool = False
     """Norms and agreements are those of a maker's opened buckets, and 0 where it had none."""
+    budget: Integers | None = None
+    """By phone: how many layers it offered to train."""
 
     def __len__(self) -> int:
         return len(self.maker)
@@ -55,6 +57,7 @@ class Cohort:
             device_class=rows["device_class"].astype(np.int64),
             reach=reach,
             slots=slots,
+            budget=rows["budget"].astype(np.int64),
             examples=rows["examples"].astype(np.int64),
             phone=phone,
             layer=layer,

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from layerfold.learning import grid, rates, steering, votes, weighting
 from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts
+from layerfold.learning.gathering import Crowd
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
 from layerfold.learning.paces import paces_for, set_aside
@@ -78,13 +79,18 @@ class Policy:
 
         Until then `by_layer` is not used: it lags invitations by minutes, and prices would oscillate.
         """
-        prices = self._controllers.get(maker, self._newcomer).prices
+        prices = list(self._controllers.get(maker, self._newcomer).prices)
+        for layer in self.closed_layers(maker):
+            prices[layer] = steering.CLOSED_PRICE
         if not late:
-            return list(prices)
+            return prices
         return [
             price - LATE_DISCOUNT * (count < self._quorum)
             for price, count in zip(prices, by_layer, strict=True)
         ]
+
+    def closed_layers(self, maker: str) -> list[int]:
+        return self._controllers.get(maker, self._newcomer).closed if self._masks else []
 
     def usual_norms(self, maker: str) -> tuple[float, ...]:
         """What a phone measures its gradients' importance against. Empty to go by prices alone."""
@@ -265,11 +271,25 @@ class Policy:
         slope = steering.loosened(self._learning.coverage_slope, freedom, plenty)
         heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
         heads = heads if self._learning.coverage_slope else []
-        quorum = max(
-            self._quorum,
-            steering.bucket_quorum(cohort, self._masks.least_phones) if self._masks and cohort else 0,
+        return steering.targets(cohort, self._aimed_quorum(cohort), slope, heads, unused)
+
+    def _aimed_quorum(self, cohort: Cohort) -> int:
+        masks = self._masks
+        return max(
+            self._quorum, steering.bucket_quorum(cohort, masks.least_phones) if masks and cohort else 0
         )
-        return steering.targets(cohort, quorum, slope, heads, unused)
+
+    def _gathered(self, cohort: Cohort, targets: Reals, unused: list[int]) -> tuple[Reals, list[list[int]]]:
+        """By maker: its targets on the layers that were open to it, and the layers to close next."""
+        if not self._masks:
+            return targets, [[] for _ in cohort.makers]
+        served = np.flatnonzero(2 * targets.sum(axis=0) >= self._aimed_quorum(cohort))
+        served, targets, to_close = np.setdiff1d(served, np.array(unused, int)), targets.copy(), []
+        for index, closed in enumerate(map(self.closed_layers, cohort.makers)):
+            crowd = Crowd(cohort, index, self._masks.least_phones, closed)
+            targets[index] = crowd.targets(targets[index], closed, unused)
+            to_close.append(crowd.to_close(served, unused))
+        return targets, to_close
 
     def _aims(self, cohort: Cohort) -> tuple[Reals, list[int]]:
         """The targets, and the layers that they leave out because phones pass them over at any price."""
@@ -291,14 +311,16 @@ class Policy:
         controllers = {maker: each for maker, each in self._controllers.items() if maker in coverage}
         if gain := self._learning.steering_gain:
             targets, unused = self._aims(cohort)
+            targets, to_close = self._gathered(cohort, targets, unused)
             counts = cohort.by_maker_and_layer()
             shared = steering.signal(counts.sum(axis=0), targets.sum(axis=0))
             short = steering.shortfall(counts.sum(axis=0), targets.sum(axis=0), self._quorum)
             for index, maker in enumerate(cohort.makers):
                 controller = controllers.get(maker, self._newcomer)
-                controllers[maker] = steering.steer(
+                controller = steering.steer(
                     controller, counts[index], targets[index], gain, shared, short, unused
                 )
+                controllers[maker] = replace(controller, closed=to_close[index])
         seen, usual = self._observe(cohort, self._pushes(cohort))
         found = self._paces | {layer: pace for layer, pace in paces.items() if pace}
         return LearningState(

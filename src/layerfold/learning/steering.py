@@ -12,6 +12,8 @@ from layerfold.learning.cohort import Cohort, Reals
 
 MAX_PRICE = 5.0
 CHEAP_PRICE = -4.0
+CLOSED_PRICE = 10_000.0
+"""A phone takes any other layer first, even one without a gradient."""
 MAX_ERROR = 3.0
 MIN_SIGNAL = 0.15
 MIN_DAMPING = 0.125
@@ -38,6 +40,8 @@ class Controller(Struct, frozen=True):
     prices: list[float]
     errors: list[float]
     damping: float = 1.0
+    closed: list[int] = []
+    """Under masks: the layers on which its phones are too few for a bucket."""
 
 
 def plenty(cohort: Cohort, examples: float, rounds: int, weights: int) -> float:
@@ -81,13 +85,23 @@ def targets(
     wanted[~is_used] /= MOST_ODDS
     least = max(_safe(quorum), LEAST_SHARE * all_phones.sum())
     floors = served * min(least, all_slots.sum() / max(1, served.sum()))
+    odds = _odds(all_phones, all_slots, wanted, floors)
+    by_maker = [_spread(*maker, odds) for maker in zip(phones, slots, strict=True)]
+    return np.array(by_maker).reshape(phones.shape)
+
+
+def _odds(phones: Reals, slots: Reals, wanted: Reals, floors: Reals) -> Reals:
     odds = wanted
     # Where not all floors can be met, the odds of the layers with the fewest phones outgrow the others'.
     for _ in range(30):
-        counts = _spread(all_phones, all_slots, odds)
+        counts = _spread(phones, slots, odds)
         odds = np.clip(odds * floors / np.maximum(counts, 1e-9), wanted, MOST_ODDS)
-    by_maker = [_spread(*maker, odds) for maker in zip(phones, slots, strict=True)]
-    return np.array(by_maker).reshape(phones.shape)
+    return odds
+
+
+def with_floors(phones: Reals, slots: Reals, wanted: Reals, floors: Reals) -> Reals:
+    """As `_spread`, with the odds raised where a layer would get fewer phones than its floor."""
+    return _spread(phones, slots, _odds(phones, slots, wanted, floors))
 
 
 def _safe(quorum: int) -> float:

@@ -16,6 +16,7 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.optimiser import Step
 from layerfold.learning.paces import set_aside
 from layerfold.learning.state import LEARNING_FORMAT, LearningState
+from layerfold.learning.steering import CLOSED_PRICE
 from layerfold.learning.sums import SumPart
 from layerfold.learning.total import Total
 from layerfold.privacy import accounting, gaussian, steps
@@ -31,8 +32,6 @@ from layerfold.protocol.update import Update, Values
 from layerfold.protocol.weights import Floats
 from layerfold.trust.seal import SealKey
 
-CLOSED_PRICE = 10_000.0
-"""No gradient outweighs it, so a phone that only follows prices trains the layers that it was given."""
 _DEVIATION = math.isqrt(gaussian.VARIANCE)
 _FLOAT32_ROOM = 1 - 2.0**-20
 _LEAST_NORM = 1e-30

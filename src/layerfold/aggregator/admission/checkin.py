@@ -231,8 +231,9 @@ class Desk:
         self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float
     ) -> Invitation:
         (view, book), profile = state, request.profile
-        short = book.shortfalls() if book.is_due(now_s()) else None
-        guest = Guest(caller.maker, caller.subject, profile, list(book.toward_quorum), short)
+        short = book.wanted_of(caller.maker) if book.is_due(now_s()) else None
+        unfilled = book.counts.unfilled.get(caller.maker, ()) if short else ()
+        guest = Guest(caller.maker, caller.subject, profile, list(book.toward_quorum), short, unfilled)
         invited_s = self._admission.invited_s(tickets.phone_key(caller.maker, caller.subject))
         places = self._settings.places(view.model)
         compare = await self._compare(state, caller.maker, request)  # Before a wait lets more be invited.

@@ -131,7 +131,11 @@ class Admission:
             return None
         if self._left_by_maker.get(applicant.maker, 1) <= 0:
             return "maker_full"
-        if current.quota.is_due and not book.lacking and applicant.reach > max(book.shortfalls(), default=-1):
+        if (
+            current.quota.is_due
+            and not book.lacking
+            and applicant.reach > max(book.wanted_of(applicant.maker), default=-1)
+        ):
             return "not_sampled"
         if self._returns.is_barred(applicant, now_s):
             return "not_sampled"

@@ -108,7 +108,7 @@ class Quota:
             self._counted_early = book.counted
         if self.is_due:
             # Twice the shortfall, because a phone may vanish or choose another layer.
-            short = max(book.lacking, sum(book.shortfalls().values()))
+            short = max(book.lacking, book.wanted_phones())
             self.wanted, self.is_too_late = max(0, round(2 * short - busy)), False
             return
         progress = min(1.0, (elapsed_s + self._window_s) / self.spread_s) if self.spread_s else 1.0

@@ -37,7 +37,7 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "any_quorum"
     if len(unflushed(view)) < len(view.beats):
         return "reopened"  # Those beats are of the last close, and would cut the next one short.
-    if starved and due_for_s < book.settings.quorum_wait_s:
+    if book.wanted_phones() and due_for_s < book.settings.quorum_wait_s:
         return "quorum"
     return None
 

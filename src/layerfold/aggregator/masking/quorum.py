@@ -1,4 +1,4 @@
-"""How many phones a seal would now put into buckets without a flaw. No I/O."""
+"""How full a seal would now find each bucket. No I/O."""
 
 from collections import Counter
 
@@ -14,10 +14,19 @@ class Quorums:
         """Those that may share a bucket: by layer, maker and use of a kit."""
 
     def add(self, commit: Table) -> list[int]:
+        """Returns the phones in buckets without a flaw, by layer."""
         terms, members = self._round.terms, roster.members(self._round, commit)
         self._phones.update((slot, maker, one.uses_kit) for (slot, maker, _), one in members if slot >= 0)
         found = [0] * len(terms.layers)
         for (layer, _, _), phones in self._phones.items():
             is_too_large = terms.budget and phones >= terms.most_phones  # There they make one bucket.
             found[layer] += 0 if phones < terms.least_phones or is_too_large else phones
+        return found
+
+    def unfilled(self) -> dict[str, dict[int, int]]:
+        found = dict[str, dict[int, int]]()
+        for (layer, maker, _), phones in self._phones.items():
+            if (lacking := self._round.terms.least_phones - phones) > 0:
+                own = found.setdefault(maker, {})
+                own[layer] = own.get(layer, 0) + lacking
         return found

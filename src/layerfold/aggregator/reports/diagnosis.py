@@ -149,6 +149,8 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 "so the round stays open. If that many cannot come, lower `quorum` in the settings, and "
                 "close this round with `layerfold end-round`."
             )
+        case "quorum" if unfilled := sorted(book.counts.unfilled):
+            return f"Waiting up to {settings.quorum_wait_s:g} s to fill the buckets of {listed(unfilled)}."
         case "quorum":
             short = [f"{layers[layer].name} ({book.toward_quorum[layer]})" for layer in book.shortfalls()]
             return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {listed(short)}."

@@ -1,7 +1,7 @@
 """A round in which servers see only sums of updates. `aggregator/masking/` has its parts."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -12,11 +12,12 @@ from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.masking import cells, checks, drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
+from layerfold.aggregator.masking.muster import Muster
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.masking.vouching import Signers
 from layerfold.aggregator.masking.watch import Watch
 from layerfold.aggregator.state.commits import Commit
-from layerfold.aggregator.state.digest import Final
+from layerfold.aggregator.state.digest import Counts, Final
 from layerfold.aggregator.state.scheme import Compute, Guest, LayerSum, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
@@ -24,6 +25,7 @@ from layerfold.holder.client import Holders
 from layerfold.learning import optimiser
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
+from layerfold.learning.policy import LATE_DISCOUNT
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
@@ -67,10 +69,12 @@ class Services(NamedTuple):
 class MaskedScheme(Scheme[CellTotals]):
     hides_lengths = needs_all_receipts = has_terms = True
 
-    def __init__(self, start: Start, masks: MaskSettings, view: View, services: Services) -> None:
+    def __init__(
+        self, start: Start, masks: MaskSettings, view: View, services: Services, muster: Muster
+    ) -> None:
         super().__init__(start)
         self._start, self._masks, self._view, self._services = start, masks, view, services
-        self._makers = max(1, len(view.config.makers))
+        self._makers, self._muster = max(1, len(view.config.makers)), muster
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
@@ -170,7 +174,20 @@ class MaskedScheme(Scheme[CellTotals]):
             f"sit out this round, as {why}."
             for why, own in whys.items()
             if own
+        ] + [
+            f"Phones of {maker} sit out until {self._masks.least_phones} of them ask for one round, "
+            "since fewer cannot fill a bucket."
+            for maker in sorted(self._view.config.makers)
+            if self.has_too_few(maker)
         ]
+
+    def has_too_few(self, maker: str) -> bool:
+        """Once any server has counted one of its phones, all invite more."""
+        given = self.number, self._masks.least_phones, max(1, len(self._view.members))
+        return not (self.by_maker.get(maker) or self._muster.admits(maker, *given))
+
+    def settle(self, counts: Counts) -> None:
+        self._muster.learn(counts.by_maker, self._masks.least_phones, has_waited=not self._view.is_ended)
 
     def end(self, leads: bool) -> None:
         if self._drawn:
@@ -182,8 +199,10 @@ class MaskedScheme(Scheme[CellTotals]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         if not (drawn := self._drawn) or (request.terms_format or 1) != drawn.round.terms.format:
             return False
+        self._muster.hear(caller.maker, caller.subject, self.number, self._masks.least_phones)
         return (
             bool(request.masks)
+            and not self.has_too_few(caller.maker)
             and caller.key_id not in self.shut_keys
             and caller.key_id in drawn.maker_keys.get(caller.maker, ())
         )
@@ -200,10 +219,18 @@ class MaskedScheme(Scheme[CellTotals]):
             self._terms.round.data if self._drawn and self._drawn.name == name else super().public_file(name)
         )
 
+    def closed_layers(self, maker: str) -> Collection[int]:
+        return self.policy.closed_layers(maker)
+
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         prices = self.policy.prices(guest.maker, guest.profile, guest.by_layer, guest.short is not None)
+        for layer in guest.unfilled:
+            prices[layer] = -2 * LATE_DISCOUNT
+        closed = set(self.closed_layers(guest.maker)).difference(guest.unfilled)
+        within_reach = sum(layer not in closed for layer in range(guest.profile.reach, len(prices)))
+        most = min(draft.max_layers, max(1, within_reach)) if closed else draft.max_layers
         usual = self.policy.usual_norms(guest.maker)
-        return replace(draft, prices=prices, usual_norms=usual, terms=self._terms.name)
+        return replace(draft, prices=prices, max_layers=most, usual_norms=usual, terms=self._terms.name)
 
     # Check and fold
 
@@ -267,9 +294,9 @@ class MaskedScheme(Scheme[CellTotals]):
         if self._view.round.phase != "open":
             self._services.holders.flush()
 
-    def toward_quorum(self, commit: Table) -> list[int]:
+    def count(self, commit: Table, counts: Counts) -> None:
         self._quorums = self._quorums or Quorums(self._terms.round)
-        return self._quorums.add(commit)
+        counts.toward_quorum, counts.unfilled = self._quorums.add(commit), self._quorums.unfilled()
 
     # Release
 

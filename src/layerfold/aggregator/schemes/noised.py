@@ -1,7 +1,7 @@
 """A masked round under a privacy budget. Each maker's holder adds the noise, so no server can remove it."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import partial
 
 import msgspec
@@ -12,6 +12,7 @@ from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.masking import drawing, roster, unmasking
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.keys import Keys
+from layerfold.aggregator.masking.muster import Muster
 from layerfold.aggregator.masking.noises import Noises
 from layerfold.aggregator.schemes.budgeted import BudgetedScheme
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
@@ -52,8 +53,9 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         masks: MaskSettings,
         view: View,
         services: Services,
+        muster: Muster,
     ) -> None:
-        MaskedScheme.__init__(self, start, masks, view, services)
+        MaskedScheme.__init__(self, start, masks, view, services, muster)
         goal, self._due_bits = start.settings.goal, masks.bits
         self.most_of_a_maker = self._bucket_phones = math.ceil(_OVER_GOAL * goal)
         if round.period:
@@ -123,6 +125,9 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return caller.maker in self._noises.stored and super().can_invite(caller, request)
+
+    def closed_layers(self, maker: str) -> Collection[int]:
+        return ()
 
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         return replace(super().invite(draft, guest), terms=self._terms.name)

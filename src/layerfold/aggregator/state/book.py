@@ -94,6 +94,11 @@ class Book:
         else:
             self.least_phones = self.scheme.least_phones
 
+    def end(self, leads: bool) -> None:
+        if self.final:
+            self.scheme.settle(self.final.counts)
+        self.scheme.end(leads)
+
     def sealed(self, view: View) -> Sealed:
         """`view` must be booked."""
         return Sealed(view, self.counts, self.receipts, self.is_withheld)
@@ -110,6 +115,7 @@ class Book:
                 self._told = replace(
                     counts, by_maker=Counter(counts.by_maker), by_reach=Counter(counts.by_reach)
                 )
+        self.scheme.by_maker = self.by_maker
 
     def seated(self, view: View) -> Seated:
         """`view` must be booked."""
@@ -131,7 +137,8 @@ class Book:
         for layer, weight in zip(table.cells["layer"].tolist(), table.cells["weight"].tolist(), strict=True):
             counts.by_layer[layer] += 1
             counts.weights[layer] += weight
-        counts.toward_quorum = self.scheme.toward_quorum(table)
+        self.scheme.count(table, counts)
+        self.scheme.by_maker = self.by_maker
         self.is_in_doubt = was_in_doubt
 
     def elapsed_s(self, now_s: float) -> float:
@@ -175,6 +182,17 @@ class Book:
         """Layer -> how many more phones it needs to reach Q."""
         lacking = ((layer, self.quorum - self.toward_quorum[layer]) for layer in self.open_layers)
         return {layer: phones for layer, phones in lacking if phones > 0}
+
+    def wanted_of(self, maker: str) -> set[int]:
+        """The layers for which a round that is due still needs that maker's phones."""
+        short = self.shortfalls().keys() - self.scheme.closed_layers(maker)
+        return short.union(self.counts.unfilled.get(maker, ()))
+
+    def wanted_phones(self) -> int:
+        """At most how many it takes to fill every bucket, and each layer that is open to some maker."""
+        open_to_some = set[int]().union(*map(self.wanted_of, self.by_maker or [""]))
+        for_layers = sum(phones for layer, phones in self.shortfalls().items() if layer in open_to_some)
+        return for_layers + sum(sum(own.values()) for own in self.counts.unfilled.values())
 
     def maker_limit(self, now_s: float) -> int | None:
         """The most phones of one maker. None also while a limit could keep the round open for ever."""

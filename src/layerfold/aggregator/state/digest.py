@@ -26,6 +26,8 @@ class Counts(Struct):
     by_reach: dict[int, int] = {}
     toward_quorum: list[int] = []
     """By layer, if not all of its phones can count for Q."""
+    unfilled: dict[str, dict[int, int]] = {}
+    """By maker and layer: how many more phones its buckets need, or they will be dropped."""
 
 
 class Digest(Struct, frozen=True):

@@ -90,7 +90,9 @@ class Guest(NamedTuple):
     profile: Profile
     by_layer: Sequence[int]
     short: Collection[int] | None
-    """The layers below Q, once the round is due."""
+    """Once the round is due: the layers that need this maker's phones."""
+    unfilled: Collection[int] = ()
+    """Those of them on which its maker has begun a bucket."""
 
 
 class Sealed(NamedTuple):
@@ -138,6 +140,8 @@ class Scheme(ABC, Generic[TotalT]):
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
         self.most_of_a_maker: int | None = None
         """Its sums have room for no more phones, whatever `max_maker_share` allows."""
+        self.by_maker: Mapping[str, int] = {}
+        """The phones that are counted, as far as the book knows."""
         self.shut_keys: tuple[str, ...] = ()
         """The ids of the makers' keys whose phones it cannot take now, by the leader's beat."""
         self.found_shut: tuple[str, ...] | None = None
@@ -198,6 +202,10 @@ class Scheme(ABC, Generic[TotalT]):
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return True
+
+    def has_too_few(self, maker: str) -> bool:
+        """Its phones sit out, since they could not fill a bucket."""
+        return False
 
     def is_beyond(self, request: CheckIn) -> bool:
         """That app can take part in no round of this kind."""
@@ -266,9 +274,15 @@ class Scheme(ABC, Generic[TotalT]):
     def committed(self, receipts: Sequence[Receipt]) -> None:
         """This aggregator's, as `check` gave them. It must not wait."""
 
-    def toward_quorum(self, commit: Table) -> list[int]:
-        """Given each commit once: the phones so far that can count for Q, by layer. Empty if all can."""
-        return []
+    def count(self, commit: Table, counts: Counts) -> None:
+        """Given each commit once, when it is in `counts`. It adds what only the scheme can tell."""
+
+    def settle(self, counts: Counts) -> None:
+        """Once the round is published, if this server knew its final counts."""
+
+    def closed_layers(self, maker: str) -> Collection[int]:
+        """Those that its phones are not asked to train."""
+        return ()
 
     # Release
 

@@ -1,0 +1,61 @@
+"""Under masks, keeps each maker's phones to the layers on which they can fill a bucket.
+
+Every maker keeps the top layers, since layers that different makers train pull against each other
+(`journal/masked-steering.md`).
+"""
+
+import bisect
+import math
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from layerfold.learning import steering
+from layerfold.learning.cohort import Cohort, Integers, Reals, tally
+
+_DEVIATIONS = 3
+"""Of chance, between the phones that a bucket expects and the fewest that it may have."""
+_MOST_SHARE = 0.75
+"""Of a maker's phones, the most that a layer must expect. Its top layers get nearly all for certain."""
+
+
+class Crowd:
+    """One maker's phones of a round, by kind."""
+
+    def __init__(self, cohort: Cohort, maker: int, least_phones: int, closed: Sequence[int]) -> None:
+        """A phone that trained all that was not `closed` to it might have trained its whole budget."""
+        own, self._layers = cohort.maker == maker, np.arange(cohort.layer_count)
+        reach, slots = cohort.reach[own], cohort.slots[own]
+        if closed and cohort.budget is not None:
+            was_held = slots >= _within(np.setdiff1d(self._layers, closed), reach)
+            slots = np.maximum(slots, was_held * cohort.budget[own])
+        (self._reach, self._slots), self._phones = np.unique([reach, slots], axis=1, return_counts=True)
+        safe = least_phones + _DEVIATIONS * math.sqrt(least_phones)
+        self._need = min(safe, max(least_phones, _MOST_SHARE * len(reach)))
+
+    def to_close(self, served: Integers, unused: Collection[int]) -> list[int]:
+        """All but as many of the top `served` layers as it can fill. The highest stays open in any case."""
+
+        def can_fill(first: int) -> bool:
+            within = (served[first:, None] >= self._reach).cumsum(axis=0)
+            supply = np.minimum(self._slots, within) @ self._phones
+            return bool((supply >= self._need * np.arange(1, len(supply) + 1)).all())
+
+        kept = served[bisect.bisect_left(range(len(served) - 1), True, key=can_fill) :]
+        return sorted({*self._layers.tolist()}.difference(kept.tolist(), unused)) if len(kept) else []
+
+    def targets(self, usual: Reals, closed: Sequence[int], unused: Sequence[int]) -> Reals:
+        """`usual`, with no phone on a closed layer, and a bucket's worth on each of the others."""
+        is_open = ~np.isin(self._layers, [*closed, *unused])
+        if not is_open.any() or (not closed and usual[is_open].min() >= self._need):
+            return usual
+        held = np.minimum(self._slots, _within(self._layers[is_open], self._reach)) * self._phones
+        phones, slots = (tally(usual.shape, (self._reach,), each) for each in (self._phones, held))
+        wanted = np.where(is_open, usual + 1, 1 / steering.MOST_ODDS)
+        floors = is_open * min(self._need, held.sum() / is_open.sum())
+        return steering.with_floors(phones, slots, wanted, floors)
+
+
+def _within(layers: Integers, reach: Integers) -> Integers:
+    """How many of those layers a phone of each reach can train."""
+    return len(layers) - np.searchsorted(layers, reach)
