@@ -84,11 +84,19 @@ class NoisedWorld(masked_world.MaskedWorld):
         )
         return frame.restore(drawn(secret, layer).astype(np.float32))
 
+    def _decay(self, round, taken):
+        [earlier] = (one for one in self.rounds.values() if one.digest == self._drawn_for[taken])
+        budget, left = round.terms.budget, 1024
+        assert earlier.terms.budget.place < budget.place
+        for _ in range(earlier.terms.budget.place, budget.place):
+            left = left * budget.schedule.decay // 1024
+        return left / 1024
+
     def _wrapped(self, round, layer, maker, sent):
         """What the modulus takes off a bucket. About one value in 10^7 is beyond its range."""
         frame, grain = round.frame(self.layout, layer), round.terms.makers[maker][layer].grain
         secret, taken = self.opened_noise(round.terms.round, layer, maker)
-        back = drawn(taken, layer) * round.terms.budget.schedule.decay / 1024 if taken else 0
+        back = drawn(taken, layer) * self._decay(round, taken) if taken else 0
         whole = (drawn(secret, layer) - back) / grain
         for deltas in sent:
             whole += body.of_delta(round, maker, layer, frame, deltas[layer], len(deltas)).plain
@@ -122,7 +130,7 @@ class NoisedWorld(masked_world.MaskedWorld):
             total = np.zeros(4)
             for secret, taken in (self.opened_noise(manifest.version, index, maker) for maker in noised):
                 total += self._in_the_weights(secret, index)
-                total -= self._in_the_weights(taken, index) * period.decay / 1024 if taken else 0
+                total -= self._in_the_weights(taken, index) * self._decay(round, taken) if taken else 0
             for maker in noised:
                 sent = [deltas for one, deltas in own if one == maker and maker not in whys]
                 total -= self._wrapped(round, index, maker, sent)

@@ -5,12 +5,14 @@ import dataclasses
 import numpy as np
 import pytest
 
+from layerfold.aggregator.masking import lessons
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
 from layerfold.masks import opening
 from layerfold.masks.terms import COMPARED, SCORES
 from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.scores import MAX_LOSS
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
@@ -30,9 +32,14 @@ def dropped_share(masks, goal=1000):
         )
         prices = np.array([policy.prices(maker, None, (), False) for maker in MAKERS])[makers]
         slots = np.minimum(4, (prices < 1000).sum(axis=1))
-        phone, layer = np.nonzero((prices - rng.gumbel(size=prices.shape)).argsort().argsort() < slots[:, None])
+        phone, layer = np.nonzero(
+            (prices - rng.gumbel(size=prices.shape)).argsort().argsort() < slots[:, None]
+        )
         state = policy.advance(
-            cohort := dataclasses.replace(blank, maker=makers, phone=phone, layer=layer, slots=slots, budget=zeros + 4), {}
+            cohort := dataclasses.replace(
+                blank, maker=makers, phone=phone, layer=layer, slots=slots, budget=zeros + 4
+            ),
+            {},
         )
         seen.append(cohort.by_maker_and_layer())
     counts = np.array(seen[10:])
@@ -54,3 +61,14 @@ def test_a_negative_score_is_shown_only_as_a_difference(score):
     [bucket] = operator.plan().buckets[SCORES]
     assert opening.open_scores(operator.round, SCORES, bucket, shares := operator.shares(SCORES)) == {}
     assert opening.open_scores(operator.round, -COMPARED, bucket, shares)[COMPARED].phones == 10
+
+
+@pytest.mark.parametrize("phones", [10, 11])
+def test_holders_give_a_sum_of_squares_only_if_it_takes_nine_phones_to_solve_it(phones):
+    operator = Operator(parties := Parties(3), parties.round()).play("acme", phones, score=(2, 0.5, 1))
+    [bucket], shares = operator.plan().buckets[SCORES], operator.shares(SCORES)
+    assert any(opening.open_figures(operator.round, bucket, shares)[4:]) == (phones == 11)
+    loss = lessons.figures(
+        [*opening.open_scores(operator.round, SCORES, bucket, shares).values()], [], 10
+    ).loss
+    assert (loss.mean, loss.margin) == (2, 0 if phones == 11 else MAX_LOSS)

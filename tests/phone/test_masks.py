@@ -55,6 +55,20 @@ async def test_ten_masked_phones_move_the_model_as_the_trainer_would(phone_in, t
     assert compared.loss.mean == pytest.approx(losses[1] - losses[0], abs=1e-3)
 
 
+async def test_it_trains_no_more_layers_than_its_invitation_asks_for(phone_in):
+    cluster, phone = await phone_in(MASKED, holders=3)
+
+    async def change(request, forward):
+        answer = await forward()
+        if request.method == "POST" and (told := json.loads(answer.body)).get("terms"):
+            answer.body = json.dumps(told | {"max_layers": 1, "prices": [1e4, 1e4, 1e4, 0]}).encode()
+        return answer
+
+    async with front_end(cluster.urls[0], change) as url:
+        done = await phone.turn(urls=[url])
+    assert [one["layer"] for one in done.receipt["layers"]] == [3]
+
+
 async def test_neither_a_later_kit_nor_an_invitations_precision_reaches_a_phone(phone_in):
     (cluster, phone), fetched = await phone_in(MASKED, holders=3), []
     await cluster.operator.end_round(1)

@@ -92,9 +92,19 @@ def test_with_every_key_of_the_operator_a_bucket_has_its_whole_noise_and_the_nex
 def test_no_draw_is_taken_back_twice_so_many_next_rounds_do_not_average_to_it():
     draws = Draws("h0")
     first = Noised(round_at(0), draws).total()[0]
-    others = [round_at(1, version=2), round_at(1, scope="other"), round_at(2), round_at(1), round_at(1)]
+    others = [round_at(1, version=2), round_at(1, scope="other"), round_at(1), round_at(1), round_at(2)]
     cosines = [np.corrcoef(first, Noised(each, draws).total()[0])[0, 1] for each in others]
-    assert [abs(cosine) > 0.05 for cosine in cosines] == [False, False, False, True, False]
+    assert [abs(cosine) > 0.05 for cosine in cosines] == [False, False, True, False, False]
+
+
+@pytest.mark.parametrize("places", [2, 5])
+def test_a_holder_that_missed_rounds_takes_back_as_much_as_those_rounds_would_have_left(places):
+    draws = Draws("h0")
+    first, later = (Noised(round_at(place), draws).total()[0] for place in (0, places))
+    due = (round_at(0).terms.budget.schedule.decay / 1024) ** places
+    assert (later + due * first).var() == pytest.approx(1, rel=0.06)
+    assert due - places / 1024 < max(one._decay for one in draws._draws.values()) / 1024 <= due
+    assert not draw_of(draws, round_at(places))._before and not draw_of(draws, round_at(1))._before
 
 
 @pytest.mark.parametrize("voters", [(), ("h1",), ("h0", "h1", "h2")])

@@ -254,7 +254,7 @@ async def test_noise_that_no_disk_has_costs_only_its_makers_bucket_once_the_roun
 
 
 @simulated
-async def test_masks_go_off_and_on_within_a_period_and_no_noise_crosses_over(world):
+async def test_masks_go_off_and_on_within_a_period_and_each_takes_back_only_its_own_noise(world):
     [server] = await world.start(servers=1)
     masked = world.config.settings
     world.configure(settings=replace(masked, masks="off"))
@@ -268,7 +268,8 @@ async def test_masks_go_off_and_on_within_a_period_and_no_noise_crosses_over(wor
     assert await server.deliver(World.update(world, "acme1-0", [2])) == "forbidden"
     world.configure(ended_round=2)
     await world.published(2)
-    assert (await played(world)).privacy.rounds == 3 and world.opened_noise(3, 2, "acme")[1] is None
+    assert (await played(world)).privacy.rounds == 3
+    assert world.opened_noise(3, 2, "acme")[1] == world.opened_noise(1, 2, "acme")[0]
 
 
 @simulated

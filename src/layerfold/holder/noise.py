@@ -42,6 +42,14 @@ def _chain(round: Round) -> object:
     return round.model, round.terms.budget.schedule, sizes
 
 
+def _over(places: int, decay: int) -> int:
+    """A holder that missed rounds takes back no more than the account has left of a turn that long ago."""
+    left = DECAY_ONE
+    for _ in range(min(places, DECAY_ONE)):
+        left = left * decay // DECAY_ONE
+    return left
+
+
 def _are_the_holders_own(offers: Sequence[committee.Offer], pins: committee.Pins) -> bool:
     """Noise that is sealed to any others can be read without a plan."""
     return sorted(one.holder for one in offers) == sorted(pins) and all(one.is_sound(pins) for one in offers)
@@ -59,7 +67,8 @@ class Draw:
         self._secret: bytes = os.urandom(32)
         self._before = before._secret if before else None
         self.took_back, self.has_plan, self.offers = before, False, terms.holders
-        self.digest, self._bits, self._decay = round.digest, terms.bits, terms.budget.schedule.decay
+        self.digest, self._bits = round.digest, terms.bits
+        self._decay = _over(self.place - before.place, terms.budget.schedule.decay) if before else 0
         self._layers = {
             index: (terms.layers[index].values, terms.makers[maker][index].grain)
             for index in round.noised_layers
@@ -108,8 +117,10 @@ class Draws:
                 Reason.BAD_REQUEST,
                 f"the terms need a part for {self._maker}, and a budget on at most {_MOST_LAYERS} layers",
             )
-        wanted = _chain(round), budget.place - 1, True
-        last = [terms for terms, one in self._draws.items() if (one.chain, one.place, one.has_plan) == wanted]
+        earlier = {
+            terms: one for terms, one in self._draws.items() if one.has_plan and one.place < budget.place
+        }
+        last = [terms for terms, one in earlier.items() if one.chain == _chain(round)]
         before = self._draws.pop(last[-1]) if last else None
         draw = self._draws[round.digest] = Draw(round, self._maker, identities, before)
         for terms in [terms for terms, one in self._draws.items() if one.model == round.model][

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.messages import Released
-from layerfold.masks import committee, plan, sharing, vouchers
+from layerfold.masks import committee, figures, plan, sharing, vouchers
 from layerfold.masks.envelope import MARK_BYTES, NOISE, Head, split_marks
 from layerfold.masks.terms import Model, Round
 from layerfold.masks.witnesses import Witness
@@ -96,7 +96,8 @@ class Shelf:
             sharing.expand(row, place, words) if len(row) == sharing.SEED_BYTES else row
             for place, row in zip(places, rows, strict=True)
         ]
-        return sharing.add(whole, words)
+        share = sharing.add(whole, words)
+        return figures.without_squares(share) if self.round.hides_squares(slot, len(phones)) else share
 
 
 def require_apart(rolls: Sequence[plan.Roll]) -> None:

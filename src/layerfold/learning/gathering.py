@@ -30,29 +30,34 @@ class Crowd:
             was_held = slots >= _within(np.setdiff1d(self._layers, closed), reach)
             slots = np.maximum(slots, was_held * cohort.budget[own])
         (self._reach, self._slots), self._phones = np.unique([reach, slots], axis=1, return_counts=True)
-        safe = least_phones + _DEVIATIONS * math.sqrt(least_phones)
-        self._need = min(safe, max(least_phones, _MOST_SHARE * len(reach)))
+        self._least = least_phones
 
-    def to_close(self, served: Integers, unused: Collection[int]) -> list[int]:
+    def _need(self, phones: float) -> float:
+        safe = self._least + _DEVIATIONS * math.sqrt(self._least)
+        return min(safe, max(self._least, _MOST_SHARE * phones))
+
+    def to_close(self, served: Integers, unused: Collection[int], usual_phones: float) -> list[int]:
         """All but as many of the top `served` layers as it can fill. The highest stays open in any case."""
 
         def can_fill(first: int) -> bool:
             within = (served[first:, None] >= self._reach).cumsum(axis=0)
-            supply = np.minimum(self._slots, within) @ self._phones
-            return bool((supply >= self._need * np.arange(1, len(supply) + 1)).all())
+            supply = (
+                np.minimum(self._slots, within) @ self._phones * usual_phones / max(1, self._phones.sum())
+            )
+            return bool((supply >= self._need(usual_phones) * np.arange(1, len(supply) + 1)).all())
 
         kept = served[bisect.bisect_left(range(len(served) - 1), True, key=can_fill) :]
         return sorted({*self._layers.tolist()}.difference(kept.tolist(), unused)) if len(kept) else []
 
     def targets(self, usual: Reals, closed: Sequence[int], unused: Sequence[int]) -> Reals:
         """`usual`, with no phone on a closed layer, and a bucket's worth on each of the others."""
-        is_open = ~np.isin(self._layers, [*closed, *unused])
-        if not is_open.any() or (not closed and usual[is_open].min() >= self._need):
+        is_open, need = ~np.isin(self._layers, [*closed, *unused]), self._need(self._phones.sum())
+        if not is_open.any() or (not closed and usual[is_open].min() >= need):
             return usual
         held = np.minimum(self._slots, _within(self._layers[is_open], self._reach)) * self._phones
         phones, slots = (tally(usual.shape, (self._reach,), each) for each in (self._phones, held))
         wanted = np.where(is_open, usual + 1, 1 / steering.MOST_ODDS)
-        floors = is_open * min(self._need, held.sum() / is_open.sum())
+        floors = is_open * min(need, held.sum() / is_open.sum())
         return steering.with_floors(phones, slots, wanted, floors)
 
 

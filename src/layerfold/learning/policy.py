@@ -274,10 +274,10 @@ class Policy:
         return steering.targets(cohort, self._aimed_quorum(cohort), slope, heads, unused)
 
     def _aimed_quorum(self, cohort: Cohort) -> int:
-        masks = self._masks
-        return max(
-            self._quorum, steering.bucket_quorum(cohort, masks.least_phones) if masks and cohort else 0
-        )
+        if not (self._masks and cohort):
+            return self._quorum
+        by_maker = weighting.usual_phones(self._state.coverage, cohort)
+        return max(self._quorum, steering.bucket_quorum(by_maker, self._masks.least_phones))
 
     def _gathered(self, cohort: Cohort, targets: Reals, unused: list[int]) -> tuple[Reals, list[list[int]]]:
         """By maker: its targets on the layers that were open to it, and the layers to close next."""
@@ -285,10 +285,11 @@ class Policy:
             return targets, [[] for _ in cohort.makers]
         served = np.flatnonzero(2 * targets.sum(axis=0) >= self._aimed_quorum(cohort))
         served, targets, to_close = np.setdiff1d(served, np.array(unused, int)), targets.copy(), []
+        usual = weighting.usual_phones(self._state.coverage, cohort)
         for index, closed in enumerate(map(self.closed_layers, cohort.makers)):
             crowd = Crowd(cohort, index, self._masks.least_phones, closed)
             targets[index] = crowd.targets(targets[index], closed, unused)
-            to_close.append(crowd.to_close(served, unused))
+            to_close.append(crowd.to_close(served, unused, usual[index]))
         return targets, to_close
 
     def _aims(self, cohort: Cohort) -> tuple[Reals, list[int]]:

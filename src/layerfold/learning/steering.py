@@ -124,15 +124,15 @@ def _served(phones: Reals, slots: Reals, quorum: int, is_used: NDArray[np.bool_]
     return np.isin(np.arange(len(is_used)), used[first:])
 
 
-def bucket_quorum(cohort: Cohort, least: int) -> int:
+def bucket_quorum(by_maker: Reals, least: int) -> int:
     """For masked rounds: the phones that a layer needs for all but the smallest makers to fill a bucket.
 
     Layers that different makers train pull against each other, so thin rounds do better on fewer layers
     (`journal/masked-steering.md`).
     """
-    sizes = np.sort(np.bincount(cohort.maker))
-    smallest = sizes[sizes.cumsum() > UNHEARD_SHARE * len(cohort)][0]
-    return min(len(cohort) // 2, int((least + 2 * math.sqrt(least)) * len(cohort) / smallest))
+    sizes, phones = np.sort(by_maker), round(by_maker.sum())
+    smallest = sizes[sizes.cumsum() > UNHEARD_SHARE * phones][0]
+    return int(min(phones // 2, (least + 2 * math.sqrt(least)) * phones / smallest))
 
 
 def passed_over(prices: Reals, counts: Reals, targets: Reals) -> list[int]:

@@ -51,6 +51,13 @@ def usual_trainers(coverage: Mapping[str, Coverage], cohort: Cohort) -> Reals:
     return np.asarray(trainers * len(cohort.maker) / max(1.0, phones))
 
 
+def usual_phones(coverage: Mapping[str, Coverage], cohort: Cohort) -> Reals:
+    """The same for each of its makers."""
+    recent = [sum(coverage[maker].phones) if maker in coverage else 0.0 for maker in cohort.makers]
+    phones = np.bincount(cohort.maker, minlength=len(recent)) + MEMORY * np.array(recent)
+    return np.asarray(phones * len(cohort) / max(1.0, phones.sum()))
+
+
 def factors(coverage: Mapping[str, Coverage], by_device: bool) -> dict[str, list[list[float]]]:
     """For each maker, device class and layer: the population's coverage over that group's."""
     if not coverage:

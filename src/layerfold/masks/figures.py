@@ -6,13 +6,15 @@ A phone can put any number there. A sum that no honest phones could give is read
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from layerfold.masks import _native
 from layerfold.protocol.scores import MAX_LOSS
 
 _CLIP_UNIT = 2**40
 _LOG_UNIT, _MOST_OCTAVES = 256, 80
 _SCORE_UNIT = 2**14
-_MOST_SCORES = (MAX_LOSS, 1.0, 1.0)
+MOST_SCORES = (MAX_LOSS, 1.0, 1.0)
 
 
 class Norms(NamedTuple):
@@ -30,6 +32,7 @@ class Scores(NamedTuple):
     phones: int
     sums: tuple[float, ...]
     squares: tuple[float, ...]
+    """Empty if holders withheld them."""
 
 
 def of_layer(squares: float, clip: float) -> list[int]:
@@ -54,12 +57,20 @@ def norms(sums: Sequence[int], phones: int) -> Norms | None:
     return Norms(2 ** (logs / count / _LOG_UNIT), clipped / count / _CLIP_UNIT)
 
 
-def scores(sums: Sequence[int], phones: int) -> Scores | None:
-    count, values, squares = sums[0], sums[1:4], sums[4:]
-    if count != phones:
+def without_squares(share: bytes) -> bytes:
+    """Of a report's row."""
+    parts = np.frombuffer(share, np.uint64).reshape(-1, 1 + 2 * len(MOST_SCORES)).copy()
+    parts[:, -len(MOST_SCORES) :] = 0
+    return parts.tobytes()
+
+
+def scores(sums: Sequence[int], phones: int, has_squares: bool = True) -> Scores | None:
+    count, values, squares = sums[0], sums[1:4], sums[4:] if has_squares else ()
+    mosts = [most * _SCORE_UNIT for most in MOST_SCORES]
+    if count != phones or any(abs(value) > count * most for value, most in zip(values, mosts, strict=True)):
         return None
-    for value, square, most in zip(values, squares, _MOST_SCORES, strict=True):
-        if value * value > count * square or not 0 <= square <= count * (most * _SCORE_UNIT) ** 2:
+    for value, square, most in zip(values, squares, mosts, strict=False):
+        if value * value > count * square or not 0 <= square <= count * most**2:
             return None
     return Scores(
         count, tuple(each / _SCORE_UNIT for each in values), tuple(each / _SCORE_UNIT**2 for each in squares)

@@ -111,8 +111,9 @@ def open_figures(round: Round, bucket: Bucket, shares: Shares) -> list[int] | No
 def open_scores(round: Round, slot: int, bucket: Bucket, shares: Shares) -> dict[int, figures.Scores]:
     """By part, for those that honest phones could have given."""
     sums, parts = open_figures(round, bucket, shares), {}
+    has_squares = not round.hides_squares(slot, bucket.size)
     for at, part in enumerate(round.parts(slot)):
-        found = sums and figures.scores(sums[at * SCORE_FIGURES :][:SCORE_FIGURES], bucket.size)
+        found = sums and figures.scores(sums[at * SCORE_FIGURES :][:SCORE_FIGURES], bucket.size, has_squares)
         if found and (part >= COMPARED or min(found.sums) >= 0):
             parts[part] = found
     return parts

@@ -149,7 +149,8 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: byte
 
     if slot < 0 and terms.is_even:
         members = sorted((member for cell in cells for member in cell.members), key=_MARK)
-        count = min(max(1, len(members) // terms.least_phones), _SCORE_BUCKETS)
+        least = 2 if len(members) >= 2 * terms.least_phones else 1
+        count = min(max(least, len(members) // (terms.least_phones + 1)), _SCORE_BUCKETS)
         cells = [Cell(slot, maker, str(at), members[at::count]) for at in range(count)]
     members_of = {cell.name: cell.members for cell in cells}
 

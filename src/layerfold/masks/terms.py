@@ -192,6 +192,10 @@ class Round:
         """Those in the row of a report's slot, in order."""
         return [PARTS[~slot]] if self.terms.format == 1 else [part for part in PARTS if -slot & part]
 
+    def hides_squares(self, slot: int, phones: int) -> bool:
+        """A sum and a sum of squares give two phones' scores, so the second takes one phone more."""
+        return slot < 0 and self.terms.is_even and phones <= self.terms.least_phones
+
     def row_words(self, slot: int) -> int:
         if slot < 0 and self.terms.budget:
             return noised_scores.PART_WORDS * (1 + bool(self.terms.compared))

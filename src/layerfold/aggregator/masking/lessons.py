@@ -9,7 +9,7 @@ import numpy as np
 from layerfold.learning import scoring
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
-from layerfold.masks.figures import Scores
+from layerfold.masks.figures import MOST_SCORES, Scores
 from layerfold.protocol.masking import Opening
 from layerfold.protocol.scores import Estimate, Figures, WordFigures
 
@@ -56,7 +56,11 @@ def _estimate(buckets: Sequence[Scores], column: int) -> Estimate:
     """A phone can understate its square. It cannot hide how far it moves its bucket from the others."""
     phones = sum(one.phones for one in buckets)
     mean = math.fsum(one.sums[column] for one in buckets) / phones
-    stated = (math.fsum(one.squares[column] for one in buckets) - phones * mean**2) / (phones - 1)
     between = math.fsum((one.sums[column] - one.phones * mean) ** 2 / one.phones for one in buckets)
-    variance = max(stated, between / max(1, len(buckets) - 1))
-    return Estimate(mean, scoring.student(phones - 1) * math.sqrt(variance / phones))
+    variance, freedom = between / max(1, len(buckets) - 1), len(buckets) - 1
+    if all(one.squares for one in buckets):
+        stated = math.fsum(one.squares[column] for one in buckets) - phones * mean**2
+        variance, freedom = max(variance, stated / (phones - 1)), phones - 1
+    if not freedom:
+        return Estimate(mean, MOST_SCORES[column])
+    return Estimate(mean, scoring.student(freedom) * math.sqrt(variance / phones))

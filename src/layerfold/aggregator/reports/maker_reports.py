@@ -36,6 +36,10 @@ def of_holders(state: State, maker: str, heard: mask_reports.Heard | None) -> di
             f"Phones of your keys {listed(shut)} sit out this round, as too few key holders could open "
             "their buckets."
         )
+    if state.book.scheme.has_too_few(maker):
+        found["too few phones"] = (
+            "Your phones sit out until enough of them ask for one round to fill a bucket."
+        )
     if new := [key for key in config.makers[maker] if drawing.lacking(config, heard.greetings, maker, key)]:
         found["key not listed"] = (
             f"Some key holders do not list your keys {listed(new)}. A new key's phones sit out until all do."

@@ -186,7 +186,8 @@ class Wrapper:
         def draw(draws: Draws, round: Any, *more: Any) -> Any:
             made = real_draw(draws, round, *more)
             self._note(
-                "drawn", Drawn(draws._maker, round.digest.hex(), made.mark, made._secret, made._before)
+                "drawn",
+                Drawn(draws._maker, round.digest.hex(), made.mark, made._secret, made._before, made.place),
             )
             return made
 

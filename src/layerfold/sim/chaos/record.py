@@ -77,6 +77,7 @@ class Drawn(Struct, frozen=True):
     mark: bytes
     secret: bytes
     before: bytes | None
+    place: int = 0
 
 
 class Swept(Struct, frozen=True):

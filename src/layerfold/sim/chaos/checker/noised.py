@@ -5,6 +5,7 @@ import functools
 import math
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 from blake3 import blake3
@@ -75,6 +76,12 @@ class NoisedBuckets(Buckets):
         if len(sent) >= after.round.quorum and (outcome.opened, stated) != (kept, small):
             yield f"opened {outcome.opened} and dropped {stated}, and only {small} had a flaw"
 
+    def _decay(self, budget: Mapping[str, Any], secret: bytes) -> float:
+        earlier, left = next(one for one in self._draws.values() if one.secret == secret), 1024
+        for _ in range(earlier.place, budget["place"]):
+            left = left * budget["schedule"]["decay"] // 1024
+        return left / 1024
+
     def _layer(
         self, before: Manifest, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
     ) -> Iterator[str]:
@@ -86,14 +93,17 @@ class NoisedBuckets(Buckets):
             yield "is not the sum of the codes in its opened buckets"
         if not outcome.applied or terms["budget"]["schedule"]["first_version"] not in self._judged:
             return  # In the second case its momentum dates from before the record.
-        decay = terms["budget"]["schedule"]["decay"] / 1024
         grain = next(iter(terms["makers"].values()))[index]["grain"]
         # A rare value of noise wraps around the modulus. One within a step of the edge may or may not have.
         totals, edges = np.zeros((2, _PADDED)), np.array([[-1], [1]]) / 2 ** terms["bits"]
         for marks in given:
             bucket = float(grain) * _opened(_members(marks, sent))
             for draw in filter(None, map(self._draws.get, _each(marks))):
-                taken = decay * _drawn(draw.before, index) if draw.before else 0
+                taken = (
+                    self._decay(terms["budget"], draw.before) * _drawn(draw.before, index)
+                    if draw.before
+                    else 0
+                )
                 bucket = bucket + _drawn(draw.secret, index) - taken
             wraps = np.rint(bucket / (grain * _MODULUS) + edges)
             if (wraps.any(axis=0) & (np.abs(bucket) < 4.5 * bucket.std())).any():
