@@ -35,9 +35,9 @@ This says nothing across slots: the sums of two layers may hold different bodies
 **2. That is a function of a private round's total.** `x` and G are integers, so it equals `round((G x + z - floor(λ z_before)) / G)`. Give the adversary what is inside the brackets, for every draw that M's holder ever makes, opened or not.
 That covers terms that no phone would accept, whose offers are the operator's own, and noise that is opened alone. It can only gain. Wrapping, dropped buckets and the step are then post-processing.
 
-**3. The draws form chains.** A holder makes one draw for a set of terms, from fresh random bytes. It takes back only a draw of the same schedule and layer sizes and of the place before, and forgets that draw as it does so.
+**3. The draws form chains.** A holder makes one draw for a set of terms, from fresh random bytes. It takes back only a draw of the same schedule and layer sizes and of an earlier place, and forgets that draw as it does so.
 It must also have seen that draw's plan certified, so what is opened with `z[t]` is fixed before any later sum tells of `z[t]`. A [void](#a-round-that-opens-nothing) draw is in no sum, and is left out here and in step 2.
-Draws are never stored. So each `z` is in at most two sums: its own, and one at the next place. A restart, with any disk, only ends chains. The operator can start as many chains as it likes, and choose where each goes on, but cannot fork one.
+Draws are never stored. So each `z` is in at most two sums: its own, and one at a later place. Across g places it takes back at most λ^g of it, so step 4's `e[t]` still bounds the shift, with fewer floors. A restart, with any disk, only ends chains. The operator can start as many chains as it likes, and choose where each goes on, but cannot fork one.
 A second draw under the same terms, after a restart, begins or continues another chain. Each slot of the phone's update is opened with at most one of the two, by step 1. Its slots need not all choose the same.
 
 **4. Along a chain this is [the seven steps](privacy-accounting.md#the-proof).** Given the past, each sum is a discrete Gaussian shifted by an integer vector `d`, with `‖d[t]‖ ≤ L e[t] + sqrt(D) / (1 - λ)`.

@@ -35,3 +35,27 @@ So makers stay together, and a thin round trains fewer layers: about 9 of 24 at 
 It helps the makers that were being dropped: the worst one's loss went from 5.18 to 5.02, against 4.94 without masks, while the largest one's rose from 4.26 to 4.31. Serving even the smallest maker flattens the targets of a full round, which cost 0.028.
 
 Gathering only the smallest makers cut the drops of a full round to a seventh, and gained nothing, even for them. I left it out. So at 5,000 phones a maker of 2% still has about a fifth of its layers dropped. With phones that do not recompute, 0.6% of all are, which misses the aim.
+
+## Closing layers to small makers
+
+Those drops are acknowledged updates, so "it gained nothing" was the wrong test. Prices alone cannot end them: a phone with a budget of six trains six layers at any price, and a maker of twenty phones can fill two.
+So a layer is now *closed* to a maker that cannot expect 19.5 phones on it, which is ten and three deviations. Its price is 10,000, and the invitation's `max_layers` is cut to what is open. Each maker keeps the top layers, and its targets are raised to a bucket's worth on each of them.
+
+| Dropped before any wait, with phones that recompute | 300 phones | 1,000 | 5,000 |
+|---|---|---|---|
+| The usual prices | 58% | 13% | 0.29% |
+| Closed layers | 1.5% | 0.10% | under 0.005% |
+
+With phones that do not recompute, 0.02% are left at 5,000. What is left at 300 is the maker of six phones, which [now sits out](bugs/a-small-makers-updates-were-never-applied.md).
+
+`python -m benchmarks.study.masked --rounds 300 --set phones=1000` gave these losses, from 5.0063. Without masks the first seed ends at 4.3971.
+
+| | First seed | Second | The sixth maker, first seed |
+|---|---|---|---|
+| Fewer layers, by prices alone | 4.4230 | 4.4302 | 4.99 |
+| Closed layers, by the last round's counts | **4.4414** | | **5.15**, and 5.28 on the way |
+| **Closed layers, by each maker's recent share** | 4.4141 | 4.4118 | 4.92 |
+| That, and closed to all if closed to 3% of the phones | 4.4146 | 4.4131 | 4.93 |
+
+**My wrong guess,** again, was that fewer drops mean better learning. The first version dropped almost nothing, and one maker's loss rose above where it began. The number of layers had always followed the second smallest maker's count in one round, and jumped between 8 and 12.
+Prices had damped that. Closing did not, so every few rounds four layers were trained without that maker. Going by recent shares ended it. The last row gained nothing, and was left out.

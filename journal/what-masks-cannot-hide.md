@@ -30,10 +30,10 @@ Noise that the operator does not know does, and that is [a budget](holders-noise
 Leaving out a layer of zeros has a price of the same kind. A crafted model can make a layer's gradient zero unless the text has a trigger, and the envelope's list of layers then shows that bit. Gradient importance already showed it, by the choice of layers.
 Sending the zeros instead would let nine such phones count as cover for a whole update.
 
-## Exact sums of squares
+## Two sums of norms
 
-A bucket of scores gives a sum and a sum of squares, which are two equations. An operator with eight of its ten phones solves them for the two other losses, though not for whose they are. A layer's two sums of norms are alike.
-A margin needs the spread, and any spread that is right to a tenth gives those two losses to a tenth of their distance. Coarser squares have not been tried yet.
+A layer's bucket gives two sums of its phones' norms, which are two equations. An operator with eight of its ten phones solves them for the two other norms, though not for whose they are, and learns nothing of their directions.
+Scores had the same leak, and [no longer do](bugs/eight-phones-bared-two-losses.md). Norms keep it, since the clip could not rise from a low start without the sum that is taken before the clip.
 
 ## Which scores a phone has
 

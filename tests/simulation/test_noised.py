@@ -273,6 +273,36 @@ async def test_masks_go_off_and_on_within_a_period_and_each_takes_back_only_its_
 
 
 @simulated
+async def test_a_holder_that_missed_a_close_and_a_round_still_takes_its_last_noise_back(world):
+    await world.start(servers=1)
+    await world.until(lambda: len(world.noises()) == 2)
+    world.holders["bolt"].is_up = False
+    for number in 1, 2:
+        await world.until(lambda: "acme" in world.noises())
+        await fill(world, name=f"p{number}-", layers=(1, 2))
+        await world.published(number)
+    world.holders["bolt"].is_up = True
+    await played(world)
+    assert world.opened_noise(3, 2, "bolt")[1] == world.opened_noise(1, 2, "bolt")[0]
+
+
+@simulated
+async def test_a_close_waits_a_moment_for_noise_that_a_holder_has_already_drawn(world):
+    send = world.send
+
+    async def slowly(url, body):
+        await asyncio.sleep(3 * ("//bolt/" in url and url.endswith("/codes")))
+        return await send(url, body)
+
+    world.send = slowly
+    await world.start(servers=1)
+    await world.until(lambda: "acme" in world.noises())
+    await fill(world, layers=(1, 2))
+    await world.published(1)
+    assert world.opened_noise(1, 2, "bolt")
+
+
+@simulated
 async def test_a_budget_comes_after_masked_rounds_and_a_maker_without_a_seat_sits_out(world):
     [server] = await world.start(servers=1, privacy="off", masks=MASKS)
     seats = {name: seat for name, seat in world.config.holders.items() if name != "bolt"}

@@ -83,6 +83,8 @@ class Holders:
         self.pins: committee.Pins = {}
         self.closed: messages.Certificate | None = None
         """Of the last round under a budget. A holder needs it to take that round's noise back."""
+        self.opened: dict[str, messages.Certificate] = {}
+        """By holder: the same of the last round that had its noise."""
         self.last_offers: dict[str, committee.Offer] = beside.last_offers if beside else {}
         """Of any model. One keeps the seat of a holder that is down."""
 
@@ -172,17 +174,23 @@ class Holders:
         for link in self._links.values():
             link.is_due.set()
 
-    async def _ask_own(self, round: Round, maker: str, path: str, request: messages.Request) -> bytes:
+    def _own(self, round: Round, maker: str) -> Link:
         if not (link := self._seated(round).get(maker)):
             raise Unseated(f"{maker} has no key holder")
-        return await link.call(path, request, bytes)
+        return link
+
+    async def require_awake(self, round: Round, maker: str) -> None:
+        """A frozen holder would draw for a request once it woke, and nobody would store that noise."""
+        await self._own(round, maker).greet()
 
     async def noise(self, round: Round, maker: str) -> tuple[Head, bytes]:
         """The envelope of that maker's, checked as a phone's is. It tries once."""
         if self._voiding:
             await asyncio.wait(self._voiding)
-        request = messages.Request(terms_digest=round.digest, terms=round.data, closed=self.closed)
-        sealed = await self._ask_own(round, maker, "noise", request)
+        request = messages.Request(
+            terms_digest=round.digest, terms=round.data, closed=self.closed, opened=self.opened.get(maker)
+        )
+        sealed = await self._own(round, maker).call("noise", request, bytes)
         try:
             head = Head(round, sealed)
             if (head.slots, head.envelope_bytes) != (round.noised_slots, len(sealed)):
@@ -225,7 +233,7 @@ class Holders:
         for piece in pieces(round.terms.layers[layer].values):
             if len(codes) < size_bytes:
                 request = messages.AskCodes(terms_digest=round.digest, mark=mark, layer=layer, piece=piece)
-                codes += await self._ask_own(round, maker, "codes", request)
+                codes += await self._own(round, maker).call("codes", request, bytes)
         if len(codes) != size_bytes:
             raise Unavailable(f"{maker}'s noise has {len(codes)} bytes for layer {layer}, not {size_bytes}")
         return codes

@@ -178,8 +178,8 @@ class Holder:
         return await _on(self._noise_thread, work)
 
     def _close_draw(self, request: messages.Request) -> None:
-        if request.closed:
-            self._draws.close(request.closed, self.trust.settings.holders)
+        for closed in filter(None, (request.opened, request.closed)):
+            self._draws.close(closed, self.trust.settings.holders)
 
     async def codes(self, request: messages.AskCodes) -> bytes:
         def work() -> bytes:

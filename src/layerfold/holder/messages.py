@@ -44,6 +44,8 @@ class Request(Struct, frozen=True, kw_only=True):
     """Sent once the holder has said `not_found`, and with every vote."""
     closed: Certificate | None = None
     """With `finish` and `noise`: of the last round to have closed. The next draw of noise depends on it."""
+    opened: Certificate | None = None
+    """With `noise`: of the last round that opened this holder's, which it may have been away for."""
 
 
 class Hear(Request, frozen=True, kw_only=True):

@@ -322,7 +322,7 @@ class RoundRecord(Struct, frozen=True):
     receipt_lists: tuple[str, ...] = ()
     """The hash of each maker's receipts, by which it can check them without seeing the others'."""
     ended: bool = False
-    """An operator ended the round."""
+    """An operator ended the round, or it ended by itself because it could change nothing."""
     unhonoured: FileRef | None = None
     """A list of `Unhonoured`, kept as long as the receipts."""
     scores: FileRef | None = None

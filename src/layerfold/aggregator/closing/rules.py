@@ -6,7 +6,7 @@ from typing import Literal
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 
-Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened"]
+Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened", "busy"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
@@ -39,7 +39,7 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "reopened"  # Those beats are of the last close, and would cut the next one short.
     if book.wanted_phones() and due_for_s < book.settings.quorum_wait_s:
         return "quorum"
-    return None
+    return "busy" if book.scheme.is_busy else None
 
 
 def must_reopen(view: View, book: Book) -> bool:

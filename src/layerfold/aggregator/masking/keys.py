@@ -98,6 +98,8 @@ class Keys:
         self._votes = votes
         if self._round.terms.budget:
             self._holders.closed = Certificate(self._round.digest, self.plan.digest, votes)
+            noised = (roll.maker for slot in self.plan.buckets for roll in self.plan.rolls(slot))
+            self._holders.opened |= dict.fromkeys(noised, self._holders.closed)
 
     async def open(self, slot: int, is_ended: bool, work: Callable[[Shares], Awaitable[T]]) -> T:
         """`work` raises `Shut` for the buckets that more holders' shares might open."""

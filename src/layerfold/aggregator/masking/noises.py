@@ -18,11 +18,12 @@ from layerfold.protocol import names, records
 from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, under
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
 
 logger = logging.getLogger(__name__)
 
-_AGAIN_S = 1.0
+_AGAIN_S, _STORING_S = 1.0, 10.0
 
 
 class Stored(Struct, frozen=True):
@@ -40,8 +41,19 @@ class Noises:
         """By maker. None is added once the round is sealed, so every aggregator makes the same plan."""
         self._revision = 0
         self._fetching: dict[str, asyncio.Task[None]] = {}
+        self._drawn_s: dict[str, float] = {}
+        """By maker: when its holder was first asked to draw."""
+        self.is_open = True
+
+    @property
+    def is_storing(self) -> bool:
+        """A draw that misses the seal leaves the last one in the weights, and is taken back all the same."""
+        return any(
+            now_s() < at_s + _STORING_S for maker, at_s in self._drawn_s.items() if maker not in self.stored
+        )
 
     async def catch_up(self, view: View) -> None:
+        self.is_open = view.round.phase == "open"
         if view.has_terms and (revision := view.revision_of(records.DRAWN)) != self._revision:
             seen = await self._ledger.read(records.ROUND, under(records.NOISE))
             if garbage.published(seen) + 1 != self._number:
@@ -75,6 +87,10 @@ class Noises:
             await self._blobs.put({(name := names.log_file(commit, 0, data)): data}, view.storage)
             return name
 
+        await self._holders.require_awake(round, maker)
+        if not self.is_open:
+            return
+        self._drawn_s.setdefault(maker, now_s())
         head, envelope = await self._holders.noise(round, maker)
         layers = {
             index: await put(await self._holders.noise_codes(round, maker, head.mark, index))

@@ -97,6 +97,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         super().lead(view)
         if self._drawn and view.has_terms and not view.is_ended:
             self._noises.gather(view, self._drawn.round)
+        self.is_busy = self._noises.is_storing
 
     def awaits(self, holder: str) -> bool:
         return bool(self._drawn and holder in self._drawn.maker_keys and holder not in self._noises.stored)

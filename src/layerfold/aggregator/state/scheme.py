@@ -142,6 +142,8 @@ class Scheme(ABC, Generic[TotalT]):
         """Its sums have room for no more phones, whatever `max_maker_share` allows."""
         self.by_maker: Mapping[str, int] = {}
         """The phones that are counted, as far as the book knows."""
+        self.is_busy = False
+        """The leader is storing something that a close should not cut off. It lasts seconds at most."""
         self.shut_keys: tuple[str, ...] = ()
         """The ids of the makers' keys whose phones it cannot take now, by the leader's beat."""
         self.found_shut: tuple[str, ...] | None = None

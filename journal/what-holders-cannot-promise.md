@@ -1,0 +1,47 @@
+# What key holders cannot promise
+
+These limits of masked rounds are left after an attempt at each. [What masks cannot hide](what-masks-cannot-hide.md) has those of secrecy. The numbers are for nine holders, of which four may collude with the operator.
+
+## A hostile phone spoils its bucket
+
+A [checksum](masks-one-length.md) stops a body that was damaged by accident. A phone that means harm computes it too. Its codes are uniform to anyone without its key, as honest ones are, so only a proof by the phone, or a look by five holders, can tell them apart.
+[`experiments/proving_a_masked_body.py`](experiments/proving_a_masked_body.py) prices both, in one run on a loaded machine. Neither was built into the product.
+
+| | What it gave |
+|---|---|
+| A proof of the range, over a group | One addition of points took 18 µs through libsodium, which is 138 s for a body of 7.5 million values before any proof. Code a hundred times faster would still need 7,000 core-seconds to check a round that now takes under 300. |
+| Holders unmask 1,000 signed sums of 64 values, for each layer | It caught 100 spoiled values in 194 tries of 200, ten in 61, and one in 8. One is enough to put a bucket out of range. Each sum also tells the operator about one phone's update and key. |
+| Find the phone by opening halves | Each half is a second plan, and two sums that differ by one phone are the attack that the votes prevent. |
+| Apply the bucket all the same | That publishes garbage. |
+
+So the harm is one bucket for each layer that the phone sends, and no design that opens only sums can make that fewer than ten phones.
+Buckets are larger than that because every aggregator keeps and stores each one apart. `masks.most_phones=30` brings the usual bucket from 64 phones to 20, for about three times as many sums.
+
+## Holders that lie
+
+A key proves itself by opening its sum. A bucket's figures, which are its mean norm and its scores, have only the shares that agree.
+Two holders that are both among the six asked can add a polynomial that vanishes at the other four, and so move those figures unseen. Three can outvote all six others. The norm cannot pass the clip.
+
+- **A tag under a secret that the maker's phones share** is cheap. But a rival that buys one such phone has the secret, and an operator that gave each phone its own would read single figures from the tags. Reasoned, not built.
+- **A Pedersen commitment for each row** would close it. It needs group arithmetic on secrets in both clients, and 32 more bytes for each row of a receipt. It has not been built. A holder's maker can already move the same figures, one bucket at a time, with a phone that it buys.
+
+Four liars can also have a bucket dropped while two others are down. Their answers are exactly those of honest holders to whom a phone gave a false key. Waiting in that case would let one phone stop every round while any holder is down.
+
+## A round waits for seven unbroken votes
+
+Take one holder down and two restarted, and suppose that the eight could pass a plan. Now let an earlier plan have passed with four colluders and three honest votes. One of those three is cut off, and the other two were restarted from yesterday's disks.
+Every honest holder that can be heard has the same memory and the same disk in both histories. So a second plan passes though an honest voter remembers the first, and [the promise](masks-one-plan.md) is broken. With three down, the same holds with no old disk at all.
+
+The wait is therefore the price of hiding updates from four holders. It loses nothing, and `status` names the holders that it needs.
+When all three honest voters do lose their disks, no protocol can tell that history from one without a first plan.
+
+## A maker whose holder is down sits out a private round
+
+The other makers' rounds go on, and their limit of seats is lifted if they need that. A round waits only if they cannot reach its quorum alone, as it would if that maker's phones were offline.
+
+| Who else could add its noise | Why not |
+|---|---|
+| One rival's holder | It may be one of the four, and the phones then have no noise at all. |
+| Five rivals, each the whole | Sound, but the round has 13 draws in place of 8. That pays only for a maker with over 22% of the phones. |
+| The noise that five rivals add anyway | A draw can be in only one bucket, so six makers would share one, and one phone could spoil it for all. |
+| Its own holder, for rounds to come | A draw is bound to its terms, and may follow only [a round that has a plan](holders-noise.md#rounds-out-of-order). |
