@@ -1,4 +1,4 @@
-"""Two ways to check a masked body before its receipt: `python -m journal.experiments.proving_a_masked_body`."""
+"""Two ways to check a masked body: `python -m journal.experiments.proving_a_masked_body`."""
 
 import os
 import time
