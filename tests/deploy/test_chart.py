@@ -220,7 +220,7 @@ def test_no_change_of_nodes_gives_a_site_the_majority(kubernetes, tmp_path):
 def rendered(tmp_path, *options):
     command = [TOOLS / "helm", "template", CHART, "--set=image=layerfold:1,prometheus.enabled=true", *options]
     text = subprocess.check_output(command, env={"HOME": str(tmp_path)})
-    return {one["kind"]: one["spec"] for one in yaml.safe_load_all(text)}
+    return {one["kind"]: one.get("spec") for one in yaml.safe_load_all(text)}
 
 
 def test_each_release_gets_the_projects_rules_for_its_own_namespace(tmp_path):
@@ -288,6 +288,16 @@ def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path)
     assert kubernetes.attempt("kubectl", "delete", "pods", *draining, "--force", "-n", "fl").returncode == 0
     release.install("image=layerfold:2")
     assert {pod["spec"]["containers"][0]["image"] for pod in release.pods(5).values()} == {"layerfold:2"}
+    for _ in range(2):
+        assert (
+            "only-with-stop-all" in kubernetes.attempt("helm", "rollback", "layerfold", "1", "-n=fl").stderr
+        )
+    assert "layerfold:1" not in json.dumps(release.get("statefulsets"))
+    kubernetes.run("helm", "rollback", "layerfold", "4", "-n=fl")
+    release.install("image=layerfold:2,stop=all")
+    kubernetes.run("helm", "rollback", "layerfold", "1", "-n=fl")
+    release.install("stop=all")
+    assert not release.get("configmaps")
     kubernetes.run("helm", "uninstall", "layerfold", "-n", "fl")
     left = [one["metadata"] for one in release.get("pvc").values()]
     assert {one["uid"] for one in left if "deletionTimestamp" not in one} == claims and len(claims) == 4

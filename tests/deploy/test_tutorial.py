@@ -28,6 +28,8 @@ def test_the_tutorial_ships_a_model_that_has_learned(tmp_path):
 
     assert "Every server answers." in said and "The backup is whole" in said
     assert len(re.findall(r"Round [123]: phone-\d trained layers", said)) == 18
+    first, last = map(float, re.findall(r"overall +([\d.]+)", said))
+    assert last < first
     tuned = transformers.pipeline("text-generation", str(clone / "tuned"))
     text = torch.tensor(tuned.tokenizer.encode((clone / "text/help.txt").read_text())[: 64 * 128]).view(
         64, -1

@@ -1,11 +1,16 @@
 """Help for every option, and advice that can be pasted on a cluster of several models."""
 
 import asyncio
+import re
+from pathlib import Path
 
 import typer
 
 from layerfold.cli._app import gathered
 from layerfold.protocol import advice
+
+ROOT = Path(__file__).parents[2]
+SIGNED_TEXT = r"keyring|earlier keys|(sealed \w+|[a-z]+) \d "
 
 
 def options(command, path=""):
@@ -57,3 +62,28 @@ async def test_advice_names_its_model_once_there_are_several(
     assert await resumes_with("--name=de") == "layerfold resume --name de"
     assert await resumes_with() == "layerfold resume --name default"
     assert "`layerfold resume --name de` alone" in await cli.error("resume", "--name=de", "--last-version=1")
+
+
+def test_every_command_that_a_message_or_the_manual_advises_exists_with_its_options():
+    def commands(command, path=""):
+        yield path, {"--help", *(word for one in command.params for word in one.opts + one.secondary_opts)}
+        for name, each in getattr(command, "commands", {}).items():
+            yield from commands(each, f"{path} {name}".strip())
+
+    known = dict(commands(typer.main.get_command(gathered())))
+    files = [
+        *ROOT.glob("docs/*.md"),
+        *(f for end in ("py", "js", "html") for f in ROOT.glob(f"src/**/*.{end}")),
+    ]
+    advised = [
+        line
+        for file in files
+        for line in re.findall(r"(?m)(?:`|^|<code>)layerfold ([a-z][^`<|#\n]*)", file.read_text())
+    ]
+    assert len(advised) > 200
+    wrong = []
+    for line in advised:
+        path = max((one for one in known if re.match(rf"{one}(?![\w-])", line)), key=len, default=None)
+        if not path or set(re.findall(r"--[a-z][a-z-]+", line)) - known[path]:
+            wrong.append(line)
+    assert [line for line in wrong if not re.match(SIGNED_TEXT, line)] == []

@@ -113,6 +113,7 @@ async def test_a_maker_learns_its_model_its_command_a_pause_and_a_deletion(cli, 
     command = await page.locator("#own-command", has_text="tmp").inner_text()
     await cli.text(*command.split()[1:], "hold")
     await expect(page.locator("#own-shipped")).to_contain_text("holds its own channel")
+    assert "Model default." in await cli.text("channel", "--maker=maker-0")
     await cli.text("pause", "--name=de")
     await cli.text("models", "delete", "tmp", "--yes")
     await expect(page.locator("#notice")).to_have_text("The model tmp was deleted or lost. This is de.")

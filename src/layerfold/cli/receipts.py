@@ -159,9 +159,11 @@ def channel(
             asyncio.run(require_one_model(client))
         order = Order(action, found.shipping.number, version, fraction_of(share), precision)
         found = asyncio.run(client.change_channel(order))
+    names = [] if action or name or as_json else asyncio.run(client.model_names())
     show(
         as_json,
         found,
+        *([f"Model {names[0]}. --name chooses another."] if names[1:] else []),
         *shipping_report.channel_lines(found, maker),
         *([] if action else shipping_report.history_lines(found.shipping)),
     )

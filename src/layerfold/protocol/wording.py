@@ -24,10 +24,10 @@ def listed(names: Sequence[str]) -> str:
 def spending(model: ModelRow) -> str:
     if model.version is None:
         return ""
-    spent = ("?" if model.epsilon is None else shown(model.epsilon)) + " or more" * model.is_unsettled
+    spent = shown(model.epsilon or 0.0) + " or more" * model.is_unsettled
     if model.budget is None:
         return f"off, after {spent}" if model.epsilon else "off"
-    return f"{spent} of {model.budget:g}"
+    return f"up to {model.budget:g}" if model.epsilon is None else f"{spent} of {model.budget:g}"
 
 
 def overall_lines(spent: OverallPrivacy) -> list[str]:

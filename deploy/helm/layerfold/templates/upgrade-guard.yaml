@@ -12,4 +12,15 @@
       {{- fail (printf "%s still runs %s, and an upgrade stops every server first. With that image, --set stop=aggregators and then stop=all, and wait until the pods are gone" (get .metadata.labels "layerfold/server") $image) }}
     {{- end }}
   {{- end }}
+  {{- /* A rollback renders nothing. Its hook first writes its image over the running one's, which is refused if they differ. */}}
+  {{- range list (dict) (dict "helm.sh/hook" "pre-rollback" "helm.sh/hook-delete-policy" "hook-failed") }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: layerfold-image-changes-only-with-stop-all
+  annotations: {{ toJson . }}
+immutable: true
+data: {image: {{ quote $.Values.image }}}
+  {{- end }}
 {{- end }}

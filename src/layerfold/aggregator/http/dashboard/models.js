@@ -20,5 +20,5 @@ export function drawModels(models, chosen, overview) {
 
 function modelRow({ name, state, version, released, published_at, has_masks, spending }) {
   const number = (one) => (one === null ? "" : html("span", { title: one }, brief(one)));
-  return row(html("b", {}, name), pill(COLOURS[state] ?? "warn", state), number(version), number(released), published_at ? date(published_at) : "", spending + (has_masks ? ", masks" : ""));
+  return row(html("b", {}, name), pill(COLOURS[state] ?? "warn", state), number(version), number(released), published_at ? date(published_at) : "", spending + (has_masks ? "; masks on" : ""));
 }
