@@ -4,6 +4,7 @@ import asyncio
 import signal
 import time
 
+import msgspec
 import numpy as np
 import pytest
 import pytest_asyncio
@@ -117,7 +118,7 @@ async def test_a_holder_that_lies_while_another_is_down_spoils_nothing(nine, mon
 
         async def lie(*given):
             answer = await honest(*given)
-            return answer._replace(shares=[share and share[::-1] for share in answer.shares])
+            return msgspec.structs.replace(answer, shares=[share and share[::-1] for share in answer.shares])
 
         monkeypatch.setattr(holders._links[liar], "shares", lie)
         try:
