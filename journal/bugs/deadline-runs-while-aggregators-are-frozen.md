@@ -1,13 +1,13 @@
-# The deadline runs while every aggregator is frozen (open)
+# The deadline ran while every aggregator was frozen
 
 **Found by.** A model testing the core under faults.
 
-**How it shows.** Both aggregators were stopped for 50 s with 43 s of the round left. It then closed with 2 phones, and the 10 at work were told `stale`, in 2 runs of 2. After a kill of the same length all 10 count.
+**How it showed.** Both aggregators were stopped for 50 s with 43 s of the round left. It then closed with 2 phones, and the 10 at work were told `stale`. After a kill of the same length all 10 counted.
 
-**Cause.** By reading: `RoundClock.follow` goes back to the ledger's reading only in a new incarnation, and nobody was left to fence anyone.
+**Cause.** The clock went back to the ledger's reading only in a new incarnation, and nobody was left to fence anyone.
 
-**How bad.** Phones' work is wasted. None had a receipt.
+**Fix.** Each poll winds the clock until 5 s after the next one is due. Taking the gap off afterwards was the other way, but whatever woke before the poll would have seen the round as due, and that is remembered.
 
-**Fix.** None yet. Untried: discount the gap, as `Silences` does.
+**Test.** `tests/simulation/test_rulings.py::test_the_deadline_stands_still_while_every_aggregator_is_frozen_or_cut_off`.
 
-**Test.** `tests/known_issues/scripts/aggregators/deadline_runs_while_aggregators_are_frozen.py`, an expected failure.
+**Cost.** A round is longer by an outage of the ledger, less about 5 s.

@@ -1,13 +1,13 @@
-# `Prefer: wait` is not kept in an outage (open)
+# `Prefer: wait` was not kept in an outage
 
 **Found by.** A model testing the core under faults.
 
-**How it shows.** With two storage nodes of three frozen for 30 s, an upload with `Prefer: wait=4` heard nothing for 29 s, in 3 runs of 3. With one frozen it took 1.1 s.
+**How it showed.** With two storage nodes of three frozen for 30 s, an upload with `Prefer: wait=4` heard nothing for 29 s, in 3 runs of 3.
 
-**Cause.** By reading: `Uploads.take` applies the phone's patience only after `_receive_and_fold`, which waits for the seat and the claim.
+**Cause.** The phone's patience applied only to the commit, and not to the seat and the claim before it.
 
-**How bad.** A broken bound. Nothing is lost.
+**Fix.** All that follows the entrance runs in a task of its own, and the request waits for it, or for a timer that starts when the body is in hand. A plain time-out would not do: an interrupted claim ends the incarnation.
 
-**Fix.** None yet.
+**Test.** `tests/simulation/test_slow_storage.py::test_a_phone_hears_in_time_while_its_claim_hangs`.
 
-**Test.** `tests/known_issues/scripts/aggregators/prefer_wait_is_passed_in_an_outage.py`, an expected failure.
+**Cost.** A task for each upload, not measured.

@@ -2,9 +2,12 @@
 
 import re
 
+import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from layerfold.models import tensor_files
+from layerfold.operator import kits
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Refusal
@@ -41,3 +44,20 @@ async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers
             await operator.add_key(f"new-{number}", tokens.public_hex(Ed25519PrivateKey.generate()))
     await cli.text("end-round")
     await restart()
+
+
+async def test_init_and_kit_say_what_an_aggregator_has_no_room_for(cli, start_cluster, tmp_path):
+    cli.use(cluster := await start_cluster(aggregator_settings={"memory_gb": 0.65}))
+    manifest, path = await cluster.operator.manifest(), tmp_path / "file.safetensors"
+
+    def kit_of(size_mb):
+        data = tensor_files.encode({"base/w": np.zeros(size_mb * 10**6, np.uint8)})
+        path.write_bytes(kits.noted(data, 128, manifest))
+        return "kit", "--from", path
+
+    assert "memory_gb" in await cli.error(*kit_of(200)) and (await cluster.status()).kit is None
+    await cli.text(*kit_of(55))
+    said = " ".join((await cli.text("init", "--from", "default:0", "--name", "twin", "--yes")).split())
+    assert "It has no kit" in said and "memory_gb" in said and "does not serve" not in said
+    tensor_files.save(path, {f"blocks.{n}.weight": np.ones((4, 4), np.float32) for n in range(2)}, {})
+    assert "does not serve" in " ".join((await cli.text("init", path, "--name", "third", "--yes")).split())

@@ -47,3 +47,20 @@ async def test_reports_reach_the_status_and_their_own_maker_as_text(cli, start_c
     assert any("[bold]" in line and "2.1" in line and "no_memory" in line for line in printed.splitlines())
     maker = OperatorClient(cluster.urls, tokens.sign(cluster.maker_keys["maker-1"], "maker", maker="maker-1"))
     assert (await maker.maker_figures()).last_turns == [Turns("7", "finished", "", 1)]
+
+
+async def test_a_report_counts_for_the_model_that_it_names(cli, cluster):
+    cli.use(cluster)
+    await cli.text("init", "--from", "default:0", "--name", "de", "--yes")
+    key = cluster.maker_keys["maker-0"]
+    for name, allowed, outcome in ("gone", (), "disk"), ("de", ("default",), "late"), ("de", (), "no_kit"):
+        token = tokens.sign(key, "phone", maker="maker-0", subject=outcome, models=allowed)
+        async with Client(cluster.urls, token) as client:
+            client.last_turn = TurnReport(outcome, model=name)
+            await client.invitation(Profile(1))
+
+    async def of_de():
+        return (await OperatorClient(cluster.urls, cluster.operator_token, model="de").status()).last_turns
+
+    assert await until(of_de) == {"maker-0": [Turns("", "no_kit", "", 1)]}
+    assert not (await cluster.status()).last_turns

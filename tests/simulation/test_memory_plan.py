@@ -18,6 +18,7 @@ def test_room_is_kept_for_an_update_that_is_too_large_for_memory_mb():
         book.format.max_bytes = 10**10
         assert "memory_gb of 11" in memory.shortage(replace(settings, memory_gb=10), book)
         assert memory.shortage(replace(settings, memory_gb=12), book) is None
+        assert memory.shortage(replace(settings, memory_gb=12), book, kit_bytes=2 * 10**9)
 
     simulate(main)
 

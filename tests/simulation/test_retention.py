@@ -73,3 +73,17 @@ def test_a_busy_rounds_room_is_that_of_pieces_cut_while_a_site_is_dark():
     no_layers = SimpleNamespace(layers=())
     whole = forecast.working_bytes(no_layers, 1000, 10, nodes=1)
     assert [whole // forecast.working_bytes(no_layers, 1000, 10, nodes) for nodes in (2, 3, 9)] == [1, 1, 2]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@simulated
+async def test_receipts_go_on_time_however_often_the_aggregators_restart(world, is_paused):
+    [server] = await world.start(servers=1, goal=1)
+    await run_round(world, server, (0,))
+    world.configure(retention=Retention(receipt_days=100 / 86_400), paused=is_paused)
+    for restart in range(8):
+        assert restart > 4 or world.ledger.versions()[1].has_receipts
+        await asyncio.sleep(20)
+        server.stop()
+        server = world.new_server(0)
+    assert not world.ledger.versions()[1].has_receipts

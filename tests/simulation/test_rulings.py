@@ -233,6 +233,23 @@ async def test_the_wait_for_a_quorum_does_not_start_again(world, upset):
     await world.published(1, within_s=10)
 
 
+@pytest.mark.parametrize("are_frozen", [True, False])
+@simulated
+async def test_the_deadline_stands_still_while_every_aggregator_is_frozen_or_cut_off(world, are_frozen):
+    servers = await world.start(goal=9, deadline_s=45)
+    await counted(servers[0], world.update("a"))
+    for server in servers:
+        server.link.refuses = lambda label: not are_frozen
+        server.process.paused = are_frozen
+    await asyncio.sleep(50)
+    for server in servers:
+        server.link.refuses = lambda label: False
+        server.resume()
+    await asyncio.sleep(30)
+    assert (world.history.round.number, world.history.round.phase) == (1, "open")
+    await world.published(1, within_s=25)
+
+
 @simulated
 async def test_a_beat_that_lands_late_does_not_move_the_deadline(world):
     server, _ = await world.start(goal=9, deadline_s=40)

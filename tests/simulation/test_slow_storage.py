@@ -88,3 +88,17 @@ async def test_a_server_that_reaches_only_the_ledger_stays_out_until_it_reaches_
     cut.link.refuses = lambda label: False
     await asyncio.sleep(5)
     await counted(cut, world.update("c"))
+
+
+@pytest.mark.parametrize("has_ledger", [True, False])
+@simulated
+async def test_a_phone_hears_in_time_while_its_claim_hangs(world, has_ledger):
+    [server] = await world.start(servers=1)
+    update, claim = world.update("a"), server.link.trap("claim")
+    server.link.refuses = lambda label: not has_ledger
+    answer = await server.upload(update, patience_s=4, says_it_waits_s=4)
+    assert answer == ("in_progress" if has_ledger else "unavailable")
+    server.link.refuses = lambda label: False
+    await claim.release()
+    assert isinstance(await server.deliver(update), Receipt)
+    await world.until(lambda: not server.core.entrance.open)

@@ -62,6 +62,7 @@ def _for_the_leader(beat: records.Beat) -> tuple[int, bool, bool]:
 
 def _keep_time(state: State, was_absent: bool = False) -> None:
     state.book.clock.follow(state.view.round_age_s, state.view.config.paused, now_s(), was_absent)
+    state.book.served.follow(state.view.served_s, False, now_s(), was_absent)
     if state.view.due_at_s is not None:
         state.book.due_at_s = min(state.book.due_at_s, state.view.due_at_s)
 
@@ -287,6 +288,8 @@ class Aggregator:
                     spacing_s = max(spacing_s, self.settings.poll_s)
                 self.tracker.spacing_s = spacing_s
                 self._doze_if_idle(state)
+                for clock in state.book.clock, state.book.served:
+                    clock.wind(self.tracker.spacing_s, now_s())
                 spacing_s = min(self._in_step_s(state), self._presence.next_look_s)
                 if self.tracker.is_catching_up(state.view):
                     spacing_s = 0.0

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
 from layerfold.aggregator import polling
+from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.peers.exchange import Transport
@@ -115,9 +116,13 @@ class Host:
             self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside
         )
         aggregator.tracker.on_read = partial(self._notice, scope)
+        aggregator.desk.desk_of = self._desk_of
         if beside and beside.fitness.of(Ailment.DRAINING):
             aggregator.drain()
         return aggregator
+
+    def _desk_of(self, name: str) -> Desk | None:
+        return None if (scope := self.known(name)) is None else self.served[scope].desk
 
     def _notice(self, scope: str, live: Snapshot) -> None:
         """The first model's polls bring the list along, so following it takes no calls."""

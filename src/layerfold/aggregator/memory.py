@@ -12,7 +12,7 @@ from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import FileRef
-from layerfold.protocol.records import MOST_MODELS, Member
+from layerfold.protocol.records import MOST_MODELS, Kit, Member
 from layerfold.support import pages, spill
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import wait_for_event
@@ -184,14 +184,25 @@ def _enough_gb(settings: AggregatorSettings, least_bytes: int) -> float:
     return math.ceil((least_bytes - 2 * settings.kernel_bytes) / (1 - 2 * KERNEL_SHARE) / 1e8) / 10
 
 
-def shortage(settings: AggregatorSettings, book: Book, others_bytes: int = 0) -> str | None:
-    if (least_bytes := plan(settings, book).least_bytes + others_bytes) <= settings.memory_bytes:
+def shortage(
+    settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_bytes: int = 0
+) -> str | None:
+    if (least_bytes := plan(settings, book, kit_bytes).least_bytes + others_bytes) <= settings.memory_bytes:
         return None
     return (
         f"this model's rounds need a memory_gb of {_enough_gb(settings, least_bytes):g}"
         f"{' beside the other models' * bool(others_bytes)}, and it has "
         f"{settings.memory_bytes / 1e9:.3g}{'' if settings.memory_gb else ' by default on this machine'}. "
         "Raise that setting, and restart it"
+    )
+
+
+def _lack(settings: AggregatorSettings, needed_bytes: int) -> str | None:
+    if needed_bytes <= settings.memory_bytes:
+        return None
+    return (
+        f"Rounds would need a memory_gb of {_enough_gb(settings, needed_bytes):g}, and "
+        f"{settings.name} has {settings.memory_bytes / 1e9:.3g}"
     )
 
 
@@ -227,33 +238,44 @@ class Budget:
     def plan(self, book: Book, kit_bytes: int) -> Plan:
         return plan(self._settings, book, kit_bytes, self._others_bytes())
 
-    def shortage(self, book: Book) -> str | None:
-        return shortage(self._settings, book, self._others_bytes())
+    def shortage(self, book: Book, kit_bytes: int) -> str | None:
+        return shortage(self._settings, book, kit_bytes, self._others_bytes())
 
     def require_room(self, members: Iterable[Member], changes: Mapping[str, object], is_shared: bool) -> None:
         """Else a server would stay out once restarted. A change that needs no more is always taken."""
-        name, settings = self._settings.name, self._settings
+        settings = self._smallest(members)
+        needed_bytes = self._needed_bytes(settings, changes, is_shared)
+        if (why := _lack(settings, needed_bytes)) and needed_bytes > self._needed_bytes(settings, {}, False):
+            raise LayerfoldError(f"not changed. {why}. First raise that on every aggregator")
+
+    def lack(self, members: Iterable[Member], kit_bytes: int) -> str | None:
+        """Why some aggregator has no room for this model with a kit of that size."""
+        settings = self._smallest(members)
+        return _lack(settings, self._needed_bytes(settings, {"kit": Kit("", kit_bytes, 0)}, False))
+
+    def _smallest(self, members: Iterable[Member]) -> AggregatorSettings:
+        settings = self._settings
         for one in members:
             if 0 < one.memory_bytes < settings.memory_bytes:
-                name, settings = one.name, replace(settings, memory_gb=one.memory_bytes / 1e9)
-        common_bytes = _common_bytes(settings)
+                settings = replace(settings, name=one.name, memory_gb=one.memory_bytes / 1e9)
+        return settings
 
-        def own_bytes(model: Budget, changes: Mapping[str, object]) -> int:
-            """Its open round may last for any time, so the dearer of that and the next counts."""
-            books = (opened := model.open_round()) and opened[0], model.foresee(changes)
-            return max((plan(settings, book).least_bytes - common_bytes for book in books if book), default=0)
+    def _needed_bytes(
+        self, settings: AggregatorSettings, changes: Mapping[str, object], is_shared: bool
+    ) -> int:
+        own = (
+            one._own_bytes(settings, changes if is_shared or one is self else {})
+            for one in {self, *self._taken}
+        )
+        return _common_bytes(settings) + sum(own)
 
-        def least_bytes(changes: Mapping[str, object]) -> int:
-            models = {self, *self._taken}
-            return common_bytes + sum(
-                own_bytes(one, changes if is_shared or one is self else {}) for one in models
-            )
-
-        if (needed_bytes := least_bytes(changes)) > settings.memory_bytes and needed_bytes > least_bytes({}):
-            raise LayerfoldError(
-                f"not changed. Rounds would need a memory_gb of {_enough_gb(settings, needed_bytes):g}, and "
-                f"{name} has {settings.memory_bytes / 1e9:.3g}. First raise that on every aggregator"
-            )
+    def _own_bytes(self, settings: AggregatorSettings, changes: Mapping[str, object]) -> int:
+        """Its open round may last for any time, so the dearer of that and the next counts."""
+        if not (opened := self.open_round()):
+            return 0
+        kit_bytes = kit.size_bytes if isinstance(kit := changes.get("kit"), Kit) else opened[1]
+        plans = (plan(settings, book, kit_bytes) for book in (opened[0], self.foresee(changes)) if book)
+        return max(one.least_bytes for one in plans) - _common_bytes(settings)
 
     def take(self, planned: Plan) -> None:
         before, self._taken[self] = self._taken.get(self), planned

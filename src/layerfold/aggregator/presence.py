@@ -96,7 +96,7 @@ class Presence:
         why = None
         if (state := self._tracker.state) and not self.me:
             await self._tracker.budget.wait_for_turn()
-            why = self._tracker.budget.shortage(state.book)
+            why = self._tracker.budget.shortage(state.book, self._tracker.kit_bytes())
             if not why:
                 self._tracker.budget.take(self._tracker.memory(state.book))
         if view.seal not in (None, fingerprint):
@@ -226,7 +226,8 @@ class Presence:
             return transactions.beat(me.guard, me.id, self._said, None)
         book = state.book
         due_at_s = None if book.due_for_s(now_s()) is None else book.due_at_s
-        clock = records.Clock(book.number, book.elapsed_s(now_s()), due_at_s, state.view.revision)
+        age_s, served_s = book.elapsed_s(now_s()), book.served.elapsed_s(now_s())
+        clock = records.Clock(book.number, age_s, due_at_s, state.view.revision, served_s)
         return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
 
     async def beat_at_once(self) -> None:

@@ -188,7 +188,7 @@ async def _share_memory(aggregator: Aggregator, phones: PhoneRoutes) -> None:
     last, tracker = None, aggregator.tracker
     while True:
         if state := tracker.state:
-            plan, why = tracker.memory(state.book), tracker.budget.shortage(state.book)
+            plan, why = tracker.memory(state.book), tracker.budget.shortage(state.book, tracker.kit_bytes())
             if last != (last := plan):
                 logs.event(logger, "memory_shared", least_bytes=plan.least_bytes, **plan.parts._asdict())
             phones.bodies.resize(plan.parts.transfers_bytes)

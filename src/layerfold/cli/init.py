@@ -107,6 +107,7 @@ def init(
     from layerfold.models.layers import Patterns
     from layerfold.models.sources import open_checkpoint
     from layerfold.operator import copies, fragility, loadable, new_model, report
+    from layerfold.operator.client import OperatorClient
     from layerfold.operator.initialise import first_config, first_spending
     from layerfold.privacy import lost_rounds, worth
     from layerfold.protocol import model_ids, tokens
@@ -187,8 +188,12 @@ def init(
     wanted = first_config(settings, keys.load_key(operator.key_path), {}, public_keys + in_folder)
     wanted = replace(wanted, holders=operator.holders, is_public=is_public)
     wanted = replace(wanted, privacy_choice="unjudged" if "privacy" in given else "none")
+    client = OperatorClient(
+        operator.aggregators, operator.operator_token(), operator.ssl_context(), model=name
+    )
     ref, stored, notes = with_storage(
-        operator, lambda ledger, blobs: new_model.load(ledger, blobs, name, source, wanted, public_keys)
+        operator,
+        lambda ledger, blobs: new_model.load(ledger, blobs, name, source, wanted, public_keys, client),
     )
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     show(

@@ -14,6 +14,7 @@ from layerfold.errors import LayerfoldError
 if TYPE_CHECKING:
     from layerfold.client import Model
     from layerfold.kit.making import Made
+    from layerfold.protocol.records import Kit
 
 
 def register(app: typer.Typer) -> None:
@@ -43,7 +44,7 @@ def kit(
     if source:
         if out or window:
             raise LayerfoldError("--from takes the kit as it is, so leave out --out and --window")
-        return _store(source, OneModel(config, name, is_changed=True), config, name, as_json)
+        return _store(source, OneModel(config, name, is_changed=True), config, as_json)
     for needed in ("torch", "onnxscript", "onnxruntime"):
         if importlib.util.find_spec(needed) is None:
             raise LayerfoldError(
@@ -55,7 +56,7 @@ def kit(
     from layerfold.operator.client import OperatorClient
     from layerfold.support import files
 
-    name = OneModel(config, name, is_changed=out is None).id
+    name = (chosen := OneModel(config, name, is_changed=out is None)).id
     cluster = load(config)
     token, trust = cluster.operator_token(), cluster.ssl_context()
 
@@ -76,9 +77,7 @@ def kit(
             raise LayerfoldError(f"cannot write the kit to {out}: {error}") from None
         file = str(out)
     else:
-        file = with_storage(
-            cluster, lambda ledger, blobs: kits.publish(ledger, blobs, data, window or asked), name
-        ).name
+        file = _publish(chosen, config, data, window or asked).name
     show(
         as_json,
         {"name": file, "size_bytes": len(data), "window": length, "error": made.error},
@@ -88,12 +87,23 @@ def kit(
     )
 
 
-def _store(source: Path, model: OneModel, config: Path | None, name: str | None, as_json: bool) -> None:
+def _store(source: Path, model: OneModel, config: Path | None, as_json: bool) -> None:
     from layerfold.operator import kits
 
     data, window = kits.read(source, model.ask(lambda client: client.manifest()))
-    stored = with_storage(load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window), name)
+    stored = _publish(model, config, data, window)
     show(as_json, stored, f"Invitations now name {stored.name}.")
+
+
+def _publish(model: OneModel, config: Path | None, data: bytes, window: int) -> "Kit":
+    from layerfold.operator import kits
+
+    if why := model.ask(lambda client: client.lack_of_memory(len(data))):
+        size = f"{len(data) / 1e6:,.0f} MB"
+        raise LayerfoldError(f"the kit of {size} was not stored. {why}. First raise that on every aggregator")
+    return with_storage(
+        load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window), model.id
+    )
 
 
 def _made(model: "Model", window: int) -> "Made":

@@ -89,6 +89,10 @@ class OperatorClient:
         """The models share them, so any that is served may answer."""
         return (await self._get("/v1/admin/status?history=0&any_model=1", Status)).holders
 
+    async def lack_of_memory(self, kit_bytes: int) -> str | None:
+        """Why some aggregator has no room for the model with a kit of that size."""
+        return (await self._get(f"/v1/admin/room?kit_bytes={kit_bytes}", dict[str, str | None]))["lack"]
+
     async def overview(self) -> Overview:
         return await self._get("/v1/admin/models", Overview)
 

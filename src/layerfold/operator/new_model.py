@@ -1,7 +1,6 @@
 """Gives a cluster a model, whether or not it has one."""
 
 import asyncio
-import contextlib
 import os
 import time
 from collections.abc import Iterable, Iterator
@@ -14,6 +13,7 @@ from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
 from layerfold.operator import kits, models
 from layerfold.operator.catalogue import current_round
+from layerfold.operator.client import OperatorClient
 from layerfold.operator.copies import Source
 from layerfold.operator.first_round import first_records
 from layerfold.operator.initialise import initialise, write_version_0
@@ -45,6 +45,7 @@ async def load(
     source: Checkpoint | Source,
     config: records.Config,
     named_keys: Iterable[tuple[str, str]],
+    aggregators: OperatorClient,
 ) -> Loaded:
     """As the first model, or beside it. `named_keys` are makers' keys that it must trust."""
     first, notes = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config), []
@@ -56,20 +57,33 @@ async def load(
         ref = await add_model(ledger, blobs, name, source, config)
         own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
         if isinstance(source, Source) and (kit := source.config.kit):
-            with contextlib.suppress(Missing):
-                await kits.publish(
-                    own_ledger, own_blobs, bytes(await source.read(blobs, kit.name)), kit.window
-                )
-        notes = _privacy_notes(await models.accounts(ledger, blobs), ref.model, config.settings.budget)
+            try:
+                if not (why := await _lack_of_memory(aggregators, kit.size_bytes)):
+                    data = bytes(await source.read(blobs, kit.name))
+                    await kits.publish(own_ledger, own_blobs, data, kit.window)
+            except Missing:
+                why = "Its parent's is no longer stored"
+            notes += [advice.about(name, f"It has no kit until `layerfold kit`. {why}.")] if why else []
+        notes += _privacy_notes(await models.accounts(ledger, blobs), ref.model, config.settings.budget)
         notes += [advice.about(name, note) for note in _unlike_the_first(config, first)]
     else:
         assert isinstance(source, Checkpoint)
         check_seated(config.settings, len(config.holders))
         own_ledger, model = ledger, model_ids.of(name or "", "")
         ref = await initialise(ledger, blobs, source, _held_unless_chosen(config), model=model)
+    if why := await _lack_of_memory(aggregators, 0):
+        notes.append(f"Warning: an aggregator without the memory for this model does not serve it. {why}.")
     return Loaded(
         ref, (await own_ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config) or config, notes
     )
+
+
+async def _lack_of_memory(aggregators: OperatorClient, kit_bytes: int) -> str | None:
+    """One that is not running judges that as it starts."""
+    try:
+        return await aggregators.lack_of_memory(kit_bytes) if await aggregators.is_alive() else None
+    except LayerfoldError as error:
+        return f"No aggregator could say whether it has room: {error}"
 
 
 def _unlike_the_first(own: records.Config, first: records.Config) -> Iterator[str]:

@@ -39,6 +39,8 @@ class TurnReport(Struct, frozen=True):
     """`check_in`, `download`, `training` or `upload`."""
     app: str = ""
     """The app's version. It is cut to 32 characters, and counts as `other` past a maker's 48 rows a day."""
+    model: str | UnsetType = UNSET
+    """The name of the turn's model. Without one, the report counts for the model that invites the phone."""
 
 
 class Offer(Struct, frozen=True, omit_defaults=True):

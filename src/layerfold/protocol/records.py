@@ -360,6 +360,8 @@ class Clock(Struct, frozen=True):
     """Its age when it reached its goal or its deadline."""
     read_at: int = 0
     """The ledger's revision that its writer had seen. A beat can land late, over a newer one."""
+    served_s: float = 0.0
+    """Its age, with the time for which it was paused."""
 
 
 class Plan(Struct, frozen=True):

@@ -26,7 +26,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.aggregator.turn_counts import TurnCounts
 from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, model_ids, tickets, tokens
-from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation
+from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation, TurnReport
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
@@ -98,6 +98,8 @@ class Desk:
         self._settings, self._tracker, self._notary = settings, tracker, notary
         self._admission, self._require_fit, self._is_counted = admission, require_fit, is_counted
         self.turns = TurnCounts(tracker.ledger, settings.poll_s)
+        self.desk_of: Callable[[str], Desk | None] = lambda name: None
+        """That of any model that this server has."""
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
         self._round, self._proven = 0, set[int]()
@@ -224,8 +226,14 @@ class Desk:
         await self._announce(book.number)
         _answers("invited").inc()
         if request.last_turn:
-            self.turns.add(caller.maker, request.last_turn)
+            self._note(caller, request.last_turn)
         return invitation
+
+    def _note(self, caller: tokens.Caller, report: TurnReport) -> None:
+        if not report.model:
+            self.turns.add(caller.maker, report)
+        elif caller.may_use(report.model) and (its := self.desk_of(report.model)):
+            its.turns.add(caller.maker, report)
 
     async def _invitation(
         self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float

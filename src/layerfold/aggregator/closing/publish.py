@@ -171,7 +171,7 @@ async def publish(
     await listing.stored.store(view)
     await tracker.blobs.put(blobs, view.storage)
     date_s, close_s = time.time(), now_s() - sealed_s
-    age_s = view.round.service_age_s + now_s() - book.first_seen_s
+    age_s = view.round.service_age_s + book.served.elapsed_s(now_s())
     made = decode_manifest(blobs[ref.manifest])
     entry = records.VersionEntry(
         ref=ref,

@@ -75,7 +75,7 @@ def due(
         protected = protected | {target.version}
     if (asked := view.config.comparison) and asked.round >= view.round.number:
         protected = protected | {asked.candidate.version, asked.against.version}
-    age_s = view.round.service_age_s + now_s - book.first_seen_s
+    age_s = view.round.service_age_s + book.served.elapsed_s(now_s)
     known = {version: entry for version, entry in entries.items() if version < view.round.number}
     return dict(expired(known, config.retention, protected, date_s, age_s))
 

@@ -100,6 +100,7 @@ def _routes_of(aggregator: Aggregator) -> list[tuple[str, str, Handler]]:
         ("POST", "/v1/admin/rounds/{number}/end", operators.end_round),
         ("PATCH", "/v1/admin/settings", operators.settings),
         ("PATCH", "/v1/admin/retention", operators.retention),
+        ("GET", "/v1/admin/room", operators.room),
         ("GET", "/v1/admin/makers", operators.makers),
         ("PUT", "/v1/admin/makers/{maker}/keys/{key}", operators.add_key),
         ("PUT", "/v1/admin/makers/{maker}/only-key/{key}", operators.add_key),

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import HOST, bare_caller, bearer, json_answer, json_body
+from layerfold.aggregator.http.answers import HOST, bare_caller, bearer, caller, json_answer, json_body
 from layerfold.aggregator.http.changes import Across, changes_in, make_change, make_shared_change, patched
 from layerfold.aggregator.reports import evaluations
 from layerfold.aggregator.state.tracker import Bare, State
@@ -202,6 +202,15 @@ class OperatorRoutes:
             return retention.given(config, patched(config.retention, changes), changes)
 
         return await self._configure(request, change, lambda config: config.retention, "retention")
+
+    async def room(self, request: web.Request) -> web.Response:
+        """`init` and `kit` write to storage themselves, so they must ask."""
+        await caller(request, "operator")
+        kit_bytes = whole_number(request.query.get("kit_bytes", "0"), "kit_bytes")
+        trackers = (one.tracker for one in request.app[HOST].served.values())
+        # One that has no room for this model is a member only of others.
+        members = [each for one in trackers if one.state for each in one.state.view.members.values()]
+        return json_answer({"lack": self._aggregator.tracker.budget.lack(members, kit_bytes)})
 
     async def makers(self, request: web.Request) -> web.Response:
         state, _ = await bare_caller(request, "operator", "scorer", "viewer")

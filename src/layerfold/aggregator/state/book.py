@@ -16,7 +16,9 @@ from layerfold.protocol.records import Round
 
 
 class Book:
-    def __init__(self, opened: Round, scheme: AnyScheme, now_s: float, age_s: float) -> None:
+    def __init__(
+        self, opened: Round, scheme: AnyScheme, now_s: float, age_s: float, served_s: float = 0.0
+    ) -> None:
         self.number, self.settings, self.scheme = opened.number, opened.settings, scheme
         self.base = base = scheme.base
         self.check, self.open_layers = scheme.check, scheme.layers
@@ -24,6 +26,8 @@ class Book:
         """With fewer, the round is not worth its part of a privacy budget."""
         self.first_seen_s, self.seal_salt = now_s, opened.seal_salt
         self.clock = RoundClock(age_s, now_s)
+        self.served = RoundClock(served_s, now_s)
+        """With its pauses. Receipts age by this."""
         self.due_at_s = math.inf
         """When the round became due, by its clock."""
         self._expected_makers, self._first_update_s = opened.maker_count, math.inf

@@ -1,5 +1,7 @@
 """How long a round has been served. Its deadline and its schedule go by this."""
 
+import math
+
 _SLACK_S = 5.0
 """Clocks that differ by less are left alone, since the leader's reading takes time to arrive."""
 
@@ -9,10 +11,15 @@ class RoundClock:
 
     def __init__(self, age_s: float, now_s: float) -> None:
         self._age_s, self._at_s, self._is_running = age_s, now_s, True
-        self._heard_s = age_s
+        self._heard_s, self._wound_until_s = age_s, math.inf
 
     def elapsed_s(self, now_s: float) -> float:
-        return self._age_s + (now_s - self._at_s) * self._is_running
+        return self._age_s + max(0.0, min(now_s, self._wound_until_s) - self._at_s) * self._is_running
+
+    def wind(self, next_look_s: float, now_s: float) -> None:
+        """It stops if the next look at the ledger is overdue: a frozen or cut-off server serves nobody."""
+        self._age_s, self._at_s = self.elapsed_s(now_s), now_s
+        self._wound_until_s = now_s + next_look_s + _SLACK_S
 
     def follow(self, leaders_s: float, is_paused: bool, now_s: float, was_absent: bool = False) -> None:
         """A reading that has not changed may be a dead leader's, and is trusted only after an absence."""

@@ -91,7 +91,7 @@ class Tracker:
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
         self.budget: memory.Budget = memory.Budget(settings, beside.budget if beside else None)
-        self.budget.open_round = lambda: (self.state.book, self._kit_bytes()) if self.state else None
+        self.budget.open_round = lambda: (self.state.book, self.kit_bytes()) if self.state else None
         self.rhythm: Rhythm = Rhythm(settings.commit_interval_s, beside.rhythm if beside else None)
         self.holders, self._open_scheme = holders, open_scheme
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
@@ -117,9 +117,9 @@ class Tracker:
         """A linearizable read."""
 
     def memory(self, book: Book) -> memory.Plan:
-        return self.budget.plan(book, self._kit_bytes())
+        return self.budget.plan(book, self.kit_bytes())
 
-    def _kit_bytes(self) -> int:
+    def kit_bytes(self) -> int:
         return kit.size_bytes if self.state and (kit := self.state.view.config.kit) else 0
 
     def rouse(self, seconds: float = AWAKE_S) -> None:
@@ -379,7 +379,7 @@ class Tracker:
         return view
 
     async def _open(self, view: View) -> Book:
-        return Book(view.round, await self._open_scheme(view), now_s(), view.round_age_s)
+        return Book(view.round, await self._open_scheme(view), now_s(), view.round_age_s, view.served_s)
 
     async def _catch_up(self, book: Book, view: View, at_hand: Mapping[str, Entry]) -> bool:
         """False if the round was published meanwhile, which deletes its commits."""

@@ -89,6 +89,10 @@ class View:
         return self._clock.age_s
 
     @property
+    def served_s(self) -> float:
+        return max(self._clock.age_s, self._clock.served_s)
+
+    @property
     def due_at_s(self) -> float | None:
         return self._clock.due_at_s
 

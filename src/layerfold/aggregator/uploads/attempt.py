@@ -80,6 +80,8 @@ class Attempt:
     """The first round that was not known to be closing when it began."""
     patience_s = math.inf
     """How long its phone says that it waits for an answer after the last byte."""
+    received_s = math.inf
+    """When its body was in hand."""
     ended: asyncio.Event | None = None
     """For a later request by its phone that waits for its body to end."""
     settled: asyncio.Event | None = None

@@ -1,6 +1,7 @@
 """The one way of an upload: identify, screen, let in, receive, check, count, answer."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import re
@@ -85,27 +86,15 @@ class Uploads:
     async def take(self, attempt: Attempt) -> Receipt:
         """An update that has an answer already gets it, however full the server is."""
         self._begin(attempt)
-        receipt, is_handed_on = None, False
         try:
             if found := await self._screening.run(self._screen, attempt):
                 return self._notary.receipt(found)
             self._entrance.let_in(attempt)
-            try:
-                received_s = await self._receive_and_fold(attempt)
-                if is_handed_on := await self._outlasts_its_phone(attempt, received_s):
-                    spawn(self._see_out(attempt, received_s))
-                    raise being_saved() if self._tracker.read_at_s > received_s else waiting_for_storage()
-                receipt = await self._outcome(attempt, received_s)
-            except Refusal as refusal:
-                if not (receipt := await self._despite(refusal, attempt)):
-                    raise
-            return self._notary.receipt(receipt)
+            return self._notary.receipt(await self._within_its_patience(attempt))
         except Exception as error:
             self._turn_away(attempt, error)
             raise self._in_progress_if_late(error, attempt.key) from None
         finally:
-            if not is_handed_on:
-                self._entrance.let_out(attempt, receipt is not None)
             if attempt.stage < Stage.WHOLE:
                 self._awaited.drop(attempt)
 
@@ -181,15 +170,54 @@ class Uploads:
             return receipt
         raise refusal
 
-    async def _receive_and_fold(self, attempt: Attempt) -> float:
-        """Return when the body was in hand. Its memory is free again while the commit is awaited."""
+    async def _within_its_patience(self, attempt: Attempt) -> Receipt:
+        """A phone that hears nothing takes this server for dead, and tries others that may really be.
+
+        The work goes on without it: a claim cannot be interrupted, and admission goes by the whole wait.
+        """
+        is_due = asyncio.Event()
+
+        def let_out(done: asyncio.Task[Receipt]) -> None:
+            is_due.set()
+            self._entrance.let_out(attempt, not (done.cancelled() or done.exception()))
+
+        (work := asyncio.create_task(self._count(attempt, is_due.set))).add_done_callback(let_out)
+        try:
+            await is_due.wait()
+            if work.done():
+                return work.result()
+        except asyncio.CancelledError:
+            work.cancel()
+            raise
+        finally:
+            del work  # Its error would keep this frame, and so itself, until a collection.
+        raise being_saved() if self._tracker.read_at_s > attempt.received_s else waiting_for_storage()
+
+    async def _count(self, attempt: Attempt, on_overdue: Callable[[], None]) -> Receipt:
+        with contextlib.ExitStack() as timers:
+
+            def on_in_hand() -> None:
+                if (wait_s := attempt.patience_s) < RECEIPT_WAIT_S:
+                    loop = asyncio.get_running_loop()
+                    timers.callback(loop.call_later(wait_s - _ANSWER_EARLY_S, on_overdue).cancel)
+
+            try:
+                await self._receive_and_fold(attempt, on_in_hand)
+                return await self._outcome(attempt)
+            except Refusal as refusal:
+                if receipt := await self._despite(refusal, attempt):
+                    return receipt
+                raise
+
+    async def _receive_and_fold(self, attempt: Attempt, on_in_hand: Callable[[], None]) -> None:
+        """The body's memory is free again while the commit is awaited."""
         try:
             async with attempt.sender.receive(attempt, self) as body:
                 self._entrance.note_in_hand(attempt)
                 self._note_whole(attempt, Stage.IN_HAND)
-                received_s = now_s()
+                attempt.received_s = now_s()
+                on_in_hand()
                 await self._fold(attempt, body)
-            return received_s
         except Refusal as refusal:
             if refusal.reason in OF_THE_PHONE or refusal.reason.final:
                 self._awaited.decided(attempt.key, None if refusal.reason in OF_THE_PHONE else attempt.digest)
@@ -226,23 +254,8 @@ class Uploads:
             else:
                 self._awaited.give_up(attempt, now_s())
 
-    async def _outlasts_its_phone(self, attempt: Attempt, received_s: float) -> bool:
-        """A phone that hears nothing takes this server for dead, and tries others that may really be."""
-        if attempt.settled is None or attempt.patience_s >= RECEIPT_WAIT_S:
-            return False
-        await wait_for_event(attempt.settled, received_s + attempt.patience_s - _ANSWER_EARLY_S - now_s())
-        return not attempt.settled.is_set()
-
-    async def _see_out(self, attempt: Attempt, received_s: float) -> None:
-        """Admission and the metrics go by the whole wait."""
-        receipt = None
-        try:
-            receipt = await self._outcome(attempt, received_s)
-        finally:
-            self._entrance.let_out(attempt, receipt is not None)
-
-    async def _outcome(self, attempt: Attempt, received_s: float) -> Receipt:
-        book = (await self._tracker.recent()).book
+    async def _outcome(self, attempt: Attempt) -> Receipt:
+        book, received_s = (await self._tracker.recent()).book, attempt.received_s
         if attempt.settled:
             await wait_for_event(attempt.settled, received_s + RECEIPT_WAIT_S - now_s())
             if book.is_due(now_s()):  # perhaps by this very commit, and then the close can begin
