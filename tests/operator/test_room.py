@@ -57,6 +57,7 @@ async def test_init_and_kit_say_what_an_aggregator_has_no_room_for(cli, start_cl
 
     assert "memory_gb" in await cli.error(*kit_of(200)) and (await cluster.status()).kit is None
     await cli.text(*kit_of(55))
+    assert (await cluster.status()).kit
     said = " ".join((await cli.text("init", "--from", "default:0", "--name", "twin", "--yes")).split())
     assert "It has no kit" in said and "memory_gb" in said and "does not serve" not in said
     tensor_files.save(path, {f"blocks.{n}.weight": np.ones((4, 4), np.float32) for n in range(2)}, {})

@@ -1,36 +1,16 @@
 """Phones that begin uploads and send nothing, at an aggregator whose storage has stalled once."""
 
 import asyncio
-import contextlib
-import itertools
 
 import pytest
 
-from layerfold.aggregator.uploads.attempt import Attempt
-from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
-from tests.kit.senders import Sender
+from tests.kit.pressure import nag
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulate
 
 ROUND = {"goal": 2000, "deadline_s": 600, "invite_s": 360, "return_rate": 1}
 PHONES_PER_S = 2
-
-
-class Bodiless(Sender):
-    @contextlib.asynccontextmanager
-    async def receive(self, attempt, watcher):
-        await asyncio.sleep(self.sending_s)
-        raise Refusal(Reason.SHORT_BODY, "the connection has ended")
-        yield
-
-
-async def nag(server, updates, holding_s=0.0):
-    for update in itertools.cycle(updates):
-        with contextlib.suppress(Refusal):
-            sender = Bodiless(update.body, sending_s=holding_s, awaits_continue=True)
-            await server.core.uploads.take(Attempt(update.ticket, update.digest, "0", sender, now_s()))
-        await asyncio.sleep(0.02)
 
 
 @pytest.mark.parametrize("seed", range(2))
