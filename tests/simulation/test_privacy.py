@@ -359,7 +359,7 @@ async def test_the_first_budget_is_not_stored_for_a_round_that_has_been_publishe
     world.configure(paused=True, loss=UNCHOSEN, ended_round=1)
     state, built = await server.core.tracker.fresh(), []
 
-    async def make_change(request, make, *subjects):
+    async def make_change(request, make, *subjects, **_):
         built.append((await make(state))[0])
 
     with mock.patch.multiple(

@@ -45,7 +45,9 @@ def test_ending_and_reverting_in_a_storm_gives_up_no_update():
 def test_storms_keep_every_promise_to_phones_that_say_how_long_they_wait(monkeypatch):
     """Both clients do, so a slow commit goes on after its request has been answered."""
     monkeypatch.setattr(senders, "upload", partial(senders.upload, says_it_waits_s=1))
-    with mock.patch.object(Uploads, "_see_out", autospec=True, side_effect=Uploads._see_out) as handed_on:
+    with mock.patch.object(
+        Uploads, "_still_at_work", autospec=True, side_effect=Uploads._still_at_work
+    ) as handed_on:
         totals = sum(map(run_seed, range(6)), Counter())
     assert totals["acknowledged"] and handed_on.called
 

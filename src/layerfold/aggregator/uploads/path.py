@@ -191,7 +191,10 @@ class Uploads:
             raise
         finally:
             del work  # Its error would keep this frame, and so itself, until a collection.
-        raise being_saved() if self._tracker.read_at_s > attempt.received_s else waiting_for_storage()
+        raise self._still_at_work(attempt)
+
+    def _still_at_work(self, attempt: Attempt) -> Refusal:
+        return being_saved() if self._tracker.read_at_s > attempt.received_s else waiting_for_storage()
 
     async def _count(self, attempt: Attempt, on_overdue: Callable[[], None]) -> Receipt:
         with contextlib.ExitStack() as timers:
