@@ -104,7 +104,8 @@ def train(setting, rounding, seed):
     def close_and_learn(receipts, each):
         server.receipts = receipts
         found = {
-            i: 1.0 if rounding == "by_norm" else grid.evenness(mean) for i, mean in server.means().items()
+            i: 1.0 if rounding == "by_norm" else grid.evenness(server.layout.layers[i], mean)
+            for i, mean in server.means().items()
         }
         close(receipts, each)
         server.state = replace(server.state, evenness=server.state.evenness | found)

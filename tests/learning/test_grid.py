@@ -78,8 +78,19 @@ def test_the_next_grid_follows_a_layers_quiet_values():
     rng = np.random.default_rng(0)
     deltas = [delta(rng, quiet=1e-2) for _ in range(8)]
     first, mean = quiet_error(*counted(deltas))
-    second, _ = quiet_error(*counted(deltas, evenness={0: grid.evenness(mean)}))
+    second, _ = quiet_error(*counted(deltas, evenness={0: grid.evenness(LAYOUT.layers[0], mean)}))
     assert second < 0.02 < first
+
+
+@pytest.mark.parametrize("times", [30, 100, 300, 1000])
+def test_from_the_second_round_on_the_grid_keeps_a_small_tensor_that_is_far_quieter_than_the_rest(times):
+    deltas, known, kept = [delta(np.random.default_rng(0), quiet=times)] * 4, {}, []
+    for _ in range(5):
+        policy, sent, updates = counted(deltas, evenness=known)
+        mean, small = quiet_error(policy, sent, updates)[1], sent[0][:LOUD]
+        known = {0: grid.evenness(LAYOUT.layers[0], mean)}
+        kept.append(mean[:LOUD] @ small / (small @ small))
+    assert kept[1:] == pytest.approx([1] * 4, abs=0.05)
 
 
 def test_an_update_that_is_not_packed_keeps_its_precision():
@@ -101,7 +112,7 @@ def test_the_checker_finds_the_same_multipliers(wire):
 
 @pytest.mark.parametrize("mean", [np.zeros(9, "f"), np.full(9, np.nan, "f"), np.full(9, np.inf, "f")])
 def test_a_mean_that_tells_nothing_leaves_the_grid(mean):
-    assert grid.evenness(mean) == 0
+    assert grid.evenness(LAYOUT.layers[0], mean) == 0
 
 
 def spike(place):

@@ -83,7 +83,8 @@ class PlainScheme(IntegerScheme):
     ) -> Released:
         def released() -> Released:
             mean = total.mean(fixed_point.unit_exponent(self.policy.clip(layer)), max(1, counted.weight))
-            evenness = grid.evenness(mean) if counted.phones >= self.settings.quorum else 0.0
+            shape = self.base.layout.layers[layer]
+            evenness = grid.evenness(shape, mean) if counted.phones >= self.settings.quorum else 0.0
             return Released(replace(blank, total_hash=total.digest(), evenness=evenness), mean)
 
         return await compute(released)
