@@ -11,7 +11,7 @@ A layout is for life, and release 0.4.0 made it from names alone. It took Qwen3.
 | **Names and the config** (`models/unused.py`) | Works everywhere. |
 | **And the module on the meta device, if PyTorch is there** (`operator/loadable.py`) | No memory. `Binding` already maps a file to a module, so it gives wrong shapes, missing tensors and dropped ones in a few lines. |
 
-We built 111 composite architectures of transformers 5.27 on the meta device, and read which stacks the names left as layers. The text stack alone remains, but for `cosmos3_omni`, whose tower is called `blocks`, and two robot policies, which make no text.
+We built 111 composite architectures of transformers 5.27 on the meta device, and read which stacks the names left as layers. The text stack alone remains, but for `cosmos3_omni`, whose tower is called `blocks` ([since mended](bugs/init-trained-an-unmarked-vision-tower.md)), and two robot policies, which make no text.
 Names alone missed Llama 3.2 Vision, whose blocks for images lie inside the text stack. Its config lists them. A team that trains on images names the towers with `--layers`.
 
 A phone refuses a private round that names a layer which it lacks. That depends on no text. If the layer is there and its loss skips it, the phone logs a warning and still sends zeros: only a phone with text could know, so staying away would tell.

@@ -55,6 +55,7 @@ def names(checkpoint):
         ("model.layers.2", CAUSAL),
         ("model.layers.2", SEEING | {"text_config": {"num_hidden_layers": 3, "cross_attention_layers": [2]}}),
         ("model.visual.blocks.0", SEEING),
+        ("blocks.0", SEEING | {"model_type": "cosmos3_omni"}),
         ("talker.model.layers.0", SEEING),
         ("audio_tower.layers.0", {"peft_type": "LORA", "task_type": "CAUSAL_LM"}),
     ],

@@ -17,6 +17,8 @@ _OTHER_SENSES = re.compile(
     r"vision|visual|image|video|audio|speech|protein|codec|talker|2wav|projector|aligner|connector|merger"
     r"|resampler|qformer|gated_cross_attn|(^|\.)(vit|sam_model|vqmodel|perception|\w+_tokenizer_encoder)\."
 )
+_UNMARKED_TOWERS = {"cosmos3_omni": ("blocks.", "patch_embed.", "pos_embed.")}
+"""By `model_type`. Their files drop the prefix that the module has."""
 _PARTS = re.compile(r"(text|llm|thinker|vision|audio|codec|protein_encoder)_config|audio_processor")
 _DEPTHS = ("decoder_layers", "num_hidden_layers", "n_layer", "n_layers")
 
@@ -44,6 +46,8 @@ def unused_by_text(names: Collection[str], config: Mapping[str, Any]) -> set[str
         unused |= {
             name for name in names if has_text_model and block_of(name) and not _TEXT_MODEL.search(name)
         }
+    tower = _UNMARKED_TOWERS.get(str(config.get("model_type")), ())
+    unused |= {name for name in names if name.startswith(tower)}
     text = config.get("text_config") or config
     blocks = {name: block.rpartition(".") for name in {*names} - unused if (block := block_of(name))}
     if isinstance(text, dict) and len({stack for stack, _, _ in blocks.values()}) == 1:
