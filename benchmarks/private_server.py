@@ -31,6 +31,14 @@ class PrivateServer(Server):
         )
         self.private = PrivateRound(budget, self.base, self.state, {})
 
+    def after(self, plain: Server) -> "PrivateServer":
+        """Goes on from a plain server's rounds. The two then share all but `state`."""
+        self.optimiser_states, self.shipped = plain.optimiser_states, plain.shipped
+        self.state, self.steps, self.ages = plain.state, plain.steps, plain.ages
+        self.base = replace(self.base, version=plain.state.rounds)
+        self.private = PrivateRound(self.private.budget, self.base, self.state, {})
+        return self
+
     def close(self, receipts: Sequence[Receipt], each: Callable = map) -> None:
         private, counts = self.private, Counter(one.layer for receipt in receipts for one in receipt.layers)
         spent, _ = private.spending(Table.of([]))
@@ -42,6 +50,8 @@ class PrivateServer(Server):
                 index, self.weights[index], noised, self.optimiser_states[index]
             )
             self.totals[index].fill(0)
+            self.shipped[index], self.ages[index] = self.weights[index], 0
+            self.steps[index] += 1
             return index, pace
 
         applied = [index for index, count in counts.items() if count >= self.settings.quorum]

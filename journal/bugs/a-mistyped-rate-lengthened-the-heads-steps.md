@@ -21,6 +21,7 @@
 | Thirty times, for a round | 1.42, 1.29, 1.18 | 0.54, 0.58, 0.63 | 1.03, 1.31, 1.19 | 0.92, 0.71, 0.61 |
 
 **Cost.** The last row: a round at too high a rate now slows the head by about 40% for over 100 rounds. Shorter steps flatter the loss here, because this head has nothing left to learn. We did not run real text.
+[Measured units](../measured-units.md) have since ended that cost: the last row's steps are now 0.84, 1.01 and 1.02. `test_one_round_at_too_high_a_rate_does_not_slow_the_head_for_long`, in `tests/learning/test_changes.py`, holds it.
 
 **Not tried.** Scaling up by the rate's ratio alone would stall the head for hundreds of rounds where apps keep a rate of their own. Putting the fall off by a round would mend only a slip that is noticed within one.
 

@@ -25,7 +25,7 @@ def run(seed, factor, rounds, obeyed=True, start=1.0):
     for number in range(BACK + 100):
         rate = RATE * (factor if BACK - rounds <= number < BACK else start)
         server.settings = replace(settings, recipe=replace(settings.recipe, rate=rate))
-        server._open()
+        server.open()
         before = server.weights[0].copy()
         deltas = (best - before + rng.standard_normal((30, SIZE), np.float32)) * (rate if obeyed else RATE)
         server.close([server.count(f"m{i % 3}", Profile(1), 9, {0: one}) for i, one in enumerate(deltas)])

@@ -19,6 +19,12 @@ def test_another_recipe_leaves_the_steps_about_as_long(optimiser, change):
     assert changed.step_lengths(20) == pytest.approx(twin.step_lengths(20), rel=0.4)
 
 
+@pytest.mark.parametrize("times", [3, 30])
+def test_one_round_at_too_high_a_rate_does_not_slow_the_head_for_long(times):
+    slipped, twin = Course().play(200).play(1, rate=times * 3e-5).play(5, rate=3e-5), Course().play(206)
+    assert slipped.step_lengths(40)[2] == pytest.approx(twin.step_lengths(40)[2], rel=0.15)
+
+
 def test_many_small_rises_of_the_deltas_add_up_to_a_conversion():
     changed, twin = (Course().play(100, optimiser="momentum") for _ in range(2))
     for steps in np.geomspace(4, 400, 60).astype(int).tolist():
@@ -76,17 +82,26 @@ def test_after_random_changes_the_model_does_about_as_well_as_a_twin_that_had_no
         "optimiser": ["momentum", "adam", "muon"],
         "phones": [phones(makers, each) for makers in ("ab", "abc", "cde") for each in (2, 5)],
     }
-    for kind in rng.sample([*choices, "spell", "revert"], 6):
-        if kind == "spell":
+    versions = []
+    for kind in rng.sample([*choices, "mean", "private", "revert", "copy"], 8):
+        versions.append(course.version())
+        rounds = rng.choice([1, 10, 40])
+        if kind == "mean":
             optimiser = course.now["optimiser"]
             course.play(3, optimiser="mean").play(0, optimiser=optimiser)
+        elif kind == "private":
+            course.play_privately(rounds)
         elif kind == "revert":
-            course.server.optimiser_states, course.server.steps = [{}, {}, {}], [0, 0, 0]
+            course.take(rng.choice(versions))
+        elif kind == "copy":
+            assert course.worst_lag < 0.02
+            course = Course(seed + 1, distances=10).take(versions[-1]).play(rounds)
+            versions.clear()
         else:
-            course.play(rng.choice([1, 10, 40]), **{kind: rng.choice(choices[kind])})
+            course.play(rounds, **{kind: rng.choice(choices[kind])})
     twin = Course(distances=10).play(course.play(50).server.state.rounds, **course.now)
     shipped, twins = (each.loss(each.server.shipped) for each in (course, twin))
-    assert 1 - shipped > 0.8 * (1 - twins) and shipped < course.loss() + 0.02
+    assert 1 - shipped > 0.8 * (1 - twins) and course.worst_lag < 0.02
 
 
 def share_of_the_top_rate(course):
