@@ -1,5 +1,6 @@
 #pragma once
 #include <atomic>
+#include <cerrno>
 #include <functional>
 #include <stdexcept>
 #include <string>
@@ -10,6 +11,7 @@ namespace layerfold {
 
 struct Failure : std::runtime_error {
     lf_status status;
+    int error = 0;  ///< The `errno`, if a call to the system failed.
     Failure(lf_status status, const std::string& message) : std::runtime_error(message), status(status) {}
 };
 
@@ -21,6 +23,14 @@ inline lf_status status_of(const std::exception& cause) {
     if (auto* failure = dynamic_cast<const Failure*>(&cause)) return failure->status;
     return dynamic_cast<const std::bad_alloc*>(&cause) ? LF_NO_MEMORY : LF_RUNTIME;
 }
+
+inline bool is_disk_full(const std::exception& cause) {
+    auto* failure = dynamic_cast<const Failure*>(&cause);
+    return failure && (failure->error == ENOSPC || failure->error == EDQUOT);
+}
+
+/// As against a failure that says nothing of the file, such as a lack of descriptors or a locked phone.
+inline bool is_bad_block(const Failure& failure) { return failure.error == EIO || failure.error == EBADMSG; }
 
 inline const char* words_of(const std::exception& cause) {
     return status_of(cause) == LF_NO_MEMORY ? "there is not enough memory" : cause.what();

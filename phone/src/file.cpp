@@ -20,8 +20,10 @@ namespace {
 constexpr size_t HASH_DIGITS = 64, PIECE_BYTES = 1 << 17;
 
 Failure system_failure(lf_status status, const char* verb, const std::string& name) {
-    std::string cause = std::generic_category().message(errno);
-    return Failure(status, std::string("cannot ") + verb + " " + name + ": " + cause);
+    int error = errno;
+    std::string cause = std::generic_category().message(error);
+    Failure failure(status, std::string("cannot ") + verb + " " + name + ": " + cause);
+    return failure.error = error, failure;
 }
 
 std::string folder_of(const std::string& path) {
@@ -34,6 +36,19 @@ std::string folder_of(const std::string& path) {
 bool is_hashed_name(const std::string& name) {
     return name.size() > HASH_DIGITS + 1 && name.size() < 256 && name[name.size() - HASH_DIGITS - 1] == '.' &&
            name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") == name.npos;
+}
+
+void read_replaceable(const std::string& path, const std::function<void()>& read) {
+    std::string mark = path + ".unreadable";
+    try {
+        read();
+    } catch (const Failure& failure) {
+        if (!is_bad_block(failure)) throw;
+        if (!unlink(mark.c_str())) throw Failure(LF_DAMAGED, failure.what());
+        File::cut_to(mark, 0);
+        throw;
+    }
+    unlink(mark.c_str());
 }
 
 std::shared_ptr<File> File::verified(const std::string& folder, const std::string& name,

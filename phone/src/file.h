@@ -12,6 +12,10 @@ namespace layerfold {
 /// Whether it is plain, and ends in "." and a hash.
 bool is_hashed_name(const std::string& name);
 
+/// Runs `read` on a file that the phone can do without. A bad block is LF_DISK once, since it may pass, and
+/// LF_DAMAGED if the next read meets it too.
+void read_replaceable(const std::string& path, const std::function<void()>& read);
+
 class File {
   public:
     /// Opens a download, whose name ends in "." and the hash of its bytes, and checks that.

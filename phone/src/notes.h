@@ -14,6 +14,8 @@ struct ModelNotes {
     bool gives_way = false;
     /// How often this private turn has begun to read text, and was not cancelled.
     int broken_readings = 0;
+    /// A comparison may be what ended the call, so each turn begins only one.
+    bool has_compared = false;
     Names training_files, coming_release_files, release_files, earlier_release_files;
 };
 
@@ -22,8 +24,14 @@ struct Notes {
     Kept kept;
     std::string stage, app;  ///< Of a running turn, so a later call that finds a stage knows of a kill.
     std::map<std::string, ModelNotes> models;  ///< By the name that the app gave, which may be none.
+    /// When each of `models` is due to be offered. A wait that was told for some says nothing of the others.
+    std::map<std::string, double> due_at;
+    double checked_in_at = 0;
+    std::string on_disk;  ///< Notes that have not changed are not written again, so they need no room.
 
-    void save(const std::string& path) const;
+    /// Moves the saved times back if the date has gone back.
+    void follow_the_date(double unix_s);
+    void save(const std::string& path);
     /// Throws LF_DAMAGED.
     static Notes read(const std::string& path);
 };

@@ -13,6 +13,15 @@ ModelNotes& own_part(Notes& notes, const std::string& name, const Folder& folder
     return place->second;
 }
 
+std::string key_of(const std::string& name, const Notes& notes) {
+    if (notes.models.count(name)) return name;
+    for (const auto& [first, id] : notes.kept.seen.ids) {
+        if (!scope_of(id).empty() || !(name.empty() || name == first)) continue;
+        if (std::string other = name.empty() ? first : ""; notes.models.count(other)) return other;
+    }
+    return name;
+}
+
 }  // namespace
 
 void make_folder(const std::string& path) {
@@ -24,9 +33,10 @@ void make_folder(const std::string& path) {
 Shelf::Shelf(const std::string& library_folder, const std::string& name, Notes& all,
              const Cancellation& cancellation)
     : name(name),
-      path(name.empty() ? library_folder : library_folder + "/models/" + name),
+      key(key_of(name, all)),
+      path(key.empty() ? library_folder : library_folder + "/models/" + key),
       folder(path + "/files", cancellation),
-      notes(own_part(all, name, folder)) {
+      notes(own_part(all, key, folder)) {
     make_folder(path + "/files");
 }
 
@@ -35,6 +45,15 @@ Names Shelf::kept_files() const {
     for (const Names& more : {notes.coming_release_files, notes.release_files, notes.earlier_release_files})
         names.insert(more.begin(), more.end());
     return names;
+}
+
+bool Shelf::give_up_training_files() {
+    if (has_turn() && notes.update.digest.empty()) return false;
+    Names had = std::exchange(notes.training_files, {});
+    for (const std::string& file : had)  // An upload checks its terms again.
+        if (has_turn() && file.find("-terms.") != file.npos) notes.training_files.insert(file);
+    folder.keep_only(kept_files());
+    return had != notes.training_files;
 }
 
 void Shelf::tidy() {

@@ -15,8 +15,11 @@ struct Shelf {
     Names kept_files() const;
     /// Deletes what a call has left that no later one needs.
     void tidy();
+    /// Deletes the version to train and the kit, unless a turn has yet to train. Whether there were any.
+    bool give_up_training_files();
 
-    const std::string name, path;
+    /// `key` is its name in the notes and on the disk. The first model keeps the one that the app used first.
+    const std::string name, key, path;
     Folder folder;
     ModelNotes& notes;
 };

@@ -1,5 +1,6 @@
 #include "visit.h"
 
+#include <algorithm>
 #include <cstdio>
 
 #include "masked_body.h"
@@ -7,8 +8,6 @@
 namespace layerfold {
 namespace {
 
-/// Longer than any server asks for. The phone's date may have been wrong when it was told.
-constexpr double LONGEST_WAIT_S = 8 * 86'400;
 /// Until a turn that was cut short goes on, and until a check-in that failed is tried again. Up to as much is
 /// added.
 constexpr double RESUME_S = 30, AFTER_FAILURE_S = 900;
@@ -61,9 +60,12 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
           app, token, world, [this](const std::string& id) -> Folder& { return shelf_of(id).folder; },
           notes_.kept) {}
 
-Notes Visit::loaded(const std::string& cluster) const {
+Notes Visit::loaded(const std::string& cluster) {
     try {
-        if (Notes notes = Notes::read(notes_path_); notes.cluster == cluster) return notes;
+        Notes notes = Notes::read(notes_path_);
+        notes.follow_the_date(world_.unix_s());
+        if (notes.cluster == cluster) return notes;
+        was_anothers_folder_ = !notes.kept.keyring.text.empty();
     } catch (const Failure& failure) {
         if (failure.status != LF_DISK) std::remove(notes_path_.c_str());
         throw;
@@ -71,7 +73,23 @@ Notes Visit::loaded(const std::string& cluster) const {
     return {cluster};
 }
 
-void Visit::save() const { notes_.save(notes_path_); }
+void Visit::save() {
+    if (!is_anothers_folder()) notes_.save(notes_path_);
+}
+
+/// For what only serves a report, or saves a request.
+void Visit::save_if_possible() try { save(); } catch (const Failure& failure) {
+    if (failure.status != LF_DISK) throw;
+}
+
+bool Visit::give_up_training_files() {
+    bool had_any = false;
+    for (auto& [name, each] : shelves_) had_any |= each.give_up_training_files();
+    for (const auto& [name, own] : notes_.models)  // Those that this call does not name.
+        if (!own.training_files.empty())
+            had_any |= Shelf(folder_, name, notes_, cancellation_).give_up_training_files();
+    return had_any;
+}
 
 void Visit::enter(const char* stage) {
     notes_.stage = stage, notes_.app = app_version_.value_or("");
@@ -100,7 +118,24 @@ Receipt Visit::turn(const Tasks& tasks, const OrtApiBase* runtime) try {
 } catch (const std::exception& cause) {
     auto* verdict = dynamic_cast<const Verdict*>(&cause);
     end(status_of(cause), verdict ? verdict->reason : "");
+    if (is_disk_full(cause)) give_up_training_files();
     throw;
+}
+
+double Visit::due_at(const Shelf& place) const {
+    return notes_.due_at.count(place.key) ? notes_.due_at.at(place.key) : 0;
+}
+
+bool Visit::is_due(const Tasks& tasks) {
+    return std::any_of(tasks.begin(), tasks.end(),
+                       [&](const auto& each) { return due_at(shelf(each.first)) <= world_.unix_s(); });
+}
+
+/// The wait may be a private model's rest, so a model that gave way keeps only the start of it.
+void Visit::note_the_wait(const Tasks& offered) {
+    double at = notes_.kept.next_check_in_at, now = notes_.checked_in_at = world_.unix_s();
+    for (const auto& [name, each] : shelves_)
+        notes_.due_at[each.key] = offered.count(name) ? at : std::min(at, now + AFTER_FAILURE_S);
 }
 
 /// A model that cannot be trained needs phones most, and would take every turn.
@@ -108,7 +143,7 @@ Visit::Tasks Visit::next_in_line(const Tasks& tasks) {
     Tasks first;
     for (const auto& each : tasks)
         if (!shelf(each.first).notes.gives_way) first.insert(each);
-    if (!first.empty()) return first;
+    if (unfinished(first) || is_due(first) || (!first.empty() && !is_due(tasks))) return first;
     for (auto& [name, each] : shelves_) each.notes.gives_way = false;
     return tasks;
 }
@@ -122,7 +157,7 @@ Shelf* Visit::unfinished(const Tasks& tasks) {
 void Visit::begin_or_resume(const Tasks& tasks) {
     Tasks first = next_in_line(tasks);
     if (!(chosen_ = unfinished(first))) {
-        if (notes_.kept.next_check_in_at <= world_.unix_s()) return check_in(first);
+        if (is_due(first)) return check_in(first);
         if (!(chosen_ = unfinished(tasks))) throw Verdict(LF_NOT_NOW, "the next check-in is not due");
     }
     ModelNotes& own = chosen_->notes;
@@ -138,7 +173,14 @@ void Visit::check_in(const Tasks& tasks) {
     std::vector<Offer> offers;
     for (const auto& [name, task] : tasks)
         if (!name.empty()) offers.push_back({name, profile_of(task)});
-    auto answer = phone_.check_in(profile_of(tasks.begin()->second), offers);
+    std::variant<ComeBack, Invited> answer;
+    try {
+        answer = phone_.check_in(profile_of(tasks.begin()->second), offers);
+    } catch (const std::exception&) {
+        if (phone_.inviter) chosen_ = &shelf_of(*phone_.inviter);  // So that it gives way.
+        throw;
+    }
+    note_the_wait(tasks);
     if (auto* told = std::get_if<ComeBack>(&answer))
         throw Verdict(LF_NOT_NOW, "the phone is to come back later", told->reason);
     const Invited& invited = std::get<Invited>(answer);
@@ -146,7 +188,7 @@ void Visit::check_in(const Tasks& tasks) {
     ModelNotes& own = chosen_->notes;
     own.invitation = invited.text, own.deadline_at = world_.unix_s() + invited.deadline_s;
     own.profile = profile_of(tasks.at(chosen_->name)), own.update = {invited.ticket, "", ""};
-    own.broken_readings = 0;
+    own.broken_readings = 0, own.has_compared = false;
 }
 
 void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtime) {
@@ -186,6 +228,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     auto body = File::if_there(body_path);
     require(bool(body), LF_DAMAGED, "the update was deleted");
     own.update.digest = digest_of(*body, cancellation_);
+    enter("upload");
 }
 
 /// The phone pays first, since whatever it does from here on could tell of its text.
@@ -198,7 +241,7 @@ void Visit::begin_reading(const Invited& invited, const std::optional<Terms>& te
 /// A comparison must not cost the phone its update, so it gets half of the time that the round has left.
 void Visit::in_spare_time(const Invited& invited, const std::function<void(const Cancellation&)>& work) {
     Cancellation in_time([&] { cancellation_.check(), world_.check_deadline(); });
-    double left_s = chosen_->notes.deadline_at - world_.unix_s();
+    double left_s = std::min(chosen_->notes.deadline_at - world_.unix_s(), invited.deadline_s);
     try {
         world_.within(invited.deadline_s ? left_s / 2 : OVERDUE_S, [&] { work(in_time); });
     } catch (const std::exception& cause) {
@@ -216,17 +259,21 @@ Manifest Visit::download_compared(Invited& invited, const VersionRef& ref, const
 /// What scores the compared versions after training. A private turn fetches them now, and nothing once it has
 /// read text. Any other holds one at a time.
 std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
+    if (invited.compared.empty() || chosen_->notes.has_compared) return {};
+    auto begin = [this] { chosen_->notes.has_compared = true, save(); };
     std::vector<Manifest> fetched;
     if (invited.is_private())
         in_spare_time(invited, [&](const Cancellation&) {
+            begin();
             Names spared = chosen_->kept_files();
             for (const VersionRef& ref : invited.compared)
                 spared.merge(files_of(ref, fetched.emplace_back(download_compared(invited, ref, spared))));
         });
-    return [this, &invited, fetched](const Scorer& score) {
+    return [this, &invited, fetched, begin](const Scorer& score) {
         in_spare_time(invited, [&](const Cancellation& in_time) {
             for (const Manifest& manifest : fetched) score(manifest, in_time);
             if (invited.is_private()) return;
+            begin();
             for (const VersionRef& ref : invited.compared)
                 score(download_compared(invited, ref, chosen_->kept_files()), in_time);
         });
@@ -236,26 +283,41 @@ std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
 
 Receipt Visit::upload(Invited& invited) {
     ModelNotes& own = chosen_->notes;
-    enter("upload");
+    notes_.stage = "upload", notes_.app = app_version_.value_or("");
+    save_if_possible();
+    std::shared_ptr<File> body;
     try {
         phone_.require_privacy(invited), phone_.require_masks(invited);
         if (invited.terms.empty()) account_.require_a_turn(invited, std::nullopt, true);
         if (own.training_files.count(invited.terms)) phone_.terms(invited);
-    } catch (const Failure&) {  // The app has become stricter since it made the update.
+        body = saved_body();
+    } catch (const Failure&) {  // The disk fails, or the app has become stricter since it made the update.
         if (auto receipt = phone_.receipt(own.update)) return *receipt;
         throw;
     }
-    auto body = File::if_there(chosen_->body_path());
-    if (body && digest_of(*body, cancellation_) == own.update.digest)
-        return phone_.upload(invited, own.profile, own.update, *body, [&] { save(); });
+    if (body) return phone_.upload(invited, own.profile, own.update, *body, [&] { save_if_possible(); });
     if (auto receipt = phone_.receipt(own.update)) return *receipt;
     own.invitation.clear();  // Other bytes could race with an earlier attempt.
     throw Failure(LF_DAMAGED, "the saved update is damaged, so this round goes on without it");
 }
 
+/// Null if it is damaged.
+std::shared_ptr<File> Visit::saved_body() try {
+    std::shared_ptr<File> body;
+    read_replaceable(chosen_->body_path(), [&] {
+        body = File::if_there(chosen_->body_path());
+        if (body && digest_of(*body, cancellation_) != chosen_->notes.update.digest) body = nullptr;
+    });
+    return body;
+} catch (const Failure& failure) {
+    if (failure.status != LF_DAMAGED) throw;
+    return nullptr;
+}
+
 void Visit::end(lf_status status, const std::string& reason) noexcept try {
     Kept& kept = notes_.kept;
     has_failed_ = status != LF_OK && status != LF_NOT_NOW && reason != "stale";
+    if (is_anothers_folder()) return;
     // A turn that was cut short is later found to be stale, and the first cause says more.
     bool is_news = status != LF_NOT_NOW && (reason != "stale" || kept.last_turn.outcome.empty());
     bool was_reading = notes_.stage == READING;
@@ -263,7 +325,7 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     if (was_reading && status == LF_CANCELLED) chosen_->notes.broken_readings--;
     std::string outcome = was_reading ? "finished" : outcome_of(status, reason);
     if (is_news) kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app};
-    kept.next_check_in_at = std::min(kept.next_check_in_at, world_.unix_s() + LONGEST_WAIT_S);
+    notes_.follow_the_date(world_.unix_s());
     bool has_tried = !std::exchange(notes_.stage, "").empty() && status != LF_CANCELLED;
     // Giving way tells a server no more than the missing upload has.
     if (has_tried && chosen_ && status != LF_OK && status != LF_NOT_NOW && !was_reading)
@@ -277,9 +339,11 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
 }
 
 double Visit::next_turn_s() const {
-    for (const auto& [name, each] : shelves_)
+    double wait_s = shelves_.empty() ? 0 : INFINITY;
+    for (const auto& [name, each] : shelves_) {
         if (each.has_turn()) return RESUME_S * (1 + world_.draw());
-    double wait_s = notes_.kept.next_check_in_at - world_.unix_s();
+        wait_s = std::min(wait_s, due_at(each) - world_.unix_s());
+    }
     return std::max(wait_s, has_failed_ ? AFTER_FAILURE_S * (1 + world_.draw()) : 0);
 }
 
@@ -287,9 +351,21 @@ Visit::Released Visit::release(const std::string& model, const std::string& prec
     Shelf& place = shelf(model);
     ModelNotes& own = place.notes;
     Release release = phone_.release(model);
+    while (true) try {
+            return fetch_release(place, release, precision.empty() ? release.precision() : precision);
+        } catch (const Failure& failure) {
+            if (!is_disk_full(failure)) throw;
+            if (give_up_training_files()) continue;
+            if (own.earlier_release_files.empty() || own.release_files.count(release.target.manifest)) throw;
+            own.earlier_release_files.clear();
+            place.folder.keep_only(place.kept_files());
+        }
+}
+
+Visit::Released Visit::fetch_release(Shelf& place, Release& release, const std::string& precision) {
+    ModelNotes& own = place.notes;
     save();
-    Manifest manifest =
-        phone_.manifest(release.target, release.source, precision.empty() ? release.precision() : precision);
+    Manifest manifest = phone_.manifest(release.target, release.source, precision);
     Names names = files_of(release.target, manifest);
     if (std::exchange(own.coming_release_files, names) != names) save();
     phone_.download(release.target, manifest, release.source, place.kept_files());

@@ -29,8 +29,14 @@ class Visit {
     Released release(const std::string& model, const std::string& precision);
 
   private:
-    Notes loaded(const std::string& cluster) const;
-    void save() const;
+    Notes loaded(const std::string& cluster);
+    bool is_anothers_folder() const { return was_anothers_folder_ && notes_.kept.keyring.text.empty(); }
+    void save();
+    void save_if_possible();
+    bool give_up_training_files();
+    double due_at(const Shelf&) const;
+    bool is_due(const Tasks&);
+    void note_the_wait(const Tasks& offered);
     void enter(const char* stage);
     Shelf& shelf(const std::string& name);
     Shelf& shelf_of(const std::string& model_id);
@@ -44,6 +50,8 @@ class Visit {
     Manifest download_compared(Invited&, const VersionRef&, const Names& spared);
     std::function<void(const Scorer&)> comparison(Invited&);
     Receipt upload(Invited&);
+    std::shared_ptr<File> saved_body();
+    Released fetch_release(Shelf&, Release&, const std::string& precision);
     void end(lf_status, const std::string& reason) noexcept;
 
     World& world_;
@@ -53,6 +61,7 @@ class Visit {
     std::optional<std::string> app_version_;
     std::string folder_, notes_path_;
     std::shared_ptr<File> lock_;
+    bool was_anothers_folder_ = false;  ///< Another cluster's, which it stays until this one has proved its id.
     Notes notes_;
     std::map<std::string, Shelf> shelves_;  ///< Of the models that this call names.
     Shelf* chosen_ = nullptr;

@@ -1,5 +1,7 @@
 """The Python client, and several models on a real cluster. tests/transcripts/ has the false answers."""
 
+import time
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -77,3 +79,21 @@ async def test_max_epsilon_holds_across_models_and_restarts(start_cluster, tiny_
         with pytest.raises(NotPrivate, match="own count"):
             await strict.submit(await careless.invitation(Profile(2), ["it"]), {}, 1)
     assert (await cluster.operator_of("it").status()).round.counted == 0
+
+
+async def test_an_id_stands_for_no_namesake(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster()
+    await cluster.delete_model(old := (await cluster.add_model("de", tiny_checkpoint, tiny_settings)).model)
+    new = (await cluster.add_model("de", tiny_checkpoint, tiny_settings)).model
+    await cluster.operator_of("de").status()
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
+    async with Client(cluster.urls, token) as phone:
+        assert (await phone.invitation(Profile(2), [new])).base.model == new
+        for call in phone.version(0, old), phone.latest(old), phone.check_in(Profile(2), [old]):
+            with pytest.raises(LayerfoldError, match="not asked for"):
+                await call
+
+
+def test_a_time_that_was_saved_under_a_later_date_is_saved_again_within_eight_days():
+    phone = Client("http://127.0.0.1:1", "token", next_check_in_at=time.time() + 365 * 86_400)
+    assert phone.next_check_in_at <= time.time() + 8 * 86_400

@@ -37,10 +37,10 @@ SHAPE = standin.Shape(width=92, blocks=3, words=1100, context=12, heads=2)
 EXACT = RecipeSettings(wire="float32", precision="float32", rate=0.01, steps=2)
 TEXTS = [[(start + 3 * place) % 40 for place in range(30)] for start in range(80)]
 JARS = [Path("/usr/share/java", name) for name in ("okhttp.jar", "okio.jar")]
-_has_java = pytest.mark.skipif(
+needs_java = pytest.mark.skipif(
     not (shutil.which("javac") and JARS[0].exists()), reason="needs a JDK and libokhttp-java"
 )
-by_both_hosts = pytest.mark.parametrize("host", ["curl", pytest.param("java", marks=_has_java)])
+by_both_hosts = pytest.mark.parametrize("host", ["curl", pytest.param("java", marks=needs_java)])
 
 
 @functools.cache

@@ -1,6 +1,7 @@
 """Whole turns over links that fail, by libcurl and through the Java binding."""
 
 import asyncio
+import json
 import re
 import ssl
 import time
@@ -12,6 +13,8 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 
+from layerfold.client import Client
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.trust.authority import Authority
@@ -297,3 +300,28 @@ async def test_what_it_reports_is_what_was_counted(phone_in, tmp_path):
                 assert (number, "phone") not in listed, done
             statuses.append(done.status)
     assert "ok" in statuses
+
+
+async def test_both_clients_leave_a_slow_sealed_place(phone_in):
+    """Each file but the manifest would take it a second for every 16 KiB."""
+    (cluster, phone), plain = await phone_in(sealed_files=True), []
+    await cluster.operator.release(0)
+
+    async def slow(request, forward):
+        whole = await forward()
+        plain.extend([request.path] * ("/files/" in request.path))
+        if request.path == "/v1/release":
+            whole.body = json.dumps(json.loads(whole.body) | {"sealed_url": f"{url}/v1/sealed/"}).encode()
+        if "/sealed/" not in request.path or len(whole.body) < 100_000:
+            return whole
+        await (answer := web.StreamResponse()).prepare(request)
+        for start in range(0, len(whole.body), 16 << 10):
+            await answer.write(whole.body[start : start + (16 << 10)])
+            await asyncio.sleep(1)
+        return answer
+
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="python")
+    async with front_end(cluster.urls[0], slow) as url, Client(url, token) as client:
+        target = (await client.release()).target
+        done, _ = await asyncio.gather(phone.release(urls=[url]), client.download(target))
+    assert done.status == "ok" and len(plain) > len(set(plain))

@@ -11,8 +11,9 @@ from aiohttp import web
 
 from layerfold.client import Client
 from layerfold.client.comparing import compare
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import model_ids, tensors, tickets, tokens
-from layerfold.protocol.messages import Profile
+from layerfold.protocol.messages import ComeBack, Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.reasons import Reason, Refusal
 from tests.client.front_end import front_end
@@ -161,3 +162,36 @@ async def test_a_model_whose_turn_gets_no_receipt_lets_the_others_go_first(phone
         assert (await phone.turn(urls=[url], models=[task])).status == status
         await phone.call("turn", urls=[url], models=[task, FR])
     assert offered[-1] == ["fr"]
+
+
+async def test_a_model_whose_manifest_does_not_come_gives_way_in_both_clients(phone_in):
+    (cluster, phone), offered = await phone_in(), []
+    await added(cluster, "de")
+
+    async def no_files(request, forward):
+        if request.method == "POST":
+            offered.append([each["model"] for each in (await request.json())["models"]])
+        return web.Response(status=404) if "files" in request.path else await forward()
+
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="phone")
+    async with front_end(cluster.urls[0], no_files) as url, Client(url, token) as client:
+        assert (await phone.turn(urls=[url], models=[DE])).status == "unavailable"
+        await phone.call("turn", urls=[url], models=[DE, FR])
+        assert offered[-1] == ["fr"]
+        for names in ["de"], ["de", "fr"]:
+            with pytest.raises(LayerfoldError):
+                await client.invitation(Profile(2), names)
+        assert offered[-1] == ["fr"]
+
+
+async def test_one_models_wait_does_not_hold_for_another(phone_in):
+    cluster, phone = await phone_in()
+    await added(cluster, "fr")
+
+    async def rest(request, forward):
+        return web.json_response(msgspec.to_builtins(ComeBack("resting", 86_400, 86_400)))
+
+    async with front_end(cluster.urls[0], rest) as url:
+        assert (await phone.turn(urls=[url], models=[DE])).status == "not_now"
+    assert (await phone.turn(models=[FR])).status == "ok"
+    assert (await phone.turn(models=[DE])).next_turn_s > 80_000

@@ -170,6 +170,7 @@ class Player:
             self._phone.next_check_in_at = old.next_check_in_at
 
     async def _check_in(self, models=()):
+        self._phone._seen.too_dear.clear()  # The library gives way above its twin of the machine.
         answer = await self._phone.check_in(Profile(2), models)
         if not isinstance(answer, Invitation):
             return answer.reason

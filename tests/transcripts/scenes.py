@@ -266,6 +266,42 @@ def sealed_files(stage, phone):
 
 
 @scene
+def no_false_answer_costs_the_start_of_a_file(stage, phone):
+    stage.invited_with = {"sealed_url": "http://a.test/sealed/"}
+    page = sent(b"<p>", 200, {"Content-Length": "3"})
+    phone("check_in")
+    whole = phone("download")
+    for forged in page, sent(b"<p>"), sent(bytes(100_001)), sent(b"?", 206, {"Content-Encoding": "gzip"}):
+        phone("open", **APP)
+        phone("check_in")
+        phone("plant", name=stage.asset.name, zeros=30_000)
+        stage.cue("sealed", forged)
+        stage.cue("-asset", page, sent(b"<p>"))
+        assert phone("download") == whole
+        assert phone.lines[-2]["request"]["headers"] == {"Range": "bytes=30000-"}
+
+
+@scene
+def a_proxy_that_refuses_patch(stage, phone):
+    phone("check_in")
+    stage.cue("updates", BEGAN | CUT, holding(50_000), sent(b"", 405), holding(50_000))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert (stage.count("PUT"), stage.count("PATCH")) == (2, 1)
+
+
+@scene
+def a_deleted_models_release_is_not_taken_again(stage, phone):
+    for model, result in (DE, "release"), (NEW_DE, "release"), (DE, "unavailable"), (NEW_DE, "release"):
+        phone("open", **APP | {"timeouts": {"call_patience_s": 0}})
+        stage.publish(1, model)
+        assert phone("release", model="de").startswith(result)
+    stage.publish(1, DE)  # A restore has brought it back, so it signs for a later token.
+    stage.token = "later"
+    phone("open", **APP | {"token": "later"})
+    assert phone("release", model="de") == "release 1 is version 1"
+
+
+@scene
 def cut_uploads(stage, phone):
     phone("check_in")
     stage.cue(
@@ -355,8 +391,8 @@ def a_revoked_ticket(stage, phone):
 @scene
 def bytes_that_failed_their_hash_are_not_resumed_from(stage, phone):
     phone("check_in")
-    phone("plant", name=stage.asset.name, zeros=30_000)
-    stage.cue("-asset", sent(b"?", 206, {"Content-Range": "bytes 30000-30000/30001"}), refused("not_found"))
+    phone("plant", name=stage.asset.name, zeros=99_999)
+    stage.cue("-asset", sent(b"?", 206, {"Content-Range": "bytes 99999-99999/100000"}), refused("not_found"))
     assert phone("download") == "refused: not_found"
     assert len(phone("download")) == 4 and not phone.lines[-2]["request"]["headers"]
 

@@ -60,7 +60,7 @@ class Stage:
         self.ring = keyring.Keyring(number=1, manifest_key=public_hex(FIRST_KEY), cluster=CLUSTER)
         self.invited_with, self.release_number, self.cues, self.asked = {}, 1, [], []
         self.asset = self._stored(0, "asset", asset)
-        self.ships_8_bits, self.model = False, ""
+        self.ships_8_bits, self.model, self.token = False, "", TOKEN
         self.publish(1)
 
     def cue(self, pattern, *answers):
@@ -152,9 +152,9 @@ class Stage:
             case ["v1", "release"]:
                 release = Release(self.release_number, self.ref(self.version))
                 if self.ships_8_bits:
-                    signed = release.int8_statement(TOKEN) * (self.ships_8_bits != "forged")
+                    signed = release.int8_statement(self.token) * (self.ships_8_bits != "forged")
                     release = replace(release, int8_signature=self.key.sign(signed).hex())
-                return said(replace(release, signature=self.key.sign(release.statement(TOKEN)).hex()))
+                return said(replace(release, signature=self.key.sign(release.statement(self.token)).hex()))
             case ["v1", "updates", digest] if request["method"] == "GET":
                 return self.receipt(digest) if digest in self.counted else holding(0)
             case ["v1", "updates", digest]:

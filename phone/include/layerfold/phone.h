@@ -77,7 +77,7 @@ const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task
 
 /* The version that the operator wants this phone to use. `precision` is NULL for the operator's choice of
  * "int8" or "average", or else one of those, "float32", "bfloat16" or "int6". The files stay until two other
- * releases have been fetched. */
+ * releases have been fetched, or one if the disk has no room for the second beside them. */
 const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision);
 const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const char* model,
                                      const char* precision);

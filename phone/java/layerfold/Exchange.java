@@ -57,14 +57,19 @@ public final class Exchange {
             synchronized (this) {
                 onFailure(handle, error.toString());
             }
-            boolean isUnknown = error instanceof SSLPeerUnverifiedException
-                    || error.getCause() instanceof CertificateException;
+            boolean isUnknown = isAboutTheCertificate(error);
+            // OkHttp 5 throws its first address's failure, and attaches those of the others.
+            for (Throwable other : error.getSuppressed()) isUnknown |= isAboutTheCertificate(other);
             return isUnknown ? UNKNOWN_CERTIFICATE : BROKEN;
         } finally {
             synchronized (this) {
                 handle = 0;
             }
         }
+    }
+
+    private static boolean isAboutTheCertificate(Throwable error) {
+        return error instanceof SSLPeerUnverifiedException || error.getCause() instanceof CertificateException;
     }
 
     private static int within(byte[] buffer, int count) {

@@ -1,5 +1,6 @@
 package layerfold;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
@@ -8,8 +9,10 @@ import java.net.ProtocolException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Timer;
-import java.util.TimerTask;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import okhttp3.Call;
 import okhttp3.ConnectionPool;
 import okhttp3.Headers;
@@ -22,12 +25,13 @@ import okhttp3.RequestBody;
 import okhttp3.Response;
 import okio.BufferedSink;
 
-/** HTTP by OkHttp. An app that has other HTTP leaves out this file and Trust.java. */
+/** HTTP by OkHttp. An app that has other HTTP leaves out this file, Addresses.java and Trust.java. */
 public final class OkHttp implements Http {
     private static final int PIECE_BYTES = 16 << 10, SEND_BUFFER_BYTES = 64 << 10, POLL_MILLIS = 250;
 
     /** By their authorities. Each has its own connections. */
     private final Map<String, OkHttpClient> clients = new HashMap<>();
+    private final Addresses addresses = new Addresses();
     /** OkHttp cannot stop waiting for a "100 Continue" that a proxy dropped, so the next upload asks for none. */
     private volatile boolean skipsExpect;
 
@@ -35,24 +39,53 @@ public final class OkHttp implements Http {
     public void run(final Exchange exchange) throws IOException {
         Body body = exchange.bodyBytes > 0 ? new Body(exchange) : null;
         Request.Builder request = new Request.Builder().url(exchange.url).headers(Headers.of(exchange.headers));
-        boolean isUpload = exchange.headers.containsKey("Expect"), isAnswered = false;
+        boolean isUpload = exchange.headers.containsKey("Expect");
         if (skipsExpect) request.removeHeader("Expect");
         OkHttpClient client = trusting(exchange.authorities).newBuilder()
                 .followRedirects(exchange.followsRedirects).build();
         final Call call = client.newCall(request.method(exchange.method, body).build());
-        Timer watch = new Timer(true);
-        watch.schedule(new TimerTask() {
-            @Override
-            public void run() {
-                if (!exchange.goesOn(0)) call.cancel();
+        final AtomicBoolean isAnswered = new AtomicBoolean();
+        FutureTask<Void> work = new FutureTask<>(() -> {
+            try (Response response = call.execute()) {
+                isAnswered.set(true);
+                pass(response, exchange);
             }
-        }, POLL_MILLIS, POLL_MILLIS);
-        try (Response response = call.execute()) {
-            isAnswered = true;
-            pass(response, exchange);
+            return null;
+        });
+        // Nothing can interrupt the look-up of a name, so the library's thread must not be the one in it.
+        Thread worker = new Thread(work, "layerfold-http");
+        worker.setDaemon(true);
+        worker.start();
+        try {
+            if (endsInTime(work, exchange)) return;
+            call.cancel();
+            throw new IOException("the library has ended the exchange");
         } finally {
-            watch.cancel();
-            if (isUpload) skipsExpect = call.isCanceled() && !isAnswered && !body.hasBegun;
+            boolean isUnheard = !isAnswered.get() && !(isUpload && body.hasBegun);
+            if (isUnheard) addresses.moveOn(call.request().url().host());
+            if (isUpload) skipsExpect = call.isCanceled() && isUnheard;
+        }
+    }
+
+    /** Its waits do not go by the date. Only the library ends them, so an interrupt is kept for the app. */
+    private static boolean endsInTime(FutureTask<Void> work, Exchange exchange) throws IOException {
+        boolean wasInterrupted = false;
+        try {
+            while (true) {
+                try {
+                    work.get(POLL_MILLIS, MILLISECONDS);
+                    return true;
+                } catch (InterruptedException | TimeoutException pause) {
+                    wasInterrupted |= pause instanceof InterruptedException;
+                    if (!exchange.goesOn(0)) return false;
+                }
+            }
+        } catch (ExecutionException failed) {
+            Throwable cause = failed.getCause();
+            if (cause instanceof Error) throw (Error) cause;
+            throw cause instanceof IOException ? (IOException) cause : new IOException(cause);
+        } finally {
+            if (wasInterrupted) Thread.currentThread().interrupt();
         }
     }
 
@@ -69,6 +102,7 @@ public final class OkHttp implements Http {
         if (!clients.containsKey(authorities)) {
             OkHttpClient.Builder builder = new OkHttpClient.Builder()
                     .connectTimeout(0, SECONDS).readTimeout(0, SECONDS).writeTimeout(0, SECONDS)
+                    .dns(addresses)
                     .connectionPool(new ConnectionPool(2, 5, SECONDS))
                     .protocols(Collections.singletonList(Protocol.HTTP_1_1))
                     .addNetworkInterceptor(new Once());
@@ -93,7 +127,7 @@ public final class OkHttp implements Http {
     private static final class Body extends RequestBody {
         private final Exchange exchange;
         int offers;
-        boolean hasBegun;
+        volatile boolean hasBegun;
 
         Body(Exchange exchange) {
             this.exchange = exchange;

@@ -74,6 +74,13 @@ public final class Phone implements Closeable {
         public final long nextTurnMillis, release, version;
         public final Map<String, File> files = new LinkedHashMap<>();
 
+        private static Result ofAClosedPhone() {
+            String[] fields = {"cancelled", "the phone is closed", "", "", "", "900000", "0", "0"};
+            byte[][] parts = new byte[fields.length][];
+            for (int i = 0; i < parts.length; i++) parts[i] = bytes(fields[i]);
+            return new Result(parts);
+        }
+
         private Result(byte[][] parts) {
             status = Status.valueOf(text(parts[0]).toUpperCase(Locale.ROOT));
             message = text(parts[1]);
@@ -90,6 +97,7 @@ public final class Phone implements Closeable {
     private final Http http;
     private final Object cancelling = new Object();
     private long handle;
+    private boolean isClosed;
 
     public Phone(Config config, Http http) {
         this.http = http;
@@ -108,6 +116,7 @@ public final class Phone implements Closeable {
 
     /** Of several tasks, each names its model, and one gets the turn. */
     public synchronized Result turn(String token, Task... tasks) {
+        if (isClosed) return Result.ofAClosedPhone();
         Object[] packed = new Object[tasks.length];
         for (int i = 0; i < packed.length; i++) packed[i] = tasks[i].packed();
         return new Result(turn(handle, bytes(token), packed));
@@ -119,6 +128,7 @@ public final class Phone implements Closeable {
     }
 
     public synchronized Result fetchReleaseOf(String token, String model, String precision) {
+        if (isClosed) return Result.ofAClosedPhone();
         return new Result(release(handle, bytes(token), bytes(model), bytes(precision)));
     }
 
@@ -136,6 +146,7 @@ public final class Phone implements Closeable {
             synchronized (cancelling) {
                 free(handle);
                 handle = 0;
+                isClosed = true;
             }
         }
     }

@@ -40,7 +40,7 @@ class Aggregators {
     World& world;
     const Timeouts timeouts;
     const Urls urls;
-    bool takes_expect = true;
+    bool takes_expect = true, takes_patch = true;
     std::optional<std::string> authorities = "";
     Take on_unknown_certificate;
 

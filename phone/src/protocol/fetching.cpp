@@ -6,6 +6,8 @@ namespace layerfold {
 namespace {
 
 constexpr size_t FRESH_STARTS = 3, LONGEST_PROBLEM_BYTES = 1 << 16;
+/// In place of `PROGRESS_BYTES`. Anyone on the way can slow a sealed place, and there is another to go to.
+constexpr uint64_t SEALED_PROGRESS_BYTES = 128 << 10;
 
 /// Gives the address of a file, or of the part of it that is named.
 using Place = std::function<std::string(const std::string& part)>;
@@ -19,15 +21,24 @@ Place place_at(const FileSource& source, const std::string& server, const std::s
     return [start, suffix = source.suffix](const std::string& part) { return start + part + suffix; };
 }
 
+/// Why `read` failed, if another place could do better. An answer that is too long can fill the disk.
+std::exception_ptr failure_of(const std::function<void()>& read) {
+    try {
+        return read(), nullptr;
+    } catch (const Setback&) {
+        return std::current_exception();
+    } catch (const Failure& failure) {
+        if (!dynamic_cast<const Verdict*>(&failure) && !is_disk_full(failure)) throw;
+        return std::current_exception();
+    }
+}
+
 /// Anyone on the way can forge a sealed place's answers, so none is acted on.
 bool try_sealed(FileSource& source, const std::string& name, const std::function<void(const Place&)>& read) {
     if (source.sealed_url.empty()) return false;
     std::string start = source.sealed_url + blake3_hex("layerfold sealed name 1 " + name).substr(0, 32);
-    try {
-        return read([&](const std::string& part) { return start + part + ".bin"; }), true;
-    } catch (const Setback&) {
-    } catch (const Verdict&) {
-    }
+    Place place = [&](const std::string& part) { return start + part + ".bin"; };
+    if (!failure_of([&] { read(place); })) return true;
     source.sealed_url.clear();
     return false;
 }
@@ -45,7 +56,7 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
 
     std::optional<Answer> refusal;
     double since_s = 0, step_s = is_sealed ? limits.idle_s : servers.timeouts.idle_s;
-    uint64_t count = 0;
+    uint64_t count = 0, step_bytes = is_sealed ? SEALED_PROGRESS_BYTES : PROGRESS_BYTES;
     bool is_late = false;
     auto on_head = [&](const AnswerHead& head) {
         since_s = servers.world.now_s();
@@ -54,7 +65,7 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
         return refusal = Answer{head, ""}, true;
     };
     auto on_chunk = [&](std::string_view chunk) {
-        if ((count += chunk.size()) >= PROGRESS_BYTES) since_s = servers.world.now_s(), count = 0;
+        if ((count += chunk.size()) >= step_bytes) since_s = servers.world.now_s(), count = 0;
         bool was_late = std::exchange(is_late, servers.world.now_s() > since_s + step_s);
         if (was_late && is_late) throw silence();  // It trickles.
         if (refusal) return (refusal->body += chunk).size() < LONGEST_PROBLEM_BYTES;
@@ -75,6 +86,15 @@ std::pair<uint64_t, std::optional<uint64_t>> span_of(const AnswerHead& head, uin
     return {asked_from, {}};
 }
 
+bool is_compressed(const AnswerHead& head) {
+    return head["content-encoding"] != "" && head["content-encoding"] != "identity";
+}
+
+/// Such as a portal's page.
+bool has_another_size(const AnswerHead& head, uint64_t size_bytes) {
+    return !is_compressed(head) && span_of(head, 0).second.value_or(size_bytes) != size_bytes;
+}
+
 /// Writes a file as it arrives, since the system may kill an app without a word.
 class Saver {
   public:
@@ -88,8 +108,8 @@ class Saver {
     void add(std::string_view chunk) try {
         file_->write(opener_ ? (*opener_)(chunk).data() : chunk.data(), chunk.size(), end);
         end += chunk.size();
-    } catch (const Failure&) {
-        folder_.remove(name_);  // The phone's owner needs the room more.
+    } catch (const Failure& failure) {
+        if (is_disk_full(failure)) folder_.remove(name_);  // The phone's owner needs the room more.
         throw;
     }
 
@@ -104,31 +124,29 @@ class Saver {
 
 class Download {
   public:
-    Download(Aggregators& servers, Folder& folder, const FileRef& file, uint64_t part_bytes)
+    Download(Aggregators& servers, Folder& folder, const FileRef& file, bool is_size_known,
+             uint64_t part_bytes)
         : servers_(servers),
           folder_(folder),
           file_(file),
+          is_size_known_(is_size_known),
           part_bytes_(part_bytes),
           held_bytes_(std::min(folder.held_bytes(file.name), file.size_bytes)) {}
 
     /// What a cut attempt brought is kept. If it was forged, `attempt` sees that and starts afresh.
     void attempt_sealed(const Place& place, double patience_s) {
         if (held_bytes_ == file_.size_bytes) forget();
+        spared_bytes_ = is_size_known_ ? held_bytes_ : 0;
         if (!servers_.world.within(patience_s, [&] { get_the_rest(place, true); })) throw silence();
         if (!folder_.is_whole(file_.name)) start_afresh("does not match its hash");
     }
 
     /// The CDN, briefly, and then the server from the start: what the CDN sent may be an error page.
     void attempt_either(const Place& of_cdn, const Place& own) {
-        std::exception_ptr first;
-        try {
-            if (servers_.world.within(servers_.timeouts.first_s, [&] { attempt(of_cdn); })) return;
-            throw silence();
-        } catch (const Setback&) {
-            first = std::current_exception();
-        } catch (const Verdict&) {
-            first = std::current_exception();
-        }
+        std::exception_ptr first = failure_of([&] {
+            if (!servers_.world.within(servers_.timeouts.first_s, [&] { attempt(of_cdn); })) throw silence();
+        });
+        if (!first) return;
         try {
             held_bytes_ = 0;
             attempt(own);
@@ -139,6 +157,8 @@ class Download {
     }
 
     void attempt(const Place& place) {
+        spared_bytes_ = 0;
+        if (folder_.lacks(file_.name)) held_bytes_ = 0;
         if (held_bytes_ == file_.size_bytes) forget();
         if (held_bytes_ < furthest_bytes_ && fresh_starts_ < FRESH_STARTS)
             furthest_bytes_ = 0, fresh_starts_++;
@@ -158,7 +178,11 @@ class Download {
     }
 
   private:
-    void forget() { held_bytes_ = 0, folder_.remove(file_.name); }
+    void forget() {
+        held_bytes_ = std::min(spared_bytes_, folder_.held_bytes(file_.name));
+        if (!held_bytes_) return folder_.remove(file_.name);
+        File::cut_to(folder_.path_of(file_.name), held_bytes_);
+    }
 
     [[noreturn]] void start_afresh(const char* why, unsigned marks = 0) {
         forget();
@@ -179,18 +203,24 @@ class Download {
     }
 
     bool get_part(const std::string& address, uint64_t first, uint64_t end, bool is_sealed) {
-        uint64_t offset = held_bytes_ - first;
+        uint64_t offset = held_bytes_ - first, repeated_bytes = 0;
         std::optional<Saver> saver;
         std::optional<uint64_t> size_bytes;
         auto on_head = [&](const AnswerHead& head) {
-            if (offset && head["content-encoding"] != "" && head["content-encoding"] != "identity")
+            if (offset && is_compressed(head))
                 start_afresh("is kept compressed, and cannot be resumed", Setback::stay);
+            if (is_size_known_ && has_another_size(head, end - first))
+                throw Setback(file_.name + " came with another size", Setback::hopeless);
             auto [start, told_bytes] = span_of(head, offset);
             if (start > offset) start_afresh("came with a gap", Setback::hopeless);
-            saver.emplace(folder_, file_.name, held_bytes_ = first + start, is_sealed);
+            bool may_rewind = !is_size_known_ || (told_bytes && !is_sealed);
+            if (!may_rewind) repeated_bytes = offset - start;
+            saver.emplace(folder_, file_.name, held_bytes_ = first + start + repeated_bytes, is_sealed);
             return size_bytes = told_bytes, true;
         };
         auto on_chunk = [&](std::string_view chunk) {
+            size_t skipped_bytes = std::min<uint64_t>(repeated_bytes, chunk.size());
+            chunk.remove_prefix(skipped_bytes), repeated_bytes -= skipped_bytes;
             if (held_bytes_ + chunk.size() > end) start_afresh("is too long", Setback::hopeless);
             saver->add(chunk);
             return held_bytes_ = saver->end, true;
@@ -205,15 +235,20 @@ class Download {
     Aggregators& servers_;
     Folder& folder_;
     const FileRef& file_;
+    bool is_size_known_;
+    uint64_t spared_bytes_ = 0;  ///< The start that a sealed place cannot take away.
     uint64_t part_bytes_, held_bytes_, furthest_bytes_ = 0;
     size_t fresh_starts_ = 0;
 };
 
 void read_bundle(Aggregators& servers, Folder& folder, const std::string& address, bool is_sealed,
-                 const std::vector<FileRef>& parts) {
+                 const std::vector<FileRef>& parts, uint64_t size_bytes) {
     auto part = parts.begin();
     std::optional<Saver> saver;
     bool has_begun = false;
+    auto on_head = [&](const AnswerHead& head) {
+        return has_begun = head.status == 200 && !has_another_size(head, size_bytes);
+    };
     auto on_chunk = [&](std::string_view chunk) {
         while (!chunk.empty() && part != parts.end()) {
             if (!saver) saver.emplace(folder, part->name, 0, is_sealed);
@@ -226,8 +261,7 @@ void read_bundle(Aggregators& servers, Folder& folder, const std::string& addres
     };
     std::optional<Answer> refusal;
     try {
-        refusal = get(servers, address, 0, is_sealed,
-                      {[&](const AnswerHead& head) { return has_begun = head.status == 200; }, on_chunk});
+        refusal = get(servers, address, 0, is_sealed, {on_head, on_chunk});
     } catch (const Setback& setback) {
         if (!has_begun || !setback.is(Setback::broken)) throw;
     }
@@ -240,7 +274,7 @@ void read_bundle(Aggregators& servers, Folder& folder, const std::string& addres
 void fetch(Aggregators& servers, Folder& folder, FileSource& source, const FileRef& file,
            bool may_fall_back) {
     if (folder.is_whole(file.name)) return;
-    Download download(servers, folder, file,
+    Download download(servers, folder, file, !may_fall_back,
                       !may_fall_back && source.splits(file.size_bytes) ? source.part_bytes : 0);
     double patience_s = may_fall_back ? servers.timeouts.first_s : INFINITY;
     if (try_sealed(source, file.name,
@@ -260,13 +294,14 @@ void begin_all(Aggregators& servers, Folder& folder, FileSource& source, const s
     uint64_t size_bytes = 0;
     for (const FileRef& part : parts) size_bytes += part.size_bytes;
     if (source.splits(size_bytes)) return;
-    if (try_sealed(source, bundle,
-                   [&](const Place& place) { read_bundle(servers, folder, place(""), true, parts); }))
-        return;
+    auto read = [&](const Place& place, bool is_sealed) {
+        read_bundle(servers, folder, place(""), is_sealed, parts, size_bytes);
+    };
+    if (try_sealed(source, bundle, [&](const Place& place) { read(place, true); })) return;
     size_t failures = 0;
     auto attempt = [&](const std::string& server) {
         try {
-            read_bundle(servers, folder, place_at(source, server, bundle)(""), false, parts);
+            read(place_at(source, server, bundle), false);
         } catch (const Setback& setback) {  // A proxy may drop what is this large, and pass the parts.
             if (!setback.is(Setback::broken) || ++failures < servers.urls.size()) throw;
         }

@@ -81,6 +81,7 @@ void Phone::check(Invited& invited, const std::vector<Offer>& offers) {
     std::vector<std::string> names;
     for (const Offer& offer : offers) names.push_back(offer.name);
     require_among(invited.base.model, names);
+    inviter = invited.base.model;
     if (seat && seat->scope != scope_of(invited.base.model))
         throw Verdict(LF_UNSOUND, "the invitation's ticket is for another model");
     require_no_older(version, kept_.seen.of(invited.base.model).version);
@@ -128,19 +129,22 @@ Terms Phone::terms(Invited& invited) {
 
 Release Phone::release(const std::string& name) {
     Release release;
+    std::string token_hash = to_hex(sha256(token_));
     servers.call("/v1/release" + query_for(name), token_, "", [&](const std::string& body) {
         release = release_in(body);
         const std::string& model = release.target.model;
         require_among(model, std::vector(!name.empty(), name));
         std::string statement = "layerfold release 1 " + std::to_string(release.number) + " " +
                                 std::to_string(release.target.version) + " " + release.target.manifest + " " +
-                                to_hex(sha256(token_)) + ending_for(model);
+                                token_hash + ending_for(model);
         if (!anchor.believes(release.signature, statement) ||
             (!release.int8_signature.empty() &&
              !anchor.believes(release.int8_signature, statement + " int8")))
             throw Verdict(LF_UNSOUND, "the release is not signed by manifest_key");
         require_no_older(release.number, kept_.seen.of(model).release);
+        if (kept_.seen.has_left(model, token_hash)) throw Setback("a release of a model that was replaced");
     });
+    kept_.seen.follow(release.target.model, token_hash);
     kept_.seen.note(release.target.model, release.target.version, release.number);
     return release;
 }
@@ -178,8 +182,8 @@ void Phone::download(const VersionRef& ref, const Manifest& manifest, FileSource
     folder.keep_only(spared);
     std::vector<FileRef> layers;
     for (const auto& layer : manifest.layers) layers.push_back(layer.file);
-    if (std::none_of(layers.begin(), layers.end(),
-                     [&](const FileRef& file) { return folder.held_bytes(file.name); }))
+    if (std::all_of(layers.begin(), layers.end(),
+                    [&](const FileRef& file) { return folder.lacks(file.name); }))
         begin_all(servers, folder, source, ref.manifest + "." + manifest.precision, layers);
     for (const auto& [role, file] : manifest.files()) fetch(servers, folder, source, file);
 }

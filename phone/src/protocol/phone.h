@@ -60,6 +60,8 @@ class Phone {
 
     Aggregators servers;
     Anchor anchor;
+    /// The id of the last offered model that invited the phone, even if the invitation failed its checks.
+    std::optional<std::string> inviter;
 
   private:
     Json message_for(const Profile&, const std::vector<Offer>&) const;

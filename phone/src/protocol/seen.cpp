@@ -37,6 +37,16 @@ Seen::Marks Seen::of(const std::string& model_id) const {
     return found == marks.end() ? Marks() : found->second;
 }
 
+bool Seen::has_left(const std::string& model_id, const std::string& token_hash) const {
+    return left_under.count(model_id) && left_under.at(model_id) == token_hash;
+}
+
+void Seen::follow(const std::string& model_id, const std::string& token_hash) {
+    for (auto& [other, hash] : left_under)
+        if (hash.empty() && name_of(other) == name_of(model_id)) hash = token_hash;
+    left_under[model_id].clear();
+}
+
 void Seen::note(const std::string& model_id, uint64_t version, uint64_t release) {
     Marks& own = marks[scope_of(model_id)];
     own = {std::max(own.version, version), std::max(own.release, release)};

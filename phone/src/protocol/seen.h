@@ -24,7 +24,12 @@ struct Seen {
     };
     std::map<std::string, Marks> marks;      ///< By scope.
     std::map<std::string, std::string> ids;  ///< By name, the last that was signed.
+    /// By the id of each model that gave a release: the hash of the token under which a namesake then gave
+    /// one, or nothing. A release is signed for its token, so one for a later token is no replay.
+    std::map<std::string, std::string> left_under;
 
+    bool has_left(const std::string& model_id, const std::string& token_hash) const;
+    void follow(const std::string& model_id, const std::string& token_hash);
     Marks of(const std::string& model_id) const;
     void note(const std::string& model_id, uint64_t version, uint64_t release = 0);
 };

@@ -35,6 +35,10 @@ bool is_about_the_request(const std::string& reason) {
     return reason == "bad_ticket" || reason == "bad_request" || reason == "not_found" || reason == "conflict";
 }
 
+bool refuses_the_method(const Answer& answer) {
+    return ((answer.status >= 400 && answer.status <= 405) || answer.status == 501) && !problem_in(answer.body);
+}
+
 /// Lets out only a receipt that is signed for this update, and a refusal that is about it.
 Known checked(Aggregators& servers, Anchor& anchor, const std::string& url, const Update& update,
               const std::function<Known()>& ask) {
@@ -138,6 +142,7 @@ class Upload {
         uint64_t held_bytes = std::get<NotReceived>(known).held_bytes;
         gains_.sending_from(url, held_bytes);
         if (std::exchange(update_.sent_to, url) != url) hooks_.on_change();
+        if (!servers_.takes_patch) return send(url, std::nullopt);
         try {
             if (0 < held_bytes && held_bytes < size_bytes_) return send(url, held_bytes);
         } catch (const Setback& setback) {
@@ -172,6 +177,10 @@ class Upload {
         has_begun_ |= sending.has_begun;
         if (answer.status == 417 && std::exchange(servers_.takes_expect, false))
             throw Setback("a proxy refuses Expect", Setback::stay);
+        if (offset && refuses_the_method(answer)) {
+            servers_.takes_patch = false;
+            throw Setback("a proxy refuses PATCH", Setback::stay);
+        }
         return receipt_in(answer.accepted());
     }
 

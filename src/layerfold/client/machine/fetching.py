@@ -22,6 +22,8 @@ logger = logging.getLogger(__name__)
 
 _STEP_BYTES = 256 << 10
 """The most of each file that a killed app fetches again."""
+_SEALED_PROGRESS_BYTES = 128 << 10
+"""In place of `PROGRESS_BYTES`. Anyone on the way can slow a sealed place, and there is another to go to."""
 _LEAST_PART_BYTES = 1024
 _OWN_URL = "v1/files/"
 _FRESH_STARTS = 3
@@ -128,15 +130,17 @@ async def _ask(
     async with servers.exchange(request) as answer:
         if is_sealed and answer.status not in (200, 206):
             raise Setback(f"HTTP status {answer.status}")
-        step_s = idle_s if is_sealed else servers.timeouts.idle_s
-        yield answer._replace(chunks=_brisk(servers.world, answer.chunks, step_s))
+        step = (_SEALED_PROGRESS_BYTES, idle_s) if is_sealed else (PROGRESS_BYTES, servers.timeouts.idle_s)
+        yield answer._replace(chunks=_brisk(servers.world, answer.chunks, *step))
 
 
-async def _brisk(world: World, chunks: AsyncIterator[bytes], step_s: float) -> AsyncIterator[bytes]:
+async def _brisk(
+    world: World, chunks: AsyncIterator[bytes], step_bytes: int, step_s: float
+) -> AsyncIterator[bytes]:
     """A trickle counts as silence, or it would hold the phone for good. One late chunk may be the last."""
     since_s, count, is_late = world.now_s(), 0, False
     async for chunk in chunks:
-        if (count := count + len(chunk)) >= PROGRESS_BYTES:
+        if (count := count + len(chunk)) >= step_bytes:
             since_s, count, is_late = world.now_s(), 0, False
         elif is_late:
             raise silence()
@@ -147,12 +151,19 @@ async def _brisk(world: World, chunks: AsyncIterator[bytes], step_s: float) -> A
 
 class _Download:
     def __init__(
-        self, servers: Aggregators, source: Source, name: str, begun: Begun, cache: Store | None = None
+        self,
+        servers: Aggregators,
+        source: Source,
+        name: str,
+        begun: Begun,
+        cache: Store | None = None,
+        is_size_known: bool = False,
     ) -> None:
         self._servers, self._source, self._name = servers, source, name
         self.buffer, self.held_bytes = begun
         self.saver = _Saver(servers.world, cache, name, self.held_bytes)
         self._furthest_bytes, self._fresh_starts = 0, 0
+        self._is_size_known = is_size_known
 
     @property
     def held(self) -> memoryview:
@@ -178,6 +189,7 @@ class _Download:
         """What a cut attempt brought is kept. If it was forged, `attempt` sees that and starts afresh."""
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
+        spared_bytes = self.held_bytes * self._is_size_known
         with place.trying():
             async with self._servers.briefly(patience_s):
                 await self._get_the_rest(partial(place.address, self._name), is_sealed=True)
@@ -185,6 +197,7 @@ class _Download:
                 return True
             self.held_bytes = 0
             raise Setback(f"the bytes of {self._name} do not match its hash")
+        self.held_bytes = max(self.held_bytes, spared_bytes)
         return False
 
     async def attempt(self, url: str) -> None:
@@ -231,17 +244,22 @@ class _Download:
                 raise Setback("the part already held is longer than the file")
             if answer.status not in (200, 206):
                 raise judge(answer.status, await read_problem(answer.chunks))
-            if headers and answer.headers.get("Content-Encoding", "identity") != "identity":
+            if headers and _is_compressed(answer):
                 self.held_bytes = 0
                 raise Setback("a file that is kept compressed cannot be resumed", stay=True)
+            if self._is_size_known and _has_another_size(answer, len(span)):
+                raise Setback(f"{self._name} came with another size", hopeless=True)
             start, size_bytes = _place(answer, offset)
             if (start := span.start + start) > self.held_bytes:
                 self.held_bytes = 0
                 raise Setback("a range that leaves a gap", hopeless=True)
-            self.held_bytes = start
+            may_rewind = not self._is_size_known or (size_bytes is not None and not is_sealed)
+            repeated_bytes = 0 if may_rewind else self.held_bytes - start
+            self.held_bytes = start = start + repeated_bytes
             self.saver.rewind(start)
             opener = sealed_files.cipher(self._name, start) if is_sealed else None
-            async for chunk in answer.chunks:
+            async for given in answer.chunks:
+                chunk, repeated_bytes = given[repeated_bytes:], max(0, repeated_bytes - len(given))
                 end = self.held_bytes + len(chunk)
                 if end > span.stop:
                     self.held_bytes = 0
@@ -268,6 +286,15 @@ def _place(answer: Answer, asked_from: int) -> tuple[int, int | None]:
     return (int(found[1]), int(found[2]) if found[2] else None) if found else (asked_from, None)
 
 
+def _is_compressed(answer: Answer) -> bool:
+    return answer.headers.get("Content-Encoding", "identity") != "identity"
+
+
+def _has_another_size(answer: Answer, size_bytes: int) -> bool:
+    """Such as a portal's page."""
+    return not _is_compressed(answer) and _place(answer, 0)[1] not in (None, size_bytes)
+
+
 async def fetch(
     servers: Aggregators,
     cache: Store | None,
@@ -285,7 +312,7 @@ async def fetch(
         begun = Begun(buffer, await servers.world.aside(cache.read_into, name, buffer) if cache else 0)
     if may_fall_back:  # A manifest, whose size is not known.
         source = source._replace(part_bytes=0)
-    download = _Download(servers, source, name, begun, cache)
+    download = _Download(servers, source, name, begun, cache, is_size_known=not may_fall_back)
     try:
         is_whole = bool(cache or begun.held_bytes) and await download.is_whole()
         if not is_whole and (sealed := source.usable_sealed):
@@ -312,7 +339,7 @@ async def begin_all(
     on_begun: Callable[[FileRef, Begun], None],
 ) -> None:
     """Read a bundle for as long as all goes well. `fetch` checks each part, and gets whatever is missing."""
-    failures = 0
+    failures, size_bytes = 0, sum(part.size_bytes for part in parts)
 
     async def attempt(url: str) -> None:
         nonlocal failures
@@ -329,6 +356,8 @@ async def begin_all(
                 problem = await read_problem(answer.chunks)
                 if problem and problem.retry_after_s is not None:
                     raise judge(answer.status, problem)
+                return
+            if _has_another_size(answer, size_bytes):
                 return
             chunk, chunks = memoryview(b""), answer.chunks
             for part in parts:
@@ -354,7 +383,7 @@ async def begin_all(
                 if held_bytes < len(buffer):
                     return
 
-    if source.splits(sum(part.size_bytes for part in parts)):
+    if source.splits(size_bytes):
         return
     if sealed := source.usable_sealed:
         with sealed.trying():

@@ -1,6 +1,7 @@
 """The calls that a phone makes in a round."""
 
 import contextlib
+import hashlib
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from typing import Any, NamedTuple
@@ -52,6 +53,8 @@ _TIMES_ASKED_AGAIN = 2
 _NO_DIGEST = "0" * 32
 _LONGEST_WAIT_S = 8 * 86_400
 """Longer than any server asks for. The phone's date may have been wrong when it was told."""
+_UNOFFERED_WAIT_S = 900
+"""The most for a model that the last check-in left out, since a long wait may be another model's rest."""
 
 Models = Collection[str] | Mapping[str, Profile]
 """Names, or names with a profile for each."""
@@ -91,8 +94,7 @@ class Phone:
         self._files_sources: dict[str, fetching.Source] = {}
         """By the model's id, as are releases, profiles, deadlines and masked bodies."""
         self._invited_source: tuple[Invitation | None, fetching.Source] = None, fetching.SERVERS_OWN
-        self.next_check_in_at = 0.0
-        """The Unix time at which the phone is wanted next, often hours away. Save it too."""
+        self._next_check_in_at = 0.0
         self.last_turn: TurnReport | None = None
         """Goes with each check-in, until one is invited."""
         self._manifests: dict[VersionRef, Manifest] = {}
@@ -100,8 +102,8 @@ class Phone:
         """The model that invited the phone to compare it, which serves its files."""
         self._released: dict[str, dict[VersionRef, Precision]] = {}
         self._profiles: dict[str, Profile] = {}
-        self._deadlines: dict[str, tuple[str, float]] = {}
-        """The last invitation's ticket, and the Unix time at which its round is due to close."""
+        self._deadlines: dict[str, tuple[str, float, float]] = {}
+        """The last invitation's ticket, and when its round is due to close, by each of `_clocks`."""
         self.masking: Masking | None = None
         self._terms: dict[str, terms.Round] = {}
         self._masked: dict[str, dict[str, bytes]] = {}
@@ -114,6 +116,16 @@ class Phone:
     @token.setter
     def token(self, token: str) -> None:
         self._token = token.strip()
+
+    @property
+    def next_check_in_at(self) -> float:
+        """The Unix time at which the phone is wanted next, often hours away. Save it too."""
+        self._next_check_in_at = min(self._next_check_in_at, self._world.unix_s() + _LONGEST_WAIT_S)
+        return self._next_check_in_at
+
+    @next_check_in_at.setter
+    def next_check_in_at(self, unix_s: float) -> None:
+        self._next_check_in_at = unix_s
 
     @property
     def keyring(self) -> str | None:
@@ -163,15 +175,19 @@ class Phone:
                 ticket = tickets.peek(got.ticket)
                 if {got.round, ticket.round if ticket else got.round} != {got.base.version + 1}:
                     raise LayerfoldError(f"the invitation is not for the round after {got.base.version}")
-                require_among(got.base.model, *(offer.model for offer in offers))
+                require_among(got.base.model, *offered)
+                inviters.append(got.model)
+                require_among(got.base.model, *([models] if isinstance(models, str) else models))
                 if ticket and ticket.scope != model_ids.scope_of(got.base.model):
                     raise LayerfoldError("the invitation's ticket is for another model")
-                arrived_at = self._world.unix_s()
+                arrived_at = self._clocks()
                 await self._check_newest(got)
                 self._note_invitation(got, arrived_at)
 
         self._anchor.require_key()
         offers = self._offers(models)
+        offered = [model_ids.name_of(offer.model) for offer in offers]
+        inviters: list[str] = []
         seen_version = 0 if offers else self.seen_version
         request = CheckIn(
             profile,
@@ -181,21 +197,27 @@ class Phone:
             offers or UNSET,
             TERMS_FORMAT if self.masking else UNSET,
         )
-        answer: Invitation | ComeBack = await self._servers.call(
-            "/v1/check-in", Invitation | ComeBack, self.token, request, check
-        )
+        try:
+            answer: Invitation | ComeBack = await self._servers.call(
+                "/v1/check-in", Invitation | ComeBack, self.token, request, check
+            )
+        except LayerfoldError:
+            if inviters:
+                self._seen.give_way(inviters[-1])
+            raise
         if isinstance(answer, Invitation):
             own = (offer.profile for offer in offers if model_ids.name_of(offer.model) == answer.model)
             self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
         self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
-        too_dear, self._seen.too_dear = self._seen.too_dear, []
-        if isinstance(answer, ComeBack):
-            return answer
-        try:
-            return await self._accept(answer)
-        except NotPrivate:
-            self._seen.too_dear = [*(() if answer.model in too_dear else too_dear), answer.model]
-            raise
+        self._seen.offered = offered or [model_ids.name_of(self._seen.first_id)]
+        if isinstance(answer, Invitation):
+            try:
+                answer = await self._accept(answer)
+            except LayerfoldError:
+                self._seen.give_way(inviters[-1])
+                raise
+        self._seen.too_dear = []
+        return answer
 
     async def _accept(self, answer: Invitation) -> Invitation | ComeBack:
         await self._require_privacy(answer, is_fresh=True)
@@ -245,12 +267,17 @@ class Phone:
 
     def seconds_left(self, invitation: Invitation) -> float:
         """Until the round's deadline, reckoned from when this client first saw the invitation."""
-        self._note_invitation(invitation, self._world.unix_s())
-        return self._deadlines[invitation.base.model][1] - self._world.unix_s()
+        self._note_invitation(invitation, now := self._clocks())
+        return min(due - at for due, at in zip(self._deadlines[invitation.base.model][1:], now, strict=True))
 
-    def _note_invitation(self, invitation: Invitation, seen_at: float) -> None:
+    def _clocks(self) -> tuple[float, float]:
+        """The first stops while the phone sleeps, and the second can be set back."""
+        return self._world.now_s(), self._world.unix_s()
+
+    def _note_invitation(self, invitation: Invitation, seen_at: tuple[float, float]) -> None:
         if self._deadlines.get(model := invitation.base.model, ("",))[0] != invitation.ticket:
-            self._deadlines[model] = invitation.ticket, seen_at + invitation.deadline_s
+            left_s = invitation.deadline_s
+            self._deadlines[model] = invitation.ticket, seen_at[0] + left_s, seen_at[1] + left_s
         if invitation.compare:
             self._compared = dict.fromkeys(invitation.compare.versions, model)
 
@@ -277,7 +304,10 @@ class Phone:
     async def invitation(self, profile: Profile, models: Models = ()) -> Invitation:
         """Check in at the times that the servers name, until invited."""
         while True:
-            await self._world.sleep(min(self.next_check_in_at - self._world.unix_s(), _LONGEST_WAIT_S))
+            left_s, told_of = self.next_check_in_at - self._world.unix_s(), self._seen.offered
+            if told_of and any(name_in(offer.model) not in told_of for offer in self._offers(models)):
+                left_s = min(left_s, _UNOFFERED_WAIT_S)
+            await self._world.sleep(left_s)
             if isinstance(answer := await self.check_in(profile, models), Invitation):
                 return answer
 
@@ -324,7 +354,7 @@ class Phone:
 
     async def release(self, model: str = "") -> Release:
         """The version that the operator wants phones to use. Raises `not_found` before the first."""
-        token = self.token
+        token, token_hash = self.token, hashlib.sha256(self.token.encode()).hexdigest()
 
         async def check(got: Release) -> None:
             require_among(got.target.model, model)
@@ -334,6 +364,8 @@ class Phone:
             ):
                 raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
             _require_no_older(got.number, self._seen.of(got.target.model).release)
+            if self._seen.has_left(got.target.model, token_hash):
+                raise Setback("a release of a model that was replaced")
 
         release: Release = await self._servers.call(
             f"/v1/release{_query(model)}", Release, token, check=check
@@ -341,6 +373,7 @@ class Phone:
         target = release.target
         self._files_sources[target.model] = fetching.Source.of(release, target.model)
         self._released[target.model] = {target: "int8" if release.int8_signature else "average"}
+        self._seen.follow(target.model, token_hash)
         self._seen.note(target.model, target.version, release.number)
         return release
 
@@ -402,7 +435,7 @@ class Phone:
         if (cache := self._cache_of(source)) and not keep:
             cache = cache.read_only()
         if isinstance(source, Invitation):
-            self._note_invitation(source, self._world.unix_s())
+            self._note_invitation(source, self._clocks())
         if precision is None and isinstance(source, Invitation):
             precision = source.recipe.known_precision
         precision = precision or self._released.get(_ref(source).model, {}).get(_ref(source), "float32")

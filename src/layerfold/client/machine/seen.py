@@ -20,7 +20,12 @@ class Seen(msgspec.Struct):
     budgets: dict[str, float] = {}
     """By cluster and name, the rho that is set aside for a model without masks. A namesake takes it over."""
     too_dear: list[str] = []
-    """The names that the app's bound has just refused. Such a model needs phones most, so it gives way."""
+    """The names whose invitations have just failed. Such a model needs phones most, so it gives way."""
+    offered: list[str] = []
+    """The names in the last check-in that was answered. Its wait says nothing of other models."""
+    left_under: dict[str, str] = {}
+    """By the id of each model that gave a release: the hash of the token under which a namesake then gave
+    one, or nothing. A release is signed for its token, so one for a later token is no replay."""
 
     @classmethod
     def of_text(cls, saved: str | None) -> "Seen":
@@ -33,12 +38,28 @@ class Seen(msgspec.Struct):
     def text(self) -> str:
         return msgspec.json.encode(self).decode()
 
+    @property
+    def first_id(self) -> str:
+        return next((each for each in self.ids.values() if not model_ids.scope_of(each)), "")
+
     def of(self, model_id: str) -> Marks:
         return self.marks.get(model_ids.scope_of(model_id), Marks())
 
     def note(self, model_id: str, version: int, release: int = 0) -> None:
         old, self.ids[model_ids.name_of(model_id)] = self.of(model_id), model_id
         self.marks[model_ids.scope_of(model_id)] = Marks(max(old.version, version), max(old.release, release))
+
+    def has_left(self, model_id: str, token_hash: str) -> bool:
+        return self.left_under.get(model_id) == token_hash
+
+    def follow(self, model_id: str, token_hash: str) -> None:
+        for other, under in self.left_under.items():
+            if not under and model_ids.name_of(other) == model_ids.name_of(model_id):
+                self.left_under[other] = token_hash
+        self.left_under[model_id] = ""
+
+    def give_way(self, name: str) -> None:
+        self.too_dear = [*(() if name in self.too_dear else self.too_dear), name]
 
     def offer(self, name: str, profile: Profile | None = None) -> Offer:
         if name not in self.ids:
@@ -52,7 +73,7 @@ def name_in(name_or_id: str) -> str:
 
 
 def require_among(model_id: str, *names: str) -> None:
-    """With no name, the first model is meant."""
-    asked = [model_ids.name_of(name) for name in names if name]
-    if model_ids.name_of(model_id) not in asked if asked else model_ids.scope_of(model_id):
+    """With no name, the first model is meant. An id stands for no namesake."""
+    asked = set(names) - {""}
+    if asked.isdisjoint((model_id, model_ids.name_of(model_id))) if asked else model_ids.scope_of(model_id):
         raise LayerfoldError(f"the answer is of the model {model_id!r:.60}, which was not asked for")

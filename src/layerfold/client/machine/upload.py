@@ -18,6 +18,11 @@ _ABOUT_THE_REQUEST = (Reason.BAD_TICKET, Reason.BAD_REQUEST, Reason.NOT_FOUND, R
 """A counted update gets these too, if its request was spoiled on the way or reached another cluster."""
 _LONGEST_WAIT_S = 60
 """No server holds an answer back for so long."""
+_OF_A_REFUSED_METHOD = (*range(400, 406), 501)
+
+
+class _NoPatch(Setback):
+    pass
 
 
 class _NotReceived(NamedTuple):
@@ -71,6 +76,10 @@ async def _send(
             if answer.status == HTTPStatus.EXPECTATION_FAILED and servers.take_expect:
                 servers.take_expect = False
                 raise Setback("a proxy refuses Expect", stay=True)
+            if offset is not None and answer.status in _OF_A_REFUSED_METHOD:
+                if problem := await read_problem(answer.chunks):
+                    raise judge(answer.status, problem)
+                raise _NoPatch("a proxy refuses PATCH", stay=True)
             return cast(Receipt, await read_answer(answer, Receipt))
     except Broken as broken:
         broken.stay = sending.has_begun and not sending.was_unasked  # Then it may hold the start.
@@ -128,7 +137,7 @@ async def upload(
 
     `new_ticket` is tried once, after `key_revoked`. Without one, the old ticket still gets the final answer.
     """
-    attempted, may_renew, has_begun = False, True, False
+    attempted, may_renew, has_begun, may_patch = False, True, False, True
     gains, cut_at, fell_silent = Gains(body.size_bytes), "", False
 
     def note_begun() -> None:
@@ -136,11 +145,12 @@ async def upload(
         has_begun = True
 
     async def attempt(url: str) -> Receipt:
-        nonlocal cut_at, fell_silent
+        nonlocal cut_at, fell_silent, may_patch
         was_begun, gained = has_begun, gains.count
         try:
             return await under_a_live_ticket(url)
         except Setback as setback:
+            may_patch &= not isinstance(setback, _NoPatch)
             # The long waits of a queue at a full door must not delay a resend, which has precedence.
             setback.progressed |= (has_begun and not was_begun) or gains.count > gained
             if setback.silent and setback.stay:  # The next server knows if it was the link or the server.
@@ -190,7 +200,7 @@ async def upload(
         if isinstance(known, Receipt):
             return known
         gains.sending_from(url, known)
-        if 0 < known < body.size_bytes:
+        if may_patch and 0 < known < body.size_bytes:
             try:
                 return await _send(servers, url, ticket, body, known, note_begun)
             except Setback as setback:
@@ -198,6 +208,6 @@ async def upload(
                 if setback.reason != Reason.OFFSET_MISMATCH.value:
                     raise
                 note_begun()
-        return await _send(servers, url, ticket, body, 0 if has_begun else None, note_begun)
+        return await _send(servers, url, ticket, body, 0 if has_begun and may_patch else None, note_begun)
 
     return await servers.persist(attempt, servers.timeouts.transfer_patience_s)

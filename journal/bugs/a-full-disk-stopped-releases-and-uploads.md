@@ -1,0 +1,13 @@
+# A full disk stopped releases and uploads
+
+**Found by.** A model testing the phones.
+
+**How it showed.** With room for 2.7 releases, the third and all later ones were `disk`. On a full disk a whole saved update was never sent.
+
+**Cause.** The release before the last was kept until the next was whole. An upload had to write the notes first, though only to name its stage.
+
+**Fix.** When the disk is full, the library gives up the versions and kits that no turn needs, and then, for a release, that model's release before the last. An upload goes on if a save fails once its digest is on the disk. Notes that have not changed are not written.
+
+**Test.** `tests/phone/test_saved_state.py::test_a_full_disk_costs_the_earlier_release_and_not_the_next` and `test_a_saved_update_is_sent_from_a_full_disk`.
+
+**Cost.** `phone.h` promised files until two other releases had come, and the manual room for two. On a full disk both cannot hold, and the header now says which does. What was given up is fetched again.

@@ -1,0 +1,13 @@
+# A date that was once wrong kept a phone away
+
+**Found by.** A model testing the phones.
+
+**How it showed.** A Python app checked in once with its date a year ahead, and stayed away for that year. By reading, the library stayed away for eight days.
+
+**Cause.** Python capped each sleep, and not the time that apps save.
+
+**Fix.** The attribute itself is capped. The library notes when it checked in, and moves its saved times back if the date is earlier than that. Python measures a round's time left by the date and by the monotonic clock, which stops in sleep, and takes the less.
+
+**Test.** The tests of a later date in `tests/client/test_models.py` and `tests/phone/test_saved_state.py`.
+
+**Cost.** None.
