@@ -12,14 +12,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from layerfold.sim.chaos import harm, network, run
+from layerfold.sim.chaos import harm, model, network, run
 from layerfold.sim.chaos.bare_http import Stall
+from layerfold.sim.chaos.checker import check
 from layerfold.sim.chaos.faults import models
 from layerfold.sim.chaos.launch import launch
 from layerfold.sim.chaos.node import LATE_LIVE_SUMS
 from layerfold.sim.chaos.plan import Plan, Report
 from layerfold.sim.chaos.planted import BUGS
-from layerfold.sim.chaos.record import OF_DELETED, Deletion, Exchange, Swept
+from layerfold.sim.chaos.record import OF_DELETED, Deletion, Exchange, Record, Swept
 from layerfold.sim.chaos.run import judge
 from layerfold.sim.chaos.stage import Fault
 
@@ -91,6 +92,31 @@ def test_four_of_nine_holders_wiped_in_a_close_lose_nothing(more):
 async def test_the_checker_catches_a_planted_bug_under_masks(bug, promise, tmp_path):
     plan = Plan(seed=2, seconds=0, storage_nodes=1, faults=(), plant=bug, masked=True, stall_s=120)
     assert promise in (report := await launch(False, plan, tmp_path)).promises_broken, report
+
+
+async def test_masked_steps_are_recomputed_under_the_default_optimiser_and_buckets(tmp_path):
+    settings = model.settings(1, masked=True)
+    assert (settings.masks, settings.learning) == (model.MaskSettings(), model.LearningSettings())
+    plan = Plan(seed=1, seconds=0, storage_nodes=1, faults=(), masked=True, stall_s=120)
+    report = await launch(False, plan, tmp_path)
+    assert report.passed and report.versions >= 2 and report.largest_bucket >= 10, report
+    assert report.layers_stepped and not report.layers_not_recomputed
+
+
+@pytest.mark.parametrize(
+    ("bug", "private", "findings"),
+    [
+        ("dropped_buckets", False, ["though its phones are honest", "published with no layer at quorum"]),
+        ("heavy_buckets", False, ["did not take the weighted mean"]),
+        ("lost_momentum", False, ["is not the step that its total gives"]),
+        ("false_wrap", True, ["is not the step that its phones and each maker's noise give"]),
+    ],
+)
+async def test_the_checker_catches_a_wrong_masked_step(bug, private, findings, tmp_path):
+    plan = Plan(seed=7, seconds=0, storage_nodes=1, faults=(), masked=True, stall_s=120)
+    report = await launch(False, replace(plan, plant=bug, private=private), tmp_path)
+    found = "\n".join(one.detail for one in check(Record(tmp_path)).violations)
+    assert [words for words in findings if words not in found] == [], report
 
 
 @pytest.mark.parametrize("bug", ["zombie_live_sum", "double_count"])

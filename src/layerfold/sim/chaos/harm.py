@@ -12,6 +12,7 @@ from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.checker.history import History
 from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
+from layerfold.sim.chaos.planted_in_masks import DOUBLED, OPENED_TWICE, SECOND_PLAN
 from layerfold.sim.chaos.stage import Stage
 from layerfold.storage.coding import pieces
 
@@ -27,8 +28,8 @@ async def cause(stage: Stage, bug: str) -> None:
         await load.until(lambda: switches.felt_by(bug), f"{bug} did not run")
         if bug in _ATTEMPTS:
             await _until_harmed(stage, bug)
-        if bug == planted.SECOND_PLAN:
-            await load.until(lambda: switches.marks(planted.OPENED_TWICE), "no second plan was opened")
+        if bug == SECOND_PLAN:
+            await load.until(lambda: switches.marks(OPENED_TWICE), "no second plan was opened")
         await load.progress()
         await load.progress()
 
@@ -45,7 +46,7 @@ async def _publishes_a_wrong_sum(stage: Stage) -> bool:
     with switches.on(planted.SPOIL_ONE, "planted"):
         await load.until(lambda: switches.felt_by(planted.SPOIL_ONE), "no sum was spoiled")
     await load.progress()
-    for doubled in switches.marks(planted.DOUBLED):
+    for doubled in switches.marks(DOUBLED):
         number, layer, true_hash = doubled.split("-")
         manifest = await load.reader.manifest(int(number))
         if manifest and manifest.round and manifest.round.layers[int(layer)].total_hash != true_hash:

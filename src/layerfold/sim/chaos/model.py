@@ -1,6 +1,7 @@
 """A model so small that rounds cost next to nothing, and so uneven that mixing up layers shows."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from layerfold.models import Checkpoint
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -37,7 +38,7 @@ def checkpoint(seed: int) -> Checkpoint:
 
 def settings(seed: int, private: bool = False, masked: bool = False) -> RoundSettings:
     """Rounds of about a second, some closed by the goal and some by the deadline, with layers below Q."""
-    return RoundSettings(
+    quick = RoundSettings(
         goal=50,
         deadline_s=1.2,
         quorum=6,
@@ -54,3 +55,6 @@ def settings(seed: int, private: bool = False, masked: bool = False) -> RoundSet
         max_maker_share=(0.5, 0.2, 1.0, 0.3)[seed % 4],
         learning=LearningSettings(optimiser=OPTIMISERS[seed % len(OPTIMISERS)]),  # type: ignore[arg-type]
     )
+    if masked and seed % 12 == 1:  # The default optimiser and buckets, with rounds that can fill those.
+        return replace(quick, masks=MaskSettings(), goal=400, deadline_s=10, max_maker_share=0.5)
+    return quick

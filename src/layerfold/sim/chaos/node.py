@@ -27,7 +27,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import switches
-from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Swept
+from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Mean, Swept
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
@@ -161,7 +161,7 @@ class Wrapper:
     def wrap_holder(self) -> None:
         from layerfold.holder.core import Holder
         from layerfold.holder.noise import Draws
-        from layerfold.sim.chaos.planted import vote_for_anything
+        from layerfold.sim.chaos.planted_in_masks import vote_for_anything
 
         real_vote, real_release, real_draw = Holder.vote, Holder.release, Draws.of
         vote_for_anything(self._switches)
@@ -218,6 +218,20 @@ class Wrapper:
         patch.object(Exchange, "ask", ask).start()
         patch.object(Closer, "answer", answer).start()
 
+    def _note_means(self) -> None:
+        from layerfold.aggregator.masking import unmasking
+
+        real_unmask = unmasking.unmask
+
+        def unmask(round: Any, at: int, frame: Any, buckets: Any, cells: Any, policy: Any, *more: Any) -> Any:
+            found = real_unmask(round, at, frame, buckets, cells, policy, *more)
+            if found.mean is not None:
+                credits = {maker: policy.credit(maker, at) for maker in round.terms.makers}
+                self._note("means", Mean(round.digest.hex(), at, credits, found.mean.tobytes()))
+            return found
+
+        patch.object(unmasking, "unmask", unmask).start()
+
     def wrap_aggregator(self) -> None:
         import layerfold.aggregator.server as server
         from layerfold.aggregator.counting import backlog
@@ -236,6 +250,7 @@ class Wrapper:
 
         async def serve(settings: Any, cluster: Cluster) -> None:
             plant(cluster.ledger, self.read, self.take, self.mark)
+            self._note_means()
             real_read, real_write, real_put = cluster.ledger.read, cluster.ledger.write, cluster.blobs.put
 
             async def write(transaction: Transaction) -> int | None:

@@ -57,6 +57,8 @@ class Report(Struct, kw_only=True):
     layers_stepped: int = 0
     layers_carried_over: int = 0
     layers_not_recomputed: int = 0
+    largest_bucket: int = 0
+    """In phones, of those whose mean was recomputed."""
     files_swept: int = 0
     """Each was checked to be of the model that was being swept."""
     faults: dict[str, int] = {}

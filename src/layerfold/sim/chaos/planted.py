@@ -1,9 +1,6 @@
 """Bugs to put in real aggregators, so that the checker can be seen to fail. Each is as quiet as it can be."""
 
-import contextlib
-import copy
-from collections.abc import Callable, Collection
-from pathlib import Path
+from collections.abc import Collection
 from typing import Any
 from unittest.mock import patch
 from weakref import WeakSet
@@ -16,21 +13,13 @@ from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.counting.tally import Tally
-from layerfold.aggregator.masking import unmasking
-from layerfold.aggregator.masking.keys import Keys
-from layerfold.errors import LayerfoldError
-from layerfold.holder.voter import Voter
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed
-from layerfold.masks.envelope import NOISE, split_marks
-from layerfold.masks.plan import Cell, Member, Plan
 from layerfold.protocol import records, tickets
-from layerfold.sim.chaos.switches import ASK_TWICE
+from layerfold.sim.chaos import planted_in_masks
+from layerfold.sim.chaos.switches import Mark, Switch
 from layerfold.storage.coding import rule
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
-
-Switch = Callable[[str], str | None]
-Mark = Callable[[str], None]
 
 BUGS = {
     "double_count": "counted_once",
@@ -46,16 +35,10 @@ MISCOUNTS = ("double_count", "dropped_update", "zombie_live_sum")
 """These strike once for each `SPOIL_ONE`."""
 PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
-SECOND_PLAN = "second_plan"
-"""For masked rounds: aggregators ask for one, and holders have forgotten the first."""
 SPOIL_ONE = "spoil_one"
 """The switch that makes one sum wrong."""
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
 """Marks, each followed by a round, an owner and a layer."""
-DOUBLED = "doubled_cell-"
-"""A mark, followed by a round, a layer and the hash of its true total."""
-OPENED_TWICE = "opened_twice"
-"""A mark: holders gave shares for a second plan."""
 
 
 def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
@@ -64,8 +47,7 @@ def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
 
     _miscount_one_layer(strikes, mark)
     _replay_twice(is_on)
-    _miscount_one_cell(strikes, mark)
-    _ask_for_a_second_plan(is_on, mark)
+    planted_in_masks.plant(is_on, strikes, mark)
     _serve_uncommitted_updates(strikes, mark)
     _mark_shares_from_storage(is_on, mark)
     _misread_the_round(ledger, is_on)
@@ -94,55 +76,6 @@ def _miscount_one_layer(strikes: Switch, mark: Mark) -> None:
 
     patch.object(RunningSum, "add", add).start()
     patch.object(Tally, "_commit", commit).start()
-
-
-def _miscount_one_cell(strikes: Switch, mark: Mark) -> None:
-    """The smallest in a bucket that would be applied. Only the close knows those, so it happens there."""
-    real_unmask = unmasking.unmask
-
-    def unmask(round: Any, layer: int, frame: Any, buckets: Any, cells: Any, *more: Any) -> Any:
-        found = real_unmask(round, layer, frame, buckets, cells, *more)
-        applied = cells._codes.keys() - {cell for one in found.opening.dropped for cell in one.cells}
-        if not (applied and strikes("double_count")):
-            return found
-        cell = min(applied, key=cells._phones.get)
-        cells._codes[cell] *= 2
-        del cells._due[cell]  # Or the server's own check would find it, and make the sum again.
-        mark(f"{DOUBLED}{round.terms.round}-{layer}-{found.total_hash}")
-        return real_unmask(round, layer, frame, buckets, cells, *more)
-
-    patch.object(unmasking, "unmask", unmask).start()
-
-
-def _ask_for_a_second_plan(is_on: Switch, mark: Mark) -> None:
-    """One bucket of scores again, less one phone."""
-    real_open = Keys.open
-
-    async def open_twice(self: Keys, slot: int, *more: Any) -> Any:
-        found, round = await real_open(self, slot, *more), self._round
-        bucket = max(self.plan.buckets[slot], key=lambda one: (not one.flaw, one.size))
-        if bucket.flaw or len(bucket.weights) <= round.terms.least_phones or slot >= 0:
-            return found
-        if is_on(ASK_TWICE) is not None or is_on(SECOND_PLAN):
-            marks = dict(zip(bucket.roll.phones, split_marks(bucket.roll.marks), strict=True))
-            noises = {bucket.maker: marks.pop(NOISE)} if NOISE in marks else {}
-            members = list(map(Member, marks, marks.values(), bucket.weights))
-            second = copy.copy(self)
-            second.plan = Plan(round, [Cell(slot, bucket.maker, "", members[1:])], noises)
-            with contextlib.suppress(LayerfoldError):
-                second._votes = await self._holders.certify(round, second.plan.digest, 2.0)
-                if any((await second._shares(slot, False, None)).rows.values()):
-                    mark(OPENED_TWICE)
-        return found
-
-    patch.object(Keys, "open", open_twice).start()
-
-
-def vote_for_anything(switches: Path) -> None:
-    real_commit = Voter.commit
-    patch.object(
-        Voter, "commit", lambda *given: (switches / SECOND_PLAN).exists() or real_commit(*given)
-    ).start()
 
 
 def _replay_twice(is_on: Switch) -> None:

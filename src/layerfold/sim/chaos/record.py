@@ -80,6 +80,16 @@ class Drawn(Struct, frozen=True):
     place: int = 0
 
 
+class Mean(Struct, frozen=True):
+    """What an aggregator made of one layer's buckets, noted before it steps. No route serves this."""
+
+    terms: str
+    layer: int
+    credits: dict[str, float]
+    """What each maker's weights were multiplied by."""
+    values: bytes
+
+
 class Swept(Struct, frozen=True):
     """Each storage node notes these in a file of its own, before it deletes."""
 
@@ -167,6 +177,9 @@ class Record:
 
     def draws(self) -> list[Drawn]:
         return self._noted("*.drawn", Drawn)
+
+    def means(self) -> list[Mean]:
+        return self._noted("*.means", Mean)
 
     def swept(self) -> list[Swept]:
         return self._noted("*.swept", Swept)

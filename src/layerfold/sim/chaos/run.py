@@ -14,7 +14,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
-from layerfold.sim.chaos import checker, harm, model, planted, switches
+from layerfold.sim.chaos import checker, harm, model, planted, planted_in_masks, switches
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.cores import Cores
 from layerfold.sim.chaos.crowd import Load, open_load
@@ -35,7 +35,7 @@ def judge(directory: Path, report: Report) -> Report:
     report.acknowledged, report.versions = verdict.acknowledged, verdict.versions
     report.layers_stepped, report.layers_carried_over = verdict.layers_stepped, verdict.layers_carried_over
     report.layers_not_recomputed, report.answers = verdict.layers_not_recomputed, verdict.answers
-    report.receipts_unchecked = verdict.receipts_unchecked
+    report.receipts_unchecked, report.largest_bucket = verdict.receipts_unchecked, verdict.largest_bucket
     deleted, sweeps = [], Record(directory).swept()
     for other in sorted([*directory.glob(f"{_AFTER}*"), *directory.glob(f"{MODELS}/*")]):
         if report.stall and not Record(other).has_begun():
@@ -62,7 +62,8 @@ def require_known_names(plan: Plan) -> None:
         known = [*(fault.name for fault in FAULTS), *DISASTERS]
         if not any(fnmatch(name, pattern) for name in known):
             raise LayerfoldError(f"no fault is named {pattern}. There are: {', '.join(known)}")
-    if plan.plant not in (None, *(bugs := [*planted.BUGS, planted.PIECE_TOO_FEW, planted.SECOND_PLAN])):
+    bugs = [*planted.BUGS, planted.PIECE_TOO_FEW, *planted_in_masks.BUGS]
+    if plan.plant not in (None, *bugs):
         raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(bugs)}")
 
 

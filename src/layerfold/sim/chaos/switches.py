@@ -1,10 +1,13 @@
 """How a run tells the wrappers inside its nodes what to do, and learns that they did: files in one folder."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from layerfold.support import files
+
+Switch = Callable[[str], str | None]
+Mark = Callable[[str], None]
 
 VARIABLE = "LAYERFOLD_CHAOS_SWITCHES"
 LOGS = "commit_logs"

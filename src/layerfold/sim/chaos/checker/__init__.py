@@ -16,7 +16,8 @@ class Verdict(NamedTuple):
     layers_stepped: int
     layers_carried_over: int
     layers_not_recomputed: int
-    """Their optimiser's state dates from before the record, or follows from a masked round's credits."""
+    """Their optimiser's state dates from before the record."""
+    largest_bucket: int
     answers: dict[str, int]
     violations: list[Violation]
     is_deleted: bool
@@ -40,6 +41,7 @@ def check(record: Record) -> Verdict:
         layers_stepped=audit.tally["stepped"],
         layers_carried_over=audit.tally["carried_over"],
         layers_not_recomputed=audit.tally["not_recomputed"],
+        largest_bucket=audit.tally["largest_bucket"],
         answers=dict(sorted(history.outcomes.items())),
         violations=list(dict.fromkeys(violations)),
         is_deleted=history.doomed_s < math.inf,

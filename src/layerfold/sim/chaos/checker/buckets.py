@@ -12,15 +12,14 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from layerfold.protocol.messages import CountedLayer, LayerOutcome, Manifest, Receipt
-from layerfold.sim.chaos.checker import arithmetic
+from layerfold.sim.chaos.checker import means
+from layerfold.sim.chaos.checker.arithmetic import Floats
 from layerfold.sim.chaos.checker.history import History, Violation
-from layerfold.sim.chaos.record import Given, Secrets
+from layerfold.sim.chaos.record import Given, Mean, Secrets
 
 _MODULUS, _FIELD, _MARK_BYTES, _PADDED = 8_380_417, 2**61 - 1, 16, 4096
 """No layer of the tiny model is longer than that."""
 _KEY_BITS = 10
-_ROUNDINGS = 7
-"""A value may be left as it was if its mean is within so many deviations of its rounding."""
 
 Doubles = NDArray[np.float64]
 
@@ -44,6 +43,13 @@ class Buckets:
         """By the terms and the slot, and then by the bucket's marks."""
         for one in history.record.given():
             self._given[one.terms, one.slot][one.marks].append(one)
+        self._means: dict[tuple[str, int], list[Mean]] = defaultdict(list)
+        for mean in history.record.means():
+            self._means[mean.terms, mean.layer].append(mean)
+        self.applied: dict[tuple[int, int], Floats] = {}
+        """By version and layer, the mean that it must have stepped by."""
+        self.largest = 0
+        """The most phones in one bucket of those means."""
 
     def _terms(self, digest: str) -> Any:
         return json.loads(self._history.record.read(digest))
@@ -136,23 +142,28 @@ class Buckets:
         total = _packed(sum(one.codes for one in kept), terms["bits"]) if kept else b""
         if (outcome.opened, outcome.total_hash) != (len(kept), blake3(total).hexdigest()):
             yield "is not the sum of the codes in its opened buckets"
-        if not (outcome.applied and after.round.optimiser == "mean"):
+        if not outcome.applied:
             return
-        read, layer, old = self._history.record.read, after.layout.layers[index], before.layers[index]
-        start, end = (
-            arithmetic.read_weights(layer, read(one.float32.name)) for one in (old, after.layers[index])
-        )
         length = (15 / 32 * 2 ** terms["bits"] / terms["most_phones"] - 1) / 5 * math.sqrt(_PADDED)
-        step, means, roundings = _MODULUS / 2 ** terms["bits"], [], []
+        layer, step, parts = after.layout.layers[index], _MODULUS / 2 ** terms["bits"], []
         for bucket in filter(None, (_members(marks, sent) for marks in given)):
             worth = sum(min(one.norm, outcome.clip) for one in bucket) / len(bucket) ** 2 / length / step
-            means.append(worth * _unrotated(_opened(bucket), digest, index)[: layer.size])
-            roundings.append(worth * math.sqrt(len(bucket) * (step**2 / 12 + 40.5)))
-        slack = float(np.linalg.norm(np.spacing(np.abs(end)))) / outcome.rate
-        if not _is_blend(
-            (end.astype(np.float64) - start) / outcome.rate, means, max(roundings, default=0), slack
-        ):
-            yield "did not move by a blend of its buckets' means"
+            parts.append(
+                means.Part(
+                    bucket[0].maker,
+                    sum(one.counted.weight for one in bucket),
+                    worth * _unrotated(_opened(bucket), digest, index)[: layer.size],
+                    worth * math.sqrt(len(bucket) * (step**2 / 12 + 40.5)),
+                )
+            )
+            self.largest = max(self.largest, len(bucket))
+        if len({one.values for one in self._means[digest, index]}) != 1:
+            yield "was not opened to one mean by every aggregator"
+            return
+        noted = self._means[digest, index][0]
+        self.applied[after.version, index] = mean = np.frombuffer(noted.values, np.float32)
+        if not means.is_mean(layer, mean, parts, noted.credits, outcome.clip):
+            yield "did not take the weighted mean of its buckets"
 
 
 def _weight(terms: Any, receipt: Receipt, layer: int) -> int:
@@ -211,26 +222,6 @@ def _is_key(shares: Mapping[int, bytes], key: Any) -> bool:
         found += weight % _FIELD * np.frombuffer(share, "<u8").astype(object)
     words = (np.append(key, [0, 0]).reshape(-1, 6) << _KEY_BITS * np.arange(6)).sum(axis=1).astype(object)
     return not ((np.asarray(found)[: len(words)] - words) % _FIELD).any()
-
-
-def _is_blend(moved: Doubles, means: Sequence[Doubles], rounding: float, slack: float) -> bool:
-    """Makers' credits are never served. So of the parts it is known only that they add up to 1."""
-    if not means or len(moved) < 8 * len(means):
-        return bool(means)
-    columns, has_moved = np.transpose(means), moved != 0
-    if 2 * has_moved.sum() < len(moved):  # No line of these phones' deltas is as faint as its rounding.
-        has_moved[:] = True
-    parts, slack = (
-        np.linalg.lstsq(columns[has_moved], moved[has_moved])[0],
-        slack + 1e-4 * float(np.linalg.norm(moved)),
-    )
-    doubts, off = (
-        slack * np.linalg.norm(np.linalg.pinv(columns[has_moved]), axis=1),
-        np.abs(columns @ parts - moved),
-    )
-    off[~has_moved] = (off[~has_moved] - _ROUNDINGS * math.hypot(rounding, 1e-3 * moved.std())).clip(0)
-    is_bounded = (parts >= -doubts).all() and abs(parts.sum() - 1) <= doubts.sum()
-    return bool(is_bounded and np.linalg.norm(off) <= slack)
 
 
 def _unpacked(data: bytes, bits: int) -> NDArray[np.int64]:

@@ -40,6 +40,7 @@ class Audit:
             except FileNotFoundError:
                 continue  # The check of durability names the file.
             self.recomputed.add(number)
+        self.tally["largest_bucket"] = self._buckets.largest if self._buckets else 0
         for answer in history.refusals:
             if answer.said == "not_finite" and self._manifests:
                 update = history.updates[answer.exchange.subject]
@@ -178,14 +179,14 @@ class Audit:
             yield Violation("counted_once", f"{name} went from an age of {old.known_age} to {new.known_age}")
         if not is_average(kind, new.known_age, start if last is None else last, weights, average):
             yield Violation("counted_once", f"{name} has not the average that its weights give")
-        if self._buckets:
-            self.tally["stepped" if kind == "mean" else "not_recomputed"] += 1
-            return
+        mean = (
+            self._buckets.applied.get((after.version, index)) if self._buckets else total.mean(outcome.clip)
+        )
         optimiser = self._optimisers.setdefault(index, Optimiser(self._settings["learning"], layer))
-        if not optimiser.knows_state(old.steps):
+        if mean is None or not optimiser.knows_state(old.steps):
             self.tally["not_recomputed"] += 1
             return
         self.tally["stepped"] += 1
         optimiser.shrink(outcome.shrinking, outcome.rising)
-        if not optimiser.explains(start, weights, total.mean(outcome.clip), outcome.rate, outcome.damping):
+        if not optimiser.explains(start, weights, mean, outcome.rate, outcome.damping):
             yield Violation("counted_once", f"{name} is not the step that its total gives")
