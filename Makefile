@@ -6,7 +6,7 @@ FUZZ_RUNS ?= 300
 test test-quick test-newest-python: export PYTHONHASHSEED ?= 0
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-quick test-new-seeds test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
+.PHONY: setup demo test test-quick test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -29,11 +29,19 @@ test-quick: setup
 	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal $$(tests/tiers.sh quick)
 
 # CI always draws the same cases. A failure here is a bug, and `make test-new-seeds SEED=N` repeats it.
-test-new-seeds: SEED := $(or $(SEED),$(shell date +%s))
+test-new-seeds test-faults: SEED := $(or $(SEED),$(shell date +%s))
 test-new-seeds: setup
 	LAYERFOLD_SEED=$(SEED) PYTHONHASHSEED=$(SEED) .venv/bin/pytest -q --hypothesis-seed $(SEED) \
 		--numprocesses auto --dist worksteal tests/simulation \
 		$$(grep -rlE 'from (hypothesis|tests.simulation.world)' tests --include 'test_*.py' --exclude-dir simulation)
+
+# Real servers under faults, for longer than CI has. `OLD_RELEASE=FOLDER` adds upgrades from that built checkout.
+test-faults: JOBS ?= $(shell echo $$((($(TEST_WORKERS) + 1) / 4)))
+test-faults: setup
+	status=0; for kind in '' --private --masked '--masked --private' '--masked --models 2'; do \
+		.venv/bin/layerfold chaos $$kind --seed $(SEED) --seeds 12 --jobs $(JOBS) || status=1; done; \
+	.venv/bin/python -m tests.audit.run --seeds $(SEED) $$(($(SEED) + 1)) --jobs $(JOBS) \
+		$(if $(OLD_RELEASE),--old-release $(OLD_RELEASE)) && exit $$status
 
 # Every open bug, as an expected failure. `ONLY=word` chooses by name.
 test-known-issues: setup

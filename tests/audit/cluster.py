@@ -25,7 +25,8 @@ import tomli_w
 LAYERFOLD = [sys.executable, "-m", "layerfold"]
 # The process namespace ends every server with the run, however the run ends.
 UNSHARE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
-FIRST_HOSTS = {"storage": 11, "aggregator": 101, "ledger": 151}
+FIRST_HOSTS = {"storage": 11, "aggregator": 101, "ledger": 151, "holder": 201}
+PORTS = {"storage": 7400, "aggregator": 8443, "holder": 7500}
 Address = namedtuple("Address", "url host")
 OWN_DISK_BYTES = 2**32
 FORWARDING = "echo 1 > /proc/sys/net/ipv4/ip_forward"
@@ -73,8 +74,8 @@ def without_tls(path):
 class Node:
     def __init__(self, role, host, folder, variant):
         self.role, self.host, self.folder = role, host, folder
-        self.url = f"{'https' if variant.tls else 'http'}://{host}:{7400 if role == 'storage' else 8443}"
-        self.config = folder / "certs" / "hosts" / host / f"{role}.toml"
+        self.url = f"{'https' if variant.tls else 'http'}://{host}:{PORTS[role]}"
+        self.config = folder / "certs" / ("holders" if role == "holder" else "hosts") / host / f"{role}.toml"
         self.log = folder / f"{role}-{host}.log"
         self.old_disk = folder / f"old-{host}"
         settings = variant.aggregator if role == "aggregator" else {}
@@ -86,7 +87,7 @@ class Node:
     @property
     def disk(self):
         settings = tomllib.loads(self.config.read_text())
-        return Path(settings["data_dir" if self.role == "storage" else "scratch_dir"])
+        return Path(settings["scratch_dir" if self.role == "aggregator" else "data_dir"])
 
     @property
     def running(self):
@@ -286,7 +287,7 @@ class Cluster(Deployed):
         await asyncio.gather(*(node.kill() for node in self.all_ever))
 
     def new_node(self, kind):
-        role, number = "aggregator" if kind == "aggregator" else "storage", self.next_hosts[kind]
+        role, number = "storage" if kind == "ledger" else kind, self.next_hosts[kind]
         self.next_hosts[kind] += 1
         node = Node(role, self.pattern.format(number), self.folder, self.variant)
         node.release = self.release

@@ -35,6 +35,11 @@ def token(key, role, maker, phone=None, **other_claims):
     return (signed + b"." + part(key.sign(signed))).decode()
 
 
+def voucher(key, maker, phone, phone_key):
+    public = base64.urlsafe_b64encode(phone_key.public_bytes_raw()).rstrip(b"=").decode()
+    return token(key, "holder", maker, phone, cnf={"jwk": {"kty": "OKP", "crv": "Ed25519", "x": public}})
+
+
 @functools.lru_cache(4096)
 def is_signed(key, signature, data):
     try:
@@ -160,7 +165,7 @@ def scaling(length, count, weight, clip, typical=0.0, grid=None):
     unit = exponent(clip) - 40
     factor = weight * min(1.0, clip / length)
     e = max(unit, exponent(factor * length / math.sqrt(count)) - 15)
-    if typical:
+    if typical and grid is not None:
         e = max(e, min(grid, exponent(factor * typical) - 2))
     return factor, float(F32(factor * 2.0**-e)), e - unit
 

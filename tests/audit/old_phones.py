@@ -20,6 +20,10 @@ def version_of(release):
     return tomllib.loads((release / "pyproject.toml").read_text())["project"]["version"]
 
 
+def has_grid(release):
+    return version_of(release) not in ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+
+
 class OldPhones:
     def __init__(self, phones, ca, release, names=10):
         self.phones, self.record, self.ca, self.release = phones, phones.record, ca, release

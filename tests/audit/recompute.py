@@ -166,12 +166,9 @@ def check_age(where, layer, optimiser, before, after, searches, report):
     counts = searches.get(before["float32"]["name"], {})
     method = "adam" if (optimiser, layer["kind"]) == ("muon", "head") else optimiser
     most = 0 if method in ("mean", "private") else max(age_of(before), 50) + 1
-    if counts is not None:
-        counts = counts | {method: counts.get(method, 0) + 1}
-    is_right = age_of(after) <= most if counts is None else age_of(after) == min(most, counts[method])
-    if not is_right and "age" not in before | after:  # Releases up to 0.5.0 counted all steps alike.
-        is_right, counts = True, None
-    report.require(is_right, "average", where, "has an age of", age_of(after))
+    counts = counts | {method: counts.get(method, 0) + 1}
+    due = min(most, counts[method])
+    report.require(age_of(after) == due, "average", where, "has an age of", age_of(after), "and not", due)
     searches[after["float32"]["name"]] = counts
 
 

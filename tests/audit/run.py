@@ -33,7 +33,7 @@ from tests.audit.drills.running import DRILL_LIMIT_S, DRILLS, check_drill, recor
 from tests.audit.exports import export, export_after_a_disaster
 from tests.audit.faults import LONG_SERIES, SHORT_SERIES, STALL_S, Faults, Stall
 from tests.audit.formats import BUNDLES, PRECISIONS
-from tests.audit.old_phones import THIS_RELEASE, OldPhones
+from tests.audit.old_phones import THIS_RELEASE, OldPhones, has_grid
 from tests.audit.operating import Operator, options
 from tests.audit.phones import Phones
 from tests.audit.private import record_noise
@@ -381,6 +381,10 @@ def planned(given):
     names = given.variants or (["lean"] if given.cluster else [*VARIANTS, *DRILLS])
     for name, seed in itertools.product(names, given.seeds):
         each = [[release] for release in given.old_release] if "upgrade" in name else [given.old_release]
+        if (
+            name == "busy-upgrade"
+        ):  # Of an update with no answer, the audit cannot tell which release scaled it.
+            each = [releases for releases in each if has_grid(*releases)]
         if name == "full" and given.loopback:
             print("Full disks are left out, as they need namespaces.", file=sys.stderr)
         else:

@@ -63,12 +63,22 @@ def test_a_run_that_never_ends_is_ended():
     assert run_within(["sleep", "600"], 0.1).startswith("no end")
 
 
-def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, subtests):
+@pytest.fixture
+def no_partitions():
     if not shutil.which("etcd", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}"):
         pytest.skip("needs etcd")
     if sys.platform != "linux":
         pytest.skip("needs more loopback addresses than 127.0.0.1")
-    no_partitions = why_no_partitions()
+    return why_no_partitions()
+
+
+def test_a_step_is_near_the_true_mean_of_packed_updates(tmp_path, no_partitions):
+    report = run(tmp_path, "precision", seed=0, seconds=0, namespaces=not no_partitions)
+    assert report.violations == [], f"the record and logs are in {tmp_path}"
+    assert report.seen["corruptions noticed"]
+
+
+def test_the_promises_hold_under_faults_and_a_corrupted_record_fails(tmp_path, subtests, no_partitions):
     report = run(tmp_path, "tiny", seed=0, seconds=0, namespaces=not no_partitions)
     assert report.violations == [], f"the record and logs are in {tmp_path}"
     exercised = ["counted xxh3", "counted blake3", "counted float32", "counted uint16", "counted int8"]

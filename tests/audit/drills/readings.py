@@ -6,7 +6,7 @@ from collections import defaultdict
 from tests.audit import formats
 from tests.audit.drills.drill import MAKERS
 from tests.audit.private import check_private_total, is_private, noise_of, size_of
-from tests.audit.recompute import check_step, check_total, sent_layers
+from tests.audit.recompute import check_age, check_step, check_total, sent_layers
 
 
 async def read(drill, stage, last=None):
@@ -56,7 +56,7 @@ def check_sums(reading, history, data, report, before_the_grid=()):
     `before_the_grid` has the digests that a release before 0.5.0 counted. It scaled packed ones like any.
     """
     manifests, files = [version["manifest"] for version in reading["versions"]], files_of(reading, data)
-    states, steps = defaultdict(dict), []
+    states, searches, steps = defaultdict(dict), {}, []
     for number, manifest in list(enumerate(manifests))[1:]:
         summary, parts = manifest["round"], defaultdict(list)
         for receipt in history.counted[number]:
@@ -74,6 +74,8 @@ def check_sums(reading, history, data, report, before_the_grid=()):
                 mean = check_total(where, stated, parts[index], size_of(layer), report)
             if stated["applied"]:
                 before, after = (manifests[n]["layers"][index] for n in (number - 1, number))
+                if mean is not None:  # Up to 0.5.0, a private step left the age at `steps`.
+                    check_age(where, layer, summary["optimiser"], before, after, searches, report)
                 states[index] = check_step(
                     where, layer, summary, stated, before, after, mean, states[index], files, report
                 )

@@ -15,10 +15,12 @@ from tests.audit.drills.keeping import Keeping
 from tests.audit.drills.learning import Learning
 from tests.audit.drills.losses import Losses
 from tests.audit.drills.manners import Manners
+from tests.audit.drills.masks import Masks
 from tests.audit.drills.new_keys import NewKeys
+from tests.audit.drills.precision import Precision
 from tests.audit.drills.rescue import Rescue
 from tests.audit.drills.steering import Steering
-from tests.audit.drills.upgrades import Upgrade
+from tests.audit.drills.upgrades import BusyUpgrade, Upgrade
 from tests.audit.faults import Stall
 from tests.audit.record import Recorder, load
 from tests.audit.variants import MEDIUM, VARIANTS
@@ -33,6 +35,7 @@ DRILLS = {
     "arrivals": (Arrivals, replace(CRAMPED, sizes=((3, 0, 1),) * 2)),
     "losses": (Losses, replace(VARIANTS["tiny"], sizes=((3, 0, 2), (5, 3, 2)))),
     "learning": (Learning, QUICK),
+    "precision": (Precision, QUICK),
     "steering": (Steering, QUICK),
     "guards": (Guards, VARIANTS["tiny"]),
     "new-keys": (NewKeys, VARIANTS["tiny"]),
@@ -41,6 +44,8 @@ DRILLS = {
     "keeping": (Keeping, replace(QUICK, blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "rescue": (Rescue, replace(VARIANTS["lean"], blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "upgrade": (Upgrade, VARIANTS["lean"]),
+    "busy-upgrade": (BusyUpgrade, replace(VARIANTS["lean"], blocks=MEDIUM)),
+    "masks": (Masks, VARIANTS["tiny"]),
 }
 
 

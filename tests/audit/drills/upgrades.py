@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 
+from tests.audit.checker import check_order, check_updates
 from tests.audit.drills.drill import Drill, one
 from tests.audit.drills.readings import check_sums, counted_in, read
-from tests.audit.old_phones import OldPhones, check_old_phones, version_of
+from tests.audit.old_phones import OldPhones, check_old_phones, has_grid, version_of
 from tests.audit.operating import BUDGET
 from tests.audit.private import record_noise
 
@@ -25,6 +26,7 @@ class Upgrade(Drill):
         await self.commits(4)
         await self.must("backup", "backup")
         await read(self, "old")
+        await self.commits(3 + len(cluster.storage))
         await self.upgrade()
         await read(self, "upgraded")
         await self.faults.kill(self.faults.minority() + cluster.aggregators, "empty")
@@ -80,9 +82,8 @@ class Upgrade(Drill):
     async def upgrade(self):
         """The changelog's steps. An odd seed crashes the old aggregators."""
         cluster, faults = self.cluster, self.faults
-        await self.commits(3 + len(cluster.storage))
         logs = {path.name for node in cluster.storage for path in node.disk.glob("blobs/sums/log*")}
-        self.record.add("old_logs", count=len(logs))
+        self.record.add("old_logs", count=len(logs), has_grid=has_grid(self.release))
         if self.is_odd:
             await faults.kill(cluster.aggregators)
         nodes = [*cluster.aggregators, *cluster.storage]
@@ -122,7 +123,7 @@ class Upgrade(Drill):
         history.counted = counted_in(final, report)
         stopped_at = history.ops["old_logs"][0]["end"]
         by_the_old = {event["digest"] for event in history.answered("update") if event["end"] < stopped_at}
-        check_sums(final, history, data, report, by_the_old)
+        check_sums(final, history, data, report, () if history.ops["old_logs"][0]["has_grid"] else by_the_old)
         events = history.ops["old_phone"]
         history.ops["old_phone"] = [event for event in events if event["end"] < final["end"]]
         check_old_phones(history, report)
@@ -149,6 +150,73 @@ class Upgrade(Drill):
 
         yield from (("whole", forget_a_receipt_of_the_open_round), ("whole", restore_other_weights))
         yield from (("totals", drop_the_old_logs), ("exactly_once", leave_a_receipt_out))
+
+
+class BusyUpgrade(Upgrade):
+    """Phones of every habit, and the old release's client, never stop. The servers do, in mid-round."""
+
+    async def run(self):
+        cluster, settings = self.cluster, {"goal": 60, "deadline_s": 6, "phone_s": 3}
+        await self.init_old(settings)
+        phones, faults = self.phones, self.faults
+        phones.names = 1000  # Under a budget, a phone rests between its turns.
+        async with asyncio.TaskGroup() as group:
+            jobs = [*(phones.play() for _ in range(30)), *map(phones.watch, phones.urls)]
+            jobs.append(OldPhones(phones, cluster.ca, self.release, 100).play())
+            tasks = list(map(group.create_task, jobs))
+            await faults.progress()
+            await faults.until("15 receipts in an open round", self.is_mid_round, pause_s=0.02)
+            await self.upgrade()
+            await faults.progress()
+            await faults.at_a_receipt()
+            await faults.kill(faults.minority() + cluster.aggregators, "empty")
+            faults.start(cluster.aggregators)
+            await faults.progress()
+            for task in tasks:
+                task.cancel()
+        await self.must("pause")
+        await self.must("end-round")
+        self.record.add("reading")
+        self.record.add("last_version", version=await self.read_with_noise())
+
+    async def is_mid_round(self):
+        answers = (e for e in self.record.events if e["op"] == "update" and e["status"] == 200)
+        return len({event["digest"] for event in answers if event["round"] > self.phones.latest}) >= 15
+
+    @staticmethod
+    def check(history, data, report):
+        if not report.require(history.last, "progress", "the drill did not end"):
+            return
+        check_order(history, report)
+        check_updates(history, report)
+        check_sums(history.ops["read"][0], history, data, report)
+        check_old_phones(history, report)
+        report.seen["receipts of the round that was open"] = len(_in_the_open_round(history.events))
+
+    @staticmethod
+    def corruptions():
+        def lose_a_receipt_of_the_open_round(events, data):
+            lost = _in_the_open_round(events)[0]
+            listed = one(events, "receipts", status=200, version=lost["round"], maker=lost["maker"])
+            listed["reply"] = [each for each in listed["reply"] if each["phone"] != lost["phone"]]
+
+        def change_the_open_rounds_total(events, data):
+            receipt = _in_the_open_round(events)[0]
+            layers = one(events, "read")["versions"][receipt["round"]]["manifest"]["round"]["layers"]
+            layers[receipt["layers"][0]["layer"]]["phones"] += 1
+
+        yield from (
+            ("exactly_once", lose_a_receipt_of_the_open_round),
+            ("totals", change_the_open_rounds_total),
+        )
+
+
+def _in_the_open_round(events):
+    """The receipts of the last round in which the old release gave any."""
+    before = events[: events.index(one(events, "old_logs"))]
+    receipts = {e["digest"]: e["reply"] for e in before if e["op"] == "update" and e["status"] == 200}
+    last = max(receipt["round"] for receipt in receipts.values())
+    return [receipt for receipt in receipts.values() if receipt["round"] == last]
 
 
 def keeps(old, new):
