@@ -205,6 +205,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Building the chaos tool](chaos-instrument.md)
 - [What chaos found](chaos-findings.md)
 - [Tests that hold whatever the timing](racy-tests.md)
+- [Making the checkers strict again](strict-checkers.md)
+- [A second reading of changed tests](second-reading.md)
 - [Auditing the paths that only some traffic takes](audit-variants.md)
 - [Auditing logs, endings, keys and privacy from outside](second-audit.md)
 - [Reading the code against what its foundations guarantee](reading-against-guarantees.md)

@@ -132,9 +132,10 @@ def test_the_head_keeps_more_phones_than_a_block_when_coverage_is_even():
     assert shares_of_phones(layout, rounds=1) == pytest.approx([0.25] * 5 + [0.75])
 
 
-def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_recover():
+@pytest.mark.parametrize(("steps", "floor"), [(200, 1.5), (700, 1.5 * (300 / 701) ** 0.5)])
+def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_recover(steps, floor):
     maker = {"last_round": 700, "examples": 4, "norms": [2] * 6, "reaching": [9] * 6, "credits": [1] * 6}
-    paces = {layer: {"rate": 1e-5, "square": 1.0, "steps": 200} for layer in range(6)}
+    paces = {layer: {"rate": 1e-5, "square": 1.0, "steps": steps} for layer in range(6)}
     old = {"format": 2, "rounds": 700, "median_norms": [2] * 6, "median_examples": 4, "optimiser": "muon"}
     after = policy(decode_state(msgspec.json.encode(old | {"makers": {"a": maker}, "paces": paces})))
     assert (after.clip(0), after.weight("a", ANY, 0, 4), after.meter(0), after.concerns()) == (
@@ -146,10 +147,12 @@ def test_a_state_of_the_second_format_keeps_its_weights_and_its_sunken_rates_rec
     receipts = [receipt(range(6))]
     rule = after.rules(receipts)[0]
     pace = rule.after(-1.0, 0.0)  # It rises no faster than the limit on swings lets it.
-    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx((MUON.first, MUON.first, 201))
+    assert (pace.rate, pace.anchor, pace.steps) == pytest.approx(
+        (min(1, floor) * MUON.first, MUON.first, steps + 1)
+    )
     pace = dataclasses.replace(rule, pace=pace).after(-1.0, 0.0)
-    assert (pace.rate, pace.anchor) == pytest.approx((1.5 * MUON.first, MUON.first), rel=0.01)
-    assert pace.steps == 202
+    assert (pace.rate, pace.anchor) == pytest.approx((floor * MUON.first, MUON.first), rel=0.01)
+    assert pace.steps == steps + 2
     new = after.advance(receipts, {0: pace})
     assert new.format == 3 and decode_state(msgspec.json.encode(new)) == new
 

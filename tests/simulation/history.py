@@ -23,6 +23,21 @@ from tests.simulation.storage import parsed_manifest
 PHASES = ("open", "closing", "sealed")
 
 
+def _check_buckets(record, receipts, least_phones, ended):
+    """Only a bucket that a test has spoiled, which shows after the seal, can leave a round with nothing."""
+    due = []
+    for index, outcome in enumerate(record.layers):
+        counts = Counter(
+            receipt.maker for receipt in receipts for one in receipt.layers if one.layer == index
+        )
+        spoiled = [one for one in outcome.dropped if one.why in ("too_long", "no_key")]
+        for one in outcome.dropped:
+            sound = counts[one.maker] - sum(each.phones for each in spoiled if each.maker == one.maker)
+            assert one.why != "too_small" or sound < least_phones, f"{one} was not too small"
+        due.append(outcome.opened + sum(one.phones for one in spoiled))
+    assert ended or max(due) >= record.quorum, "published with no layer at quorum"
+
+
 class History:
     """Each check raises AssertionError at the first moment that it can."""
 
@@ -42,6 +57,8 @@ class History:
         self.landed = Counter()
         self.allows_loss = False
         """For tests that destroy a majority's copies. Totals may then lack what the record owns up to."""
+        self.allows_idling = False
+        """For tests of a fleet that is out of turns, whose rounds close with no layer at Q: a known issue."""
         self.failed = ()
         """What a test keeps from being computed."""
         self._answers = defaultdict(dict)
@@ -110,14 +127,19 @@ class History:
             ]
         revert, before = self._config.revert, self.manifests[old.base.version]
         counted = [(receipt, self.sent[old.number, receipt.phone, receipt.digest]) for receipt in honoured]
+        ended = (
+            self._config.ended_round == old.number
+            or (manifest.is_private and not manifest.privacy.period and not receipts)
+            or self._is_idle(old.settings, before, manifest)
+        )
+        if old.settings.masking and receipts:
+            _check_buckets(manifest.round, receipts, old.settings.masking.least_phones, ended)
         twin.check_version(
             manifest,
             before,
             counted,
             lambda of, i: decode_layer(of.layout.layers[i], self._file(of.layers[i].float32.name)),
-            ended=self._config.ended_round == old.number
-            or (manifest.is_private and not manifest.privacy.period)
-            or self._is_idle(old.settings, before, manifest),
+            ended=ended,
             reverted_to=self.manifests[revert.target.version]
             if revert and revert.round == old.number
             else None,
@@ -163,7 +185,8 @@ class History:
 
     def _is_idle(self, settings, before, after):
         """A period moves on without a total only while most of the fleet rests."""
-        if not (settings.fleet and after.is_private) or any(one.total_hash for one in after.round.layers):
+        is_withheld = after.is_private and not any(one.total_hash for one in after.round.layers)
+        if not (self.allows_idling and settings.fleet and is_withheld):
             return False
         rested = [self.manifests.get(after.version - back) for back in range(1, after.privacy.period.gap)]
         resting = sum(one.round.phones for one in rested if one and one.round)

@@ -1,6 +1,7 @@
 """Masked rounds under a budget. The world works out each step again from the holders' secrets."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -9,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.aggregator.reports.status import Reporter
+from layerfold.privacy import noised_scores
 from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, Compare
 from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
@@ -329,12 +331,19 @@ async def test_scores_and_comparisons_have_their_makers_noise(world):
     await world.published(1)
     report = {BASE: Score(4, 0.25, 0.5, 0.125, 0.25), 0: Score(4, 0, 0), 1: Score(3.75, 0, 0)}
     compare = Compare((replace(refs[0], version=1), refs[0]), "float32")
-    file = (await played(world, phones=30, report=report, compare=compare)).round.scores
+    with mock.patch.object(noised_scores, "read", wraps=noised_scores.read) as read:
+        file = (await played(world, phones=30, report=report, compare=compare)).round.scores
     found = msgspec.json.decode(world.storage.find(file.name), type=RoundScores)
     own, compared = found.base.makers["acme"], found.compared.makers["acme"]
     for estimate, truth in (own.loss, 4), (own.top3, 0.5), (own.words.top1, 0.125), (compared.loss, -0.25):
         assert abs(estimate.mean - truth) < 2 * estimate.margin
-    assert abs(own.loss.mean - 4) > 0.001 and own.loss.margin < 1 and list(found.base.makers) == ["acme"]
+    sums, deviation, within, *more = read.call_args.args
+    assert [own, compared] == noised_scores.read(*read.call_args.args) and list(found.base.makers) == ["acme"]
+    rows = np.tile([4, 0.25, 0.5, 0.125, 0.25], (30, 1)), np.tile([-0.25, 0, 0, np.nan, np.nan], (30, 1))
+    true_sums = noised_scores.rows(*rows, within).sum(axis=0)
+    assert sums[1] != true_sums[1] and 0.3 < np.sqrt(np.mean((sums - true_sums) ** 2)) / deviation < 2
+    # The published margin has noise of its own.
+    assert noised_scores.read(true_sums, deviation, within, *more)[0].loss.margin < 0.7
 
 
 @simulated

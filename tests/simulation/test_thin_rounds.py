@@ -116,6 +116,7 @@ async def test_a_withheld_round_under_another_budget_ends_the_period(world):
 async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, fleet):
     """Two rounds use up the 60 phones, and each counts once in four."""
     server, _ = await start(world, goal=30, fleet=fleet, privacy=replace(BUDGET, rounds=8, turns=2))
+    world.history.allows_idling = True
     with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, name in enumerate("ab", 1):
             await send(world, server, name, 30)
@@ -139,6 +140,7 @@ async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, 
 async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_goes_on_with_any_layer_at_q(world, phones):
     """Only the first round's phones have a turn in the fourth, and some of them are gone."""
     server, _ = await start(world, goal=30, fleet=79, privacy=replace(BUDGET, rounds=6, turns=2))
+    world.history.allows_idling = True
     with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, (name, count) in enumerate((("a", LEAST), ("b", 30), ("c", 30)), 1):
             await send(world, server, name, count)

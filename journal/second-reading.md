@@ -1,0 +1,30 @@
+# A second reading of changed tests
+
+A fault test may be replaced only by one as strict, and not on its author's word alone. A model that had written none of these changes read each against what it replaced.
+
+## Changed since 0.5.0
+
+| Change | Verdict |
+|---|---|
+| The audit's `check_age` | **Less strict, mended.** It excused any wrong age if neither manifest had the field, for the sake of old releases, though that check never sees one. A server that never wrote `age` passed. The drills also took `age` on trust. The excuse is gone, and drills check it too (`test_a_manifest_that_leaves_out_the_age_gets_no_excuse`). |
+| `test_policy.py`: an old state's sunken rates | **Less strict, mended.** Its 700 steps became 200 when the floor began to fall at 300, so no test had an old state in a long run. It now has both, each with its exact floor. |
+| The fuzzer of the phone's notes | **Less strict, mended.** It no longer wrote back what it had read, so notes that could be read and not saved would have passed. It saves them again. |
+| `test_full_scratch.py` | Stricter. It allowed the disk to fail and mend within 2.5 s, and now allows no failure. The longer patience only keeps a slow machine from counting as a stall, and makes the mending probe too late to hide anything. |
+| `test_a_key_is_taken_once_every_holder_lists_it…` | As strict. The key must now be new, since one holder may no longer veto a key in use. All its assertions stay, and the old case has its own test with the new answer. |
+| `sim/chaos/faults/models.py` | Stricter. A stalled model is now read at the end, and the stall is still raised. |
+| `sim/chaos/faults/disks.py` | As strict. The volume is as full for as long, and is now also healed when the fault is cut short. |
+| `tests/storage/model_plants.py` | Stricter. Three plants are added, `test_model.py` must catch each, and none is removed. |
+| `test_connections.py` | Stricter. The 200 strangers come at once, and none may time out, so only eviction can make room. |
+| `tests/holder/test_server.py`: lax terms | Stricter. The bucket of nine must first hold the round up. Once the round is ended it must still stay shut, while that of ten opens. |
+| `test_a_revoked_keys_voucher…` | Sound. It wanted a final refusal that a returning key could contradict, and switched the history off to get it. Its successor wants `key_revoked` after 60 s and then a receipt, with the history on. The earlier receipt is still checked, and the round still opens exactly five. |
+
+## Changed before 0.5.0
+
+| Change | Verdict |
+|---|---|
+| The checkers of holders' noise wrap round the modulus (`3bcf9ace`) | Sound. They compute each wrap from the holders' secrets, and refuse one within 4.5 deviations. The two totals differ only where a value is within one step of the edge. The plant `false_wrap` shows that any other wrap is caught. |
+| Storage tests place their own pieces (`d9318a76`) | Sound. They test scrubs, repairs and retiring, and need a piece on a named node, which no writer promises. The writer's own placement is still judged by the other commits in those files, and by `piece_too_few`. |
+| They write until damage shows (`d9318a76`, `71b1ec5b`, `1b32cf87`) | Stricter. Before, etcd's buffer could hide the damage. The assertions after it are the same. |
+| They wait for a condition, not a time (`d9318a76`) | As strict. With the collector off, waiting longer cannot free a cycle. |
+| The start-up model leaves silent nodes out of a generation (`4a63c5ac`) | Sound. It applies only where silent nodes are passed over, and gives `hearing.generation` only those that answer. |
+| Plants stay on until they do harm (`e00fe2aa`) | Sound. The witnesses use none of the checker's rules, and a plant that does no harm in 20 tries fails its test. |
