@@ -25,7 +25,7 @@ The checker trusts only the credits. It holds the noted mean to 1e-4 of its own,
 
 ## A round that changes nothing
 
-The chaos checker already counts only phones that were both given keys and stated as opened. The simulation was worse than its list of excuses said: its masked worlds never asked whether any layer was at Q, nor whether a bucket called `too_small` was small. `tests/simulation/history.py` now asks both of every masked round, and `test_strictness.py` plants both.
+The chaos checker already counts only phones that were both given keys and stated as opened. The simulation was worse than its list of excuses said: its masked worlds never asked whether any layer was at Q, nor whether a bucket called `too_small` was small. `tests/simulation/history.py` now asks both of every masked round, and that the round waited `quorum_wait_s` for a bucket that its leader must have seen to be short. `test_strictness.py` plants all three.
 
 One allowance stays. A bucket that a test spoils on purpose shows only after the seal, and the test must name that reason in `may_drop`.
 

@@ -65,6 +65,9 @@ class History:
         self._never_counted = set()
         self._published_s = {}
         self._committed = {}
+        self._arrivals = []
+        """Of the open round: when each receipt was committed."""
+        self._opened_s = asyncio.get_running_loop().time()
         self._needed = self._version_files()
         self._ledger.watchers.append(self._on_write)
         storage.on_loss = self._check_copies
@@ -89,6 +92,7 @@ class History:
                 "after the seal"
             )
             assert self._committed.setdefault(receipt.phone, key) == key, f"{receipt.phone} committed twice"
+            self._arrivals.append((asyncio.get_running_loop().time(), receipt))
 
     def _on_round(self, old, new):
         self.round = new
@@ -98,6 +102,8 @@ class History:
             assert new.settings == old.settings, "the settings changed within a round"
             may_close = not self._config.paused or self._config.ended_round == new.number
             assert new.phase != "closing" or may_close, "closed while paused"
+            if new.phase == "closing" and new.settings.masking and self._config.ended_round != new.number:
+                self._check_wait(new.settings)
             return
         assert (new.number, old.phase) == (old.number + 1, "sealed"), f"round {old.number} -> {new.number}"
         assert new.settings == self._config.settings, "the round opened with old settings"
@@ -151,11 +157,24 @@ class History:
             self._check_scores(manifest.round, receipts)
         self.refs[old.number], self.manifests[old.number] = new.base, manifest
         self.receipts[old.number] = {receipt.phone: receipt for receipt in receipts}
-        self._published_s[old.number] = asyncio.get_running_loop().time()
-        self._committed = {}
+        self._published_s[old.number] = self._opened_s = asyncio.get_running_loop().time()
+        self._committed, self._arrivals = {}, []
         self._check_never_counted(old.number)
         for (phone, digest), answer in self._answers.pop(old.number, {}).items():
             self._check_answer(old.number, phone, digest, answer)
+
+    def _check_wait(self, settings):
+        """A leader may lag. But it has seen Q receipts, and before the deadline as many as the goal."""
+        now_s, due_s = asyncio.get_running_loop().time(), self._opened_s + settings.deadline_s
+        seen = self._arrivals[: settings.goal if now_s < due_s else settings.quorum]
+        if len(self._arrivals) >= settings.goal:
+            due_s = min(due_s, self._arrivals[settings.goal - 1][0])
+        begun, phones = (
+            Counter((receipt.maker, one.layer) for _, receipt in some for one in receipt.layers)
+            for some in (seen, self._arrivals)
+        )
+        short = [bucket for bucket in begun if phones[bucket] < settings.masking.least_phones]
+        assert not short or now_s >= due_s + settings.quorum_wait_s, f"it did not wait for {short}"
 
     def _check_scores(self, record, receipts):
         losses, words = defaultdict(list), defaultdict(list)

@@ -5,14 +5,17 @@ from unittest import mock
 import pytest
 
 from layerfold.aggregator.masking.quorum import Quorums
+from layerfold.aggregator.state.book import Book
 from layerfold.masks import plan
 from tests.kit.masked_world import masked_rounds
 from tests.simulation.world import counted, simulate
 
 
-def play(**phones):
+def play(quorum_wait_s=0, **phones):
     async def main(world):
-        [server] = await world.start(servers=1, makers=tuple(phones), goal=sum(phones.values()))
+        [server] = await world.start(
+            servers=1, makers=tuple(phones), goal=sum(phones.values()), quorum_wait_s=quorum_wait_s
+        )
         for maker, count in phones.items():
             for at in range(count):
                 await counted(server, world.update(f"{maker}{at}", (0, 1), maker=maker))
@@ -36,3 +39,12 @@ def test_a_sound_bucket_that_is_called_too_small_is_noticed():
         pytest.raises(AssertionError, match="was not too small"),
     ):
         play(acme=4, bolt=3)
+
+
+def test_a_round_that_does_not_wait_for_a_small_bucket_is_noticed():
+    play(30, bolt=2, acme=4)
+    with (
+        mock.patch.object(Book, "wanted_phones", lambda _: 0),
+        pytest.raises(AssertionError, match="did not wait"),
+    ):
+        play(30, bolt=2, acme=4)
