@@ -32,7 +32,7 @@ test-quick: setup
 test-new-seeds test-faults: SEED := $(or $(SEED),$(shell date +%s))
 test-new-seeds: setup
 	LAYERFOLD_SEED=$(SEED) PYTHONHASHSEED=$(SEED) .venv/bin/pytest -q --hypothesis-seed $(SEED) \
-		--numprocesses auto --dist worksteal tests/simulation \
+		--numprocesses $(TEST_WORKERS) --dist worksteal tests/simulation \
 		$$(grep -rlE 'from (hypothesis|tests.simulation.world)' tests --include 'test_*.py' --exclude-dir simulation)
 
 # Real servers under faults, for longer than CI has. `OLD_RELEASE=FOLDER` adds upgrades from that built checkout.
