@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "file.h"
 #include "hashed_file.h"
 
 namespace layerfold {
@@ -23,13 +24,14 @@ uint64_t mark_of(const lf_text& text, size_t index) {
 }  // namespace
 
 UsedText::UsedText(std::string path, std::string turn) : path_(std::move(path)), turn_(std::move(turn)) {
+    auto take = [&](const Json& saved) {
+        for (auto& [key, marks] : saved.get<decltype(earlier_)>()) {
+            if (key == turn_) own_.insert(marks.begin(), marks.end());
+            if (key != turn_) earlier_.emplace_back(key, std::move(marks));
+        }
+    };
     try {
-        read_hashed(path_, "the marks of used text", LF_DAMAGED, [&](const Json& saved) {
-            for (auto& [key, marks] : saved.get<decltype(earlier_)>()) {
-                if (key == turn_) own_.insert(marks.begin(), marks.end());
-                if (key != turn_) earlier_.emplace_back(key, std::move(marks));
-            }
-        });
+        read_replaceable(path_, [&] { read_hashed(path_, "the marks of used text", LF_DAMAGED, take); });
     } catch (const Failure& failure) {
         if (failure.status != LF_DAMAGED) throw;
         was_lost_ = true, turn_.clear();
@@ -39,8 +41,12 @@ UsedText::UsedText(std::string path, std::string turn) : path_(std::move(path)),
 }
 
 std::vector<bool> UsedText::of(const lf_text& text) {
-    std::vector<bool> used(text.count, was_lost_);
-    if (was_lost_) note(text);
+    if (!was_lost_) return covered(text);
+    return note(text), std::vector<bool>(text.count, true);
+}
+
+std::vector<bool> UsedText::covered(const lf_text& text) const {
+    std::vector<bool> used(text.count);
     for (size_t end = 1; end <= text.count && !known_.empty(); end++)
         if (std::binary_search(known_.begin(), known_.end(), mark_of(text, end - 1)))
             std::fill(used.begin() + (end - std::min(end, MARKED_TOKENS)), used.begin() + end, true);
@@ -65,21 +71,27 @@ void UsedText::note(const lf_text& text) {
 
 bool UsedText::takes(const lf_batch& batch) {
     if (path_.empty() || !batch.tokens) return true;
-    std::vector<lf_text> sequences;
+    Marks marks;
     size_t used_tokens = 0, text_tokens = 0;
     for (size_t i = 0; i < batch.sequences; i++) {
-        sequences.push_back({"", batch.tokens + i * batch.length, batch.length, nullptr});
-        std::vector<bool> used = of(sequences.back());
-        const int32_t* tokens = sequences.back().tokens;
+        const int32_t* tokens = batch.tokens + i * batch.length;
+        lf_text row{"", tokens, batch.length, nullptr};
+        std::vector<bool> used = covered(row);
+        size_t start = batch.length, end = 0;
         for (size_t at = 0; at < batch.length; at++) {  // A run of one token is taken for padding.
             if ((at && tokens[at - 1] == tokens[at]) || (at + 1 < batch.length && tokens[at + 1] == tokens[at]))
                 continue;
             text_tokens++, used_tokens += used[at];
+            start = std::min(start, at), end = at + 1;
         }
+        // A mark of a few tokens and padding would match other rows, so each has eight tokens, or all.
+        for (size_t first = std::min(start + MARKED_TOKENS, end), at = first; end && at <= end; at++)
+            if ((at - first) % MARKED_TOKENS == 0 || at + LAST_TOKENS > end)
+                marks.push_back(mark_of(row, at - 1));
     }
     if (used_tokens * NEW_BATCH_ONE_IN > text_tokens) return false;
-    for (const lf_text& sequence : sequences) note(sequence);
-    return true;
+    own_.insert(marks.begin(), marks.end());
+    return !was_lost_;
 }
 
 void UsedText::save() const {

@@ -32,6 +32,7 @@ class UsedText {
   private:
     using Marks = std::vector<uint64_t>;
     void note(const lf_text&);
+    std::vector<bool> covered(const lf_text&) const;
 
     std::string path_, turn_;
     std::vector<std::pair<std::string, Marks>> earlier_;  ///< By turn, oldest first.

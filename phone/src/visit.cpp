@@ -30,6 +30,9 @@ uint64_t masking_bytes(const Terms& terms) {
     return sizeof(float) * most_values;
 }
 
+/// A kit can run longer on certain words, so a private turn takes 1, 2, 4 or 8 seconds, and so on.
+double padding_s(double taken_s) { return std::exp2(std::ceil(std::log2(std::max(1.0, taken_s)))) - taken_s; }
+
 Profile profile_of(const lf_task* task) { return {task->budget, task->reach, task->device_class}; }
 
 bool may_pass(lf_status status) {
@@ -229,6 +232,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     require(bool(body), LF_DAMAGED, "the update was deleted");
     own.update.digest = digest_of(*body, cancellation_);
     enter("upload");
+    if (invited.is_private()) world_.sleep(padding_s(world_.now_s() - began_reading_s_));
 }
 
 /// The phone pays first, since whatever it does from here on could tell of its text.
@@ -236,6 +240,7 @@ void Visit::begin_reading(const Invited& invited, const std::optional<Terms>& te
     account_.require_a_turn(invited, terms, true);
     chosen_->notes.broken_readings++;
     enter(READING);
+    began_reading_s_ = world_.now_s();
 }
 
 /// A comparison must not cost the phone its update, so it gets half of the time that the round has left.

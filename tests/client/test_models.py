@@ -1,5 +1,6 @@
 """The Python client, and several models on a real cluster. tests/transcripts/ has the false answers."""
 
+import dataclasses
 import time
 
 import numpy as np
@@ -7,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client, NotPrivate
+from layerfold.client.cache import Cache
 from layerfold.errors import LayerfoldError
-from layerfold.protocol import tokens
+from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
-from tests.trust.callers import published
+from tests.trust.callers import layerfold, published
 
 
 @pytest.mark.parametrize(("sealed", "use_cdn"), [(False, True), (True, True), (True, False)])
@@ -97,3 +99,48 @@ async def test_an_id_stands_for_no_namesake(start_cluster, tiny_checkpoint, tiny
 def test_a_time_that_was_saved_under_a_later_date_is_saved_again_within_eight_days():
     phone = Client("http://127.0.0.1:1", "token", next_check_in_at=time.time() + 365 * 86_400)
     assert phone.next_check_in_at <= time.time() + 8 * 86_400
+
+
+async def test_an_unused_invitation_costs_nothing_until_it_is_used(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    cluster = await start_cluster(private := replace(tiny_settings, privacy=BudgetSettings(epsilon=4)))
+    await cluster.add_model("de", tiny_checkpoint, private)
+    await cluster.operator_of("de").status()
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
+    async with Client(cluster.urls, token, max_epsilon=4.5) as phone:
+        unused, phone.next_check_in_at = await phone.invitation(Profile(2), ["de"]), 0
+        await phone.submit(await phone.invitation(Profile(2)), {}, 1)
+        phone.next_check_in_at = 0
+        for call in phone.submit(unused, {}, 1), phone.invitation(Profile(2), ["de"]):
+            with pytest.raises(NotPrivate, match="own count"):
+                await call
+
+
+def test_a_turn_spares_a_cut_release_and_no_finished_one(tmp_path):
+    cache, release = Cache(tmp_path), names.version_file(1, "frozen", b"whole").name
+    cache.make_room({release}, "release")
+    cache.write(release, memoryview(b"wh"))
+    cache.make_room(set(), "turn")
+    assert (tmp_path / release).exists()
+    cache.finish("release")
+    cache.make_room(set(), "turn")
+    assert not (tmp_path / release).exists()
+
+
+async def test_a_name_is_not_used_again_with_another_tokenizer(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster()
+    for name, words in ("same", b"a b"), ("other", b"b a"), ("en", b"a b"):
+        checkpoint = dataclasses.replace(tiny_checkpoint, assets={"vocab.txt": words})
+        last = await cluster.add_model(name, checkpoint, tiny_settings)
+    await cluster.delete_model(last.model)
+    common = "--yes", "--config", cluster.config_path
+    refused = await layerfold("init", "--name=en", "--from=other:0", *common)
+    assert refused.returncode and "another tokenizer" in refused.stderr
+    for words in (
+        "init --name=en --from=same:0",
+        "models delete en",
+        "init --name=en --from=other:0 --new-tokenizer",
+    ):
+        done = await layerfold(*words.split(), *common)
+        assert not done.returncode, done.stderr

@@ -2,14 +2,16 @@
 
 import json
 import shutil
+import time
 
 import numpy as np
 import pytest
 from onnx import TensorProto, helper, numpy_helper
 
+from layerfold.client.unseen import padding_s
 from layerfold.models import tensor_files
 from layerfold.protocol.privacy import BudgetSettings
-from tests.client.front_end import recording
+from tests.client.front_end import front_end, recording
 from tests.kit import apps
 from tests.kit.native import needs_library
 from tests.trust.callers import model_of
@@ -83,3 +85,16 @@ async def test_its_account_is_by_cluster_and_sends_nothing_if_damaged(phone_in, 
         (phone.folder / "turns").write_bytes(turns)
         done = await phone.turn(max_epsilon=8)
         assert done.status == "not_private" and why in done.message, done
+
+
+async def test_a_turn_with_no_text_does_not_upload_sooner_than_a_second(phone_in):
+    (cluster, phone), asked_at_s = await phone_in(SETTINGS), {}
+
+    async def note(request, forward):
+        asked_at_s.setdefault("kit" if "-kit." in request.path else request.method, time.monotonic())
+        return await forward()
+
+    async with front_end(cluster.urls[0], note) as url:
+        assert (await phone.turn(urls=[url], texts=[])).status == "ok"
+    assert asked_at_s["PUT"] - asked_at_s["kit"] >= 1
+    assert [taken_s + padding_s(taken_s) for taken_s in (0, 1.25, 4, 65)] == [1, 2, 4, 128]

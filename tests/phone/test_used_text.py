@@ -1,5 +1,6 @@
 """No text goes into two masked sums that have no noise."""
 
+from layerfold.client.used_text import UsedText
 from layerfold.protocol.masking import MaskSettings
 from tests.kit.native import needs_library
 from tests.trust.callers import model_of
@@ -7,6 +8,14 @@ from tests.trust.callers import model_of
 pytestmark = needs_library
 SETTINGS = {"goal": 100, "masks": MaskSettings()}
 END = 0
+PADDED = [
+    ([*range(70, 75), 1, 2, *[END] * 6], True),
+    ([70, 81, 1, 2, *[END] * 9], True),
+    ([70, 81, 1, 2, *[END] * 3], False),
+    ([*[END] * 7, 3, 4, *range(90, 94)], True),
+    ([*[END] * 10, 3, 95, 96], True),
+]
+"""Rows that share their first or last tokens and their padding, and whether each is new."""
 
 
 def message(name, first, count):
@@ -33,8 +42,17 @@ async def test_a_text_is_used_once_whatever_its_name_and_only_its_growth_is_new(
         ({"texts": [], "batches": [[[51, 52, *[END] * 10]]]}, "ok"),
         ({"texts": [], "batches": [[[61, 62, *[END] * 10]]]}, "ok"),
         ({"texts": [], "batches": [[[51, 52, *[END] * 10]]]}, "no_text"),
+        *(({"texts": [], "batches": [[row]]}, "ok" if is_new else "no_text") for row, is_new in PADDED),
     ):
         assert await turn_in_a_new_round(cluster, phone, **task) == status, task
+
+
+def test_padding_makes_no_new_message_count_as_used_in_python():
+    known = set()
+    for row, is_new in PADDED:
+        used = UsedText(known)
+        assert used.takes([row]) == is_new, row
+        known |= used.noted
 
 
 async def test_damaged_marks_cost_the_text_so_far_and_no_later_text(phone_in):

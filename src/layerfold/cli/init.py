@@ -82,6 +82,10 @@ def init(
     ] = None,
     settings_file: SettingsOption = None,
     pairs: SetOption = None,
+    new_tokenizer: Annotated[
+        bool,
+        typer.Option("--new-tokenizer", help="Take a deleted model's name though its tokenizer was another."),
+    ] = False,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Check the model and show its layers. Needs no cluster.")
     ] = False,
@@ -193,7 +197,9 @@ def init(
     )
     ref, stored, notes = with_storage(
         operator,
-        lambda ledger, blobs: new_model.load(ledger, blobs, name, source, wanted, public_keys, client),
+        lambda ledger, blobs: new_model.load(
+            ledger, blobs, name, source, wanted, public_keys, client, new_tokenizer
+        ),
     )
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
     show(

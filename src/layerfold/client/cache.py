@@ -56,11 +56,22 @@ class Cache:
             return True
         return False
 
-    def make_room(self, wanted: Collection[str]) -> None:
+    def make_room(self, wanted: Collection[str], purpose: str) -> None:
+        self.finish(purpose)
+        spared = set(wanted)
+        with _if_the_disk_allows():
+            for listed in self._directory.glob("coming-*"):
+                spared.update(listed.read_text(errors="replace").split())
         with _if_the_disk_allows():
             for _, path in self._files("v*"):
-                if path.name not in wanted:
+                if path.name not in spared:
                     path.unlink(missing_ok=True)
+            self._directory.mkdir(parents=True, exist_ok=True)
+            (self._directory / f"coming-{purpose}").write_text("\n".join(wanted))
+
+    def finish(self, purpose: str) -> None:
+        with _if_the_disk_allows():
+            (self._directory / f"coming-{purpose}").unlink(missing_ok=True)
 
     def of_model(self, name: str) -> "Cache":
         return Cache(self._directory / "models" / name)
@@ -77,5 +88,8 @@ class _ReadOnly(Cache):
     def write(self, name: str, data: memoryview, kept_bytes: int = 0) -> bool:
         return False
 
-    def make_room(self, wanted: Collection[str]) -> None:
+    def make_room(self, wanted: Collection[str], purpose: str) -> None:
+        pass
+
+    def finish(self, purpose: str) -> None:
         pass

@@ -1,5 +1,7 @@
 """An invited phone's whole round, with a Hugging Face causal language model."""
 
+import asyncio
+import time
 from functools import cache
 
 import numpy as np
@@ -62,9 +64,12 @@ async def train_and_submit(
                 return {BASE: base}, trainer.follow(invitation, profile, cut()[1], rng)
 
     downloaded = [await client.download(invitation)]  # In a list, so that it is freed before the training.
+    began_s = time.monotonic()
     # A private turn fetches nothing once it has read text.
     compared = await compare(client, invitation, load_and_score) if is_private else {}
     report, deltas = await in_thread(score_and_train)
-    if not is_private:
+    if is_private:
+        await asyncio.sleep(unseen.padding_s(time.monotonic() - began_s))
+    else:
         compared = await compare(client, invitation, load_and_score)
     return await client.submit(invitation, deltas, len(cut()[1]), report | compared)

@@ -1,12 +1,18 @@
-"""Keeps a private turn going, whatever fails on its text."""
+"""Keeps a private turn going whatever fails on its text, and blurs how long that text took."""
 
 import logging
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from layerfold.support import logs
 
 logger = logging.getLogger(__name__)
+
+
+def padding_s(taken_s: float) -> float:
+    """A model can run longer on certain words, so a private turn takes 1, 2, 4 or 8 seconds, and so on."""
+    return math.exp2(math.ceil(math.log2(max(1, taken_s)))) - taken_s
 
 
 @contextmanager

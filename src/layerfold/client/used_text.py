@@ -59,9 +59,12 @@ class UsedText:
 
     def of(self, marks: Marks) -> NDArray[np.bool_]:
         """By token."""
-        used = np.full(len(marks.values), self._was_lost)
         if self._was_lost:
-            self.note(marks, np.arange(len(used)))
+            self.note(marks, np.arange(len(marks.values)))
+        return self._covered(marks) | self._was_lost
+
+    def _covered(self, marks: Marks) -> NDArray[np.bool_]:
+        used = np.zeros(len(marks.values), np.bool_)
         ends = np.flatnonzero(np.isin(marks.values, self._known))
         for back in range(_MARKED_TOKENS):
             used[ends[marks.offsets[ends] >= back] - back] = True
@@ -77,12 +80,19 @@ class UsedText:
     def takes(self, batch: ArrayLike) -> bool:
         """If it is new enough, it is noted."""
         rows = np.atleast_2d(np.asarray(batch))
-        used = self.of(marks := Marks(("", row) for row in rows))
+        used = self._covered(marks := Marks(("", row) for row in rows))
         repeats = np.pad(rows[:, 1:] == rows[:, :-1], ((0, 0), (1, 1)))
         is_text = ~(repeats[:, 1:] | repeats[:, :-1]).ravel()  # A run of one token is taken for padding.
         if is_new := int(used[is_text].sum()) * _NEW_BATCH_ONE_IN <= int(is_text.sum()):
-            self.note(marks, np.arange(len(used)))
-        return is_new
+            for start in range(0, len(used), max(1, rows.shape[1])):
+                self._note_row(marks, start + np.flatnonzero(is_text[start : start + rows.shape[1]]))
+        return is_new and not self._was_lost
+
+    def _note_row(self, marks: Marks, places: NDArray[np.int64]) -> None:
+        """A mark of a few tokens and padding would match other rows, so each has eight tokens, or all."""
+        if len(places):
+            ends = np.arange(min(places[0] + _MARKED_TOKENS - 1, places[-1]), places[-1] + 1)
+            self.noted.update(marks.values[[*ends[::_MARKED_TOKENS], *ends[-_LAST_TOKENS:]]].tolist())
 
 
 def applies(invitation: Invitation) -> bool:

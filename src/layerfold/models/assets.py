@@ -15,12 +15,8 @@ from layerfold.support import files
 
 CONFIG = "config.json"
 ADAPTER_CONFIG = "adapter_config.json"
-KNOWN = (
-    *(CONFIG, ADAPTER_CONFIG, "generation_config.json", "*processor_config.json", "standin.json"),
-    *("LICENSE*", "LICENCE*", "NOTICE*", "USE_POLICY*"),
-    *("chat_template.*", "additional_chat_templates/*.jinja"),
-    # Tokenizers.
-    *("tokenizer.json", "tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
+VOCABULARIES = (
+    *("tokenizer.json", "added_tokens.json"),
     *(
         "vocab.json",
         "vocab.txt",
@@ -40,6 +36,13 @@ KNOWN = (
     ),
     *("tokenizer.model", "tokenizer.model.v[0-9]", "spiece.model", "sentencepiece*.model", "spm*.model"),
     *("*.spm", "*.tiktoken", "*.tokenizer", "word_shape.json", "word_pronunciation.json"),
+)
+"""The files that say what a token's id means."""
+KNOWN = (
+    *(CONFIG, ADAPTER_CONFIG, "generation_config.json", "*processor_config.json", "standin.json"),
+    *("LICENSE*", "LICENCE*", "NOTICE*", "USE_POLICY*"),
+    *("chat_template.*", "additional_chat_templates/*.jinja"),
+    *("tokenizer_config.json", "special_tokens_map.json", *VOCABULARIES),
     # sentence-transformers.
     *("modules.json", "sentence_*_config.json", "config_sentence_transformers.json"),
     *("[0-9]_[A-Z]*/config.json", "[0-9]_Dense/model.safetensors"),

@@ -5,6 +5,7 @@ import secrets
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.operator import tokenizers
 from layerfold.operator.catalogue import current_round, makers_channels
 from layerfold.operator.rekey import last_signers
 from layerfold.privacy import across_models
@@ -148,7 +149,10 @@ async def _account(
         whole = across_models.all_of(opened.settings.budget, config.settings.budget)
         return across_models.unknown(opened.base.model, whole if is_ending else 0.0)
     last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
-    return across_models.account(base, max(last, at_least, across_models.declared(opened, config)))
+    known = across_models.account(base, max(last, at_least, across_models.declared(opened, config)))
+    if is_ending and (tokenizer := tokenizers.hash_of(base.assets)):
+        return replace(known, tokenizers={model_ids.name_of(opened.base.model): tokenizer})
+    return known
 
 
 async def remember(ledger: Ledger, *known: records.Models) -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
-from layerfold.operator import kits, models
+from layerfold.operator import kits, models, tokenizers
 from layerfold.operator.catalogue import current_round
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.copies import Source
@@ -46,6 +46,7 @@ async def load(
     config: records.Config,
     named_keys: Iterable[tuple[str, str]],
     aggregators: OperatorClient,
+    has_new_tokenizer: bool = False,
 ) -> Loaded:
     """As the first model, or beside it. `named_keys` are makers' keys that it must trust."""
     first, notes = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config), []
@@ -54,6 +55,9 @@ async def load(
             raise LayerfoldError(
                 f"all models share their makers: first run `layerfold makers add {unknown[0]} KEY`"
             )
+        if not has_new_tokenizer:
+            assets = source.manifest.assets if isinstance(source, Source) else source.assets
+            tokenizers.require_the_same((await models.read(ledger))[1], name, assets)
         ref = await add_model(ledger, blobs, name, source, config)
         own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
         if isinstance(source, Source) and (kit := source.config.kit):

@@ -90,7 +90,7 @@ def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
 
 
 def merged(listed: Models, *others: Models) -> Models:
-    """`listed`, with all that the others remember of privacy, holds and keys."""
+    """`listed`, with all that the others remember of privacy, holds, tokenizers and keys."""
     every = listed, *others
     signers = sorted((pair for one in every for pair in one.signers.items()), key=lambda pair: pair[1][-1][1])
     return replace(
@@ -98,6 +98,7 @@ def merged(listed: Models, *others: Models) -> Models:
         spent={model: rho for model, rho in largest(*(one.spent for one in every)).items() if rho},
         unprotected=tuple(sorted({name for one in every for name in one.unprotected})),
         holds={name: makers for one in every for name, makers in one.holds.items()},
+        tokenizers={name: its for one in every for name, its in one.tokenizers.items()},
         signers=dict(signers),  # For each scope, those that reach furthest.
     )
 

@@ -186,6 +186,8 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """By name: the makers that held its channel. Phones ask by name, so they hold the next one's too."""
     signers: dict[str, tuple[tuple[str, int], ...]] = {}
     """By scope: the public keys that signed such a model's receipts, each with its last round."""
+    tokenizers: dict[str, str] = {}
+    """By name: a hash of the tokenizer of the last such model that had one."""
 
     @property
     def every_scope(self) -> list[str]:

@@ -104,6 +104,8 @@ class Phone:
         self._profiles: dict[str, Profile] = {}
         self._deadlines: dict[str, tuple[str, float, float]] = {}
         """The last invitation's ticket, and when its round is due to close, by each of `_clocks`."""
+        self._unused: dict[str, float | None] = {}
+        """For invitations that this client got and has not used: what `Seen.budgets` had before them."""
         self.masking: Masking | None = None
         self._terms: dict[str, terms.Round] = {}
         self._masked: dict[str, dict[str, bytes]] = {}
@@ -282,6 +284,8 @@ class Phone:
             self._compared = dict.fromkeys(invitation.compare.versions, model)
 
     async def _require_privacy(self, given: Invitation | str, is_fresh: bool = False) -> None:
+        if isinstance(given, str):  # A ticket does not name its model.
+            self._unused.clear()
         if self._required and isinstance(given, str) and not _is_private(given):
             raise NotPrivate("the ticket's round has no privacy budget, and this app requires one")
         if not (self._required and isinstance(given, Invitation)):
@@ -295,7 +299,13 @@ class Phone:
                 f"at {most.delta:g}"
             )
         budgets, cluster = self._seen.budgets, await self._anchor.stated_cluster()
-        is_noted = given.model in budgets or spending.placed(given.model, cluster) in budgets
+        placed = spending.placed(given.model, cluster)
+        if is_fresh:
+            spending.give_back(budgets, self._unused)
+            self._unused = {placed: budgets.get(placed, budgets.get(given.model))}
+        else:
+            self._unused.pop(placed, None)
+        is_noted = given.model in budgets or placed in budgets
         if (is_noted or not self._needs_masks(given)) and not await self._world.aside(
             spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh, cluster
         ):
@@ -448,10 +458,12 @@ class Phone:
             name for pair in pairs for name in weights.rounded_names(*pair, precision)
         )
         model, slots = Model(manifest, tensors, {}), self._world.slots(_FILES_AT_ONCE)
+        purpose = "turn" if isinstance(source, Invitation) else "release"
         if cache:
             own = [manifest.frozen, *manifest.assets.values()]
             own += (file for layer in manifest.layers for file in layer.weights())
-            await self._world.aside(cache.make_room, {ref.manifest, *(file.name for file in own if file)})
+            wanted = {ref.manifest, *(file.name for file in own if file)}
+            await self._world.aside(cache.make_room, wanted, purpose)
         starts = {file: self._world.event() for file in layers}
         from_bundle: dict[FileRef, fetching.Begun] = {}
 
@@ -487,6 +499,8 @@ class Phone:
         except LayerfoldError:
             self._files_sources.clear()
             raise
+        if cache:
+            await self._world.aside(cache.finish, purpose)
         model.tensors.update({alias: model.tensors[name] for alias, name in manifest.layout.tied.items()})
         if self._required and isinstance(source, Invitation):  # What the app does next may tell of its text.
             await self._require_privacy(source)
@@ -530,6 +544,7 @@ class Phone:
         scores: Mapping[int, Score | None] | None = None,
     ) -> bytes:
         """The body that `submit` would send, to save before it is uploaded."""
+        self._unused.clear()  # Another client may send it.
         if self._needs_masks(invitation):
             return await self._mask(invitation, deltas, examples, scores or {})
         layout = (await self.manifest(invitation)).layout

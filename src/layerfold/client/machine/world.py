@@ -105,8 +105,11 @@ class Store(Protocol):
     def write(self, name: str, data: memoryview, kept_bytes: int = 0) -> bool:
         """In place, after the start that it may have already. Returns whether the disk took it."""
 
-    def make_room(self, wanted: Collection[str]) -> None:
-        """Delete every other version's files."""
+    def make_room(self, wanted: Collection[str], purpose: str) -> None:
+        """Delete every other version's files, but for those of a cut download with another `purpose`."""
+
+    def finish(self, purpose: str) -> None:
+        """The download for which room was made is whole."""
 
     def of_model(self, name: str) -> "Store":
         """A store of its own, for a model beside the first."""
