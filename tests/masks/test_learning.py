@@ -10,6 +10,7 @@ from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
 from layerfold.masks import opening
+from layerfold.masks.figures import Scores
 from layerfold.masks.terms import COMPARED, SCORES
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.scores import MAX_LOSS
@@ -72,3 +73,27 @@ def test_holders_give_a_sum_of_squares_only_if_it_takes_nine_phones_to_solve_it(
         [*opening.open_scores(operator.round, SCORES, bucket, shares).values()], [], 10
     ).loss
     assert (loss.mean, loss.margin) == (2, 0 if phones == 11 else MAX_LOSS)
+
+
+def test_a_bucket_without_squares_takes_the_widest_spread_of_the_round():
+    ten = Scores(10, (20, 0, 0), ())
+    others = [Scores(11, (0, 0, 0), (10 * variance, 0, 0)) for variance in (0.01, 0.1)]
+    loss = lessons.figures(lessons.with_spreads([ten], [ten, *others]), [], 10).loss
+    assert (loss.mean, loss.margin) == pytest.approx((2, 0.2262), rel=1e-3)
+
+
+@pytest.mark.parametrize(("phones", "first_most", "due"), [(24, 8, 5), (30, 1, 7)])
+def test_layers_that_were_closed_do_not_make_the_phones_seem_to_afford_fewer(phones, first_most, due):
+    layout, rng = shapes.layout("small"), np.random.default_rng(0)
+    state, zeros = initial_state(layout), np.zeros(phones, int)
+    for most in first_most, *[8] * 6:
+        policy = Policy(state, layout, RoundSettings(masks=MaskSettings(), max_layers=most))
+        prices, open_layers = policy.prices("a", None, (), False), 24 - len(policy.closed_layers("a"))
+        slots = min(6, most, open_layers)
+        phone, layer = np.nonzero((prices - rng.gumbel(size=(phones, 24))).argsort().argsort() < slots)
+        ones = np.ones_like(phone)
+        of_phones = zeros, zeros, zeros, zeros + slots, zeros + 1
+        state = policy.advance(
+            Cohort(["a"], 24, *of_phones, phone, layer, ones, ones / 9, 0 * ones, budget=zeros + 6), {}
+        )
+    assert open_layers >= due

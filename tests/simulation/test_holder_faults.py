@@ -93,8 +93,9 @@ async def test_a_revoked_keys_voucher_is_refused_but_its_earlier_receipt_stands(
     early, late = world.update("early", (0, 1)), world.update("late", (0, 1))
     await counted(first, early)
     world.configure(makers=only_the_new_key(world))
-    await asyncio.sleep(3)
-    assert await second.upload(late) == "key_revoked" and isinstance(await second.upload(early), Receipt)
+    for wait_s in 3, 40:
+        await asyncio.sleep(wait_s)
+        assert await second.upload(late) == "key_revoked" and isinstance(await second.upload(early), Receipt)
     await fill(world)
     assert fates(await world.published(1)) == (True, 5, [])
 

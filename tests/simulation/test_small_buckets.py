@@ -39,32 +39,52 @@ async def test_so_does_a_round_under_a_budget(world):
     assert fates(await world.published(1, 20), 1) == (True, 7, [])
 
 
-@simulated
-async def test_a_maker_that_filled_no_bucket_sits_out_until_enough_different_phones_ask(world):
-    [server] = await world.start(servers=1, **TWO_MAKERS)
-    await fill(world, 2, "b", maker="bolt")
-    await fill(world, 4, layers=EVERY)
-    assert fates(await world.published(1, 90)) == (True, 4, [("bolt", "too_small", 2)])
-    for number in 2, 3:
-        await world.terms()
-        for phone in "b0", "b1", "b0", "b1":
-            assert isinstance(await check_in(server, phone, "bolt"), ComeBack)
-        assert "Phones of bolt sit out until 3" in " ".join(server.core.tracker.state.book.scheme.warnings())
-        if number == 2:
-            await fill(world, 6, layers=EVERY)
-            await world.published(2)
-    for phone in "b2", "b0":
-        assert isinstance(await check_in(server, phone, "bolt"), Invitation)
-
-
-@simulated
-async def test_a_round_that_an_operator_cuts_short_keeps_no_maker_out(world):
-    [server] = await world.start(servers=1, **TWO_MAKERS)
-    await fill(world, 2, "b", maker="bolt")
-    world.configure(ended_round=1)
-    await world.published(1)
+async def play(world, bolts):
+    number = world.history.round.number
+    await fill(world, bolts, "b", maker="bolt")
+    await fill(world, 6 - bolts, layers=EVERY)
+    await world.published(number, 90)
     await world.terms()
-    assert isinstance(await check_in(server, "b0", "bolt"), Invitation)
+    await asyncio.sleep(5)
+
+
+async def is_invited(world):
+    [answer] = {isinstance(await check_in(one, "b0", "bolt"), Invitation) for one in world.servers}
+    return answer
+
+
+@simulated
+async def test_a_maker_that_fills_no_bucket_twice_running_sits_out_and_then_gets_a_whole_round(world):
+    first, *_ = await world.start(servers=3, **TWO_MAKERS)
+    invited = []
+    for bolts in 2, 3, 2, 2, 0, 0, 0, 0, 2:
+        await play(world, bolts)
+        invited.append(await is_invited(world))
+    assert invited == [True, True, True, False, False, False, False, True, False]
+    assert "Phones of bolt sit out until round 26" in " ".join(
+        first.core.tracker.state.book.scheme.warnings()
+    )
+
+
+@simulated
+async def test_it_is_let_back_into_a_round_that_cannot_close_without_it(world):
+    await world.start(**TWO_MAKERS | {"deadline_s": 30, "quorum_wait_s": 10})
+    await play(world, 2)
+    await play(world, 2)
+    assert not await is_invited(world)
+    await asyncio.sleep(150)
+    assert await is_invited(world)
+
+
+@simulated
+async def test_rounds_that_an_operator_cuts_short_keep_no_maker_out(world):
+    await world.start(servers=1, **TWO_MAKERS)
+    for number in 1, 2:
+        await fill(world, 2, "b", maker="bolt")
+        world.configure(ended_round=number)
+        await world.published(number)
+    await world.terms()
+    assert await is_invited(world)
 
 
 @simulated

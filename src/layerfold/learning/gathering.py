@@ -5,6 +5,7 @@ Every maker keeps the top layers, since layers that different makers train pull 
 """
 
 import bisect
+import dataclasses
 import math
 from collections.abc import Collection, Sequence
 
@@ -19,16 +20,26 @@ _MOST_SHARE = 0.75
 """Of a maker's phones, the most that a layer must expect. Its top layers get nearly all for certain."""
 
 
+def unheld(cohort: Cohort, closed: Sequence[Sequence[int]], most_layers: int) -> Cohort:
+    """A phone that trained all that was open to its maker would have trained its whole budget.
+
+    Going by what it did train, no layer that was closed would ever open again.
+    """
+    layers, slots = np.arange(cohort.layer_count), cohort.slots
+    for maker, own in enumerate(closed):
+        if own and cohort.budget is not None:
+            was_held = (cohort.maker == maker) & (slots >= _within(np.setdiff1d(layers, own), cohort.reach))
+            whole = np.minimum(cohort.budget, len(layers) - cohort.reach).clip(max=most_layers)
+            slots = np.maximum(slots, was_held * whole)
+    return dataclasses.replace(cohort, slots=slots)
+
+
 class Crowd:
     """One maker's phones of a round, by kind."""
 
-    def __init__(self, cohort: Cohort, maker: int, least_phones: int, closed: Sequence[int]) -> None:
-        """A phone that trained all that was not `closed` to it might have trained its whole budget."""
+    def __init__(self, cohort: Cohort, maker: int, least_phones: int) -> None:
         own, self._layers = cohort.maker == maker, np.arange(cohort.layer_count)
         reach, slots = cohort.reach[own], cohort.slots[own]
-        if closed and cohort.budget is not None:
-            was_held = slots >= _within(np.setdiff1d(self._layers, closed), reach)
-            slots = np.maximum(slots, was_held * cohort.budget[own])
         (self._reach, self._slots), self._phones = np.unique([reach, slots], axis=1, return_counts=True)
         self._least = least_phones
 

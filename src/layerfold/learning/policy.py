@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from layerfold.learning import grid, rates, steering, votes, weighting
 from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts
-from layerfold.learning.gathering import Crowd
+from layerfold.learning.gathering import Crowd, unheld
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
 from layerfold.learning.paces import paces_for, set_aside
@@ -44,7 +44,7 @@ class Policy:
         self._blocks = [index for index, layer in enumerate(layout.layers) if layer.kind == "block"]
         self._quorum, self._masks = settings.quorum, settings.masking
         self._phone_rate, self._phone_steps = settings.recipe.rate, settings.recipe.steps
-        self._max_share = settings.max_maker_share
+        self._max_share, self._most_layers = settings.max_maker_share, settings.max_layers
         self._learning = learning = settings.learning
         self._paces = paces_for(state, learning, layout.layers)
 
@@ -287,7 +287,7 @@ class Policy:
         served, targets, to_close = np.setdiff1d(served, np.array(unused, int)), targets.copy(), []
         usual = weighting.usual_phones(self._state.coverage, cohort)
         for index, closed in enumerate(map(self.closed_layers, cohort.makers)):
-            crowd = Crowd(cohort, index, self._masks.least_phones, closed)
+            crowd = Crowd(cohort, index, self._masks.least_phones)
             targets[index] = crowd.targets(targets[index], closed, unused)
             to_close.append(crowd.to_close(served, unused, usual[index]))
         return targets, to_close
@@ -311,8 +311,9 @@ class Policy:
         coverage = weighting.observe(state.coverage, cohort)
         controllers = {maker: each for maker, each in self._controllers.items() if maker in coverage}
         if gain := self._learning.steering_gain:
-            targets, unused = self._aims(cohort)
-            targets, to_close = self._gathered(cohort, targets, unused)
+            offered = unheld(cohort, [*map(self.closed_layers, cohort.makers)], self._most_layers)
+            targets, unused = self._aims(offered)
+            targets, to_close = self._gathered(offered, targets, unused)
             counts = cohort.by_maker_and_layer()
             shared = steering.signal(counts.sum(axis=0), targets.sum(axis=0))
             short = steering.shortfall(counts.sum(axis=0), targets.sum(axis=0), self._quorum)

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from layerfold.learning import steering, weighting
+from layerfold.learning.rests import Rest
 from layerfold.learning.votes import Maker
 from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
@@ -33,6 +34,8 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """The `paces` of other optimisers, for when one is taken up again."""
     evenness: dict[int, float] = {}
     """By layer: `grid.evenness` of the last mean that it stepped with."""
+    rests: dict[str, Rest] = {}
+    """By maker, for those that have lately had too few phones for a bucket."""
 
 
 def initial_state(layout: Layout) -> LearningState:

@@ -1,6 +1,7 @@
 """How full a seal would now find each bucket. No I/O."""
 
 from collections import Counter
+from collections.abc import Collection
 
 from layerfold.aggregator.masking import roster
 from layerfold.masks.terms import Round
@@ -23,10 +24,11 @@ class Quorums:
             found[layer] += 0 if phones < terms.least_phones or is_too_large else phones
         return found
 
-    def unfilled(self) -> dict[str, dict[int, int]]:
+    def unfilled(self, hopeless: Collection[int]) -> dict[str, dict[int, int]]:
+        """But for those layers, which are closed to every maker and so will not reach Q."""
         found = dict[str, dict[int, int]]()
         for (layer, maker, _), phones in self._phones.items():
-            if (lacking := self._round.terms.least_phones - phones) > 0:
+            if (lacking := self._round.terms.least_phones - phones) > 0 and layer not in hopeless:
                 own = found.setdefault(maker, {})
                 own[layer] = own.get(layer, 0) + lacking
         return found

@@ -36,9 +36,9 @@ def of_holders(state: State, maker: str, heard: mask_reports.Heard | None) -> di
             f"Phones of your keys {listed(shut)} sit out this round, as too few key holders could open "
             "their buckets."
         )
-    if state.book.scheme.has_too_few(maker):
+    if rounds := state.book.scheme.rounds_out(maker):
         found["too few phones"] = (
-            "Your phones sit out until enough of them ask for one round to fill a bucket."
+            f"Your phones sit out until round {state.book.number + rounds}, as too few came to fill a bucket."
         )
     if new := [key for key in config.makers[maker] if drawing.lacking(config, heard.greetings, maker, key)]:
         found["key not listed"] = (

@@ -1,6 +1,7 @@
 """A round in which servers see only sums of updates. `aggregator/masking/` has its parts."""
 
 import time
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -12,7 +13,6 @@ from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.masking import cells, checks, drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
-from layerfold.aggregator.masking.muster import Muster
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.masking.vouching import Signers
 from layerfold.aggregator.masking.watch import Watch
@@ -22,7 +22,7 @@ from layerfold.aggregator.state.scheme import Compute, Guest, LayerSum, Released
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
 from layerfold.holder.client import Holders
-from layerfold.learning import optimiser
+from layerfold.learning import optimiser, rests
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.policy import LATE_DISCOUNT
@@ -69,12 +69,10 @@ class Services(NamedTuple):
 class MaskedScheme(Scheme[CellTotals]):
     hides_lengths = needs_all_receipts = has_terms = True
 
-    def __init__(
-        self, start: Start, masks: MaskSettings, view: View, services: Services, muster: Muster
-    ) -> None:
+    def __init__(self, start: Start, masks: MaskSettings, view: View, services: Services) -> None:
         super().__init__(start)
         self._start, self._masks, self._view, self._services = start, masks, view, services
-        self._makers, self._muster = max(1, len(view.config.makers)), muster
+        self._makers = max(1, len(view.config.makers))
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
@@ -175,19 +173,16 @@ class MaskedScheme(Scheme[CellTotals]):
             for why, own in whys.items()
             if own
         ] + [
-            f"Phones of {maker} sit out until {self._masks.least_phones} of them ask for one round, "
-            "since fewer cannot fill a bucket."
+            f"Phones of {maker} sit out until round {self.number + self.rounds_out(maker)}, since fewer than "
+            f"{self._masks.least_phones} came to its last rounds, and could not fill a bucket."
             for maker in sorted(self._view.config.makers)
-            if self.has_too_few(maker)
+            if self.rounds_out(maker)
         ]
 
-    def has_too_few(self, maker: str) -> bool:
-        """Once any server has counted one of its phones, all invite more."""
-        given = self.number, self._masks.least_phones, max(1, len(self._view.members))
-        return not (self.by_maker.get(maker) or self._muster.admits(maker, *given))
-
-    def settle(self, counts: Counts) -> None:
-        self._muster.learn(counts.by_maker, self._masks.least_phones, has_waited=not self._view.is_ended)
+    def rounds_out(self, maker: str) -> int:
+        """A round that cannot close without it takes its phones, or it might never be let back."""
+        is_stuck = self._view.round_age_s > 2 * (self.settings.deadline_s + self.settings.quorum_wait_s)
+        return 0 if is_stuck else self.learning.rests.get(maker, rests.Rest()).rounds_left
 
     def end(self, leads: bool) -> None:
         if self._drawn:
@@ -199,10 +194,9 @@ class MaskedScheme(Scheme[CellTotals]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         if not (drawn := self._drawn) or (request.terms_format or 1) != drawn.round.terms.format:
             return False
-        self._muster.hear(caller.maker, caller.subject, self.number, self._masks.least_phones)
         return (
             bool(request.masks)
-            and not self.has_too_few(caller.maker)
+            and not self.rounds_out(caller.maker)
             and caller.key_id not in self.shut_keys
             and caller.key_id in drawn.maker_keys.get(caller.maker, ())
         )
@@ -296,7 +290,8 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def count(self, commit: Table, counts: Counts) -> None:
         self._quorums = self._quorums or Quorums(self._terms.round)
-        counts.toward_quorum, counts.unfilled = self._quorums.add(commit), self._quorums.unfilled()
+        hopeless = set(self.layers).intersection(*map(self.closed_layers, counts.by_maker))
+        counts.toward_quorum, counts.unfilled = self._quorums.add(commit), self._quorums.unfilled(hopeless)
 
     # Release
 
@@ -387,10 +382,16 @@ class MaskedScheme(Scheme[CellTotals]):
     def figures(
         self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
     ) -> dict[str, list[Figures | None]]:
-        def of(maker: str, *parts: int) -> Figures | None:
-            own = [found for buckets in self._scores.values() for name, found in buckets if name == maker]
-            tokens, words = ([one[part] for one in own if part in one] for part in parts)
-            return lessons.figures(tokens, words, self.settings.quorum)
+        everyone = [one for buckets in self._scores.values() for one in buckets]
+
+        def part_of(maker: str, part: int) -> list[Scores]:
+            sent = [(name, found[part]) for name, found in everyone if part in found]
+            return lessons.with_spreads(
+                [one for name, one in sent if name == maker], [one for _, one in sent]
+            )
+
+        def of(maker: str, tokens: int, words: int) -> Figures | None:
+            return lessons.figures(part_of(maker, tokens), part_of(maker, words), self.settings.quorum)
 
         pairs = (terms.TOKENS, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
         return {maker: [of(maker, *parts) for parts in pairs] for maker in self._cohort.makers}
@@ -407,7 +408,12 @@ class MaskedScheme(Scheme[CellTotals]):
             return self.policy.advance(lessons.pooled(self._cohort, self.policy, openings), {})
 
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
-        return super().learnt(state, results)
+        return super().learnt(self._with_rests(state), results)
+
+    def _with_rests(self, state: LearningState) -> LearningState:
+        phones = Counter(self._cohort.makers[at] for at in self._cohort.maker.tolist())
+        given = self.learning.rests, phones, self._masks.least_phones
+        return replace(state, rests=rests.after(*given, has_waited=not self._view.is_ended))
 
     def outcome(
         self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int

@@ -12,7 +12,6 @@ from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.masking import drawing, roster, unmasking
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.keys import Keys
-from layerfold.aggregator.masking.muster import Muster
 from layerfold.aggregator.masking.noises import Noises
 from layerfold.aggregator.schemes.budgeted import BudgetedScheme
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
@@ -53,9 +52,8 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         masks: MaskSettings,
         view: View,
         services: Services,
-        muster: Muster,
     ) -> None:
-        MaskedScheme.__init__(self, start, masks, view, services, muster)
+        MaskedScheme.__init__(self, start, masks, view, services)
         goal, self._due_bits = start.settings.goal, masks.bits
         self.most_of_a_maker = self._bucket_phones = math.ceil(_OVER_GOAL * goal)
         if round.period:
@@ -202,7 +200,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         return {maker: of(maker, *found) for maker, found in (self._score_sums or {}).items()}
 
     def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
-        return Scheme.learnt(self, advanced, results)
+        return Scheme.learnt(self, self._with_rests(advanced), results)
 
     def outcome(
         self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int

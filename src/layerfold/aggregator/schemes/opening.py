@@ -7,7 +7,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from layerfold.aggregator.masking.muster import Muster
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
 from layerfold.aggregator.schemes.noised import NoisedScheme
 from layerfold.aggregator.schemes.plain import PlainScheme
@@ -42,7 +41,7 @@ class Schemes:
 
     def __init__(self, blobs: Blobs, key: SealKey, ledger: Ledger, holders: Holders) -> None:
         self._blobs, self._key, self._services = blobs, key, Services(holders, ledger, blobs)
-        self.turn_files, self._muster = TurnFiles(blobs), Muster()
+        self.turn_files = TurnFiles(blobs)
 
     async def open(self, view: View) -> AnyScheme:
         settings = view.round.settings
@@ -68,14 +67,10 @@ class Schemes:
     def _make(self, view: View, turns: Mapping[str, Entries], start: Start) -> AnyScheme:
         budget, masks = start.settings.budget, start.settings.masking
         if not budget:
-            return (
-                MaskedScheme(start, masks, view, self._services, self._muster)
-                if masks
-                else PlainScheme(start)
-            )
+            return MaskedScheme(start, masks, view, self._services) if masks else PlainScheme(start)
         private = start, PrivateRound(budget, start.base, start.learning, turns), self.turn_files
         return (
-            NoisedScheme(*private, masks, view, self._services, self._muster)
+            NoisedScheme(*private, masks, view, self._services)
             if masks
             else PrivateScheme(*private, self._key)
         )

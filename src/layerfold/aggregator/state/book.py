@@ -98,11 +98,6 @@ class Book:
         else:
             self.least_phones = self.scheme.least_phones
 
-    def end(self, leads: bool) -> None:
-        if self.final:
-            self.scheme.settle(self.final.counts)
-        self.scheme.end(leads)
-
     def sealed(self, view: View) -> Sealed:
         """`view` must be booked."""
         return Sealed(view, self.counts, self.receipts, self.is_withheld)
@@ -119,7 +114,6 @@ class Book:
                 self._told = replace(
                     counts, by_maker=Counter(counts.by_maker), by_reach=Counter(counts.by_reach)
                 )
-        self.scheme.by_maker = self.by_maker
 
     def seated(self, view: View) -> Seated:
         """`view` must be booked."""
@@ -142,7 +136,6 @@ class Book:
             counts.by_layer[layer] += 1
             counts.weights[layer] += weight
         self.scheme.count(table, counts)
-        self.scheme.by_maker = self.by_maker
         self.is_in_doubt = was_in_doubt
 
     def elapsed_s(self, now_s: float) -> float:

@@ -140,8 +140,6 @@ class Scheme(ABC, Generic[TotalT]):
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
         self.most_of_a_maker: int | None = None
         """Its sums have room for no more phones, whatever `max_maker_share` allows."""
-        self.by_maker: Mapping[str, int] = {}
-        """The phones that are counted, as far as the book knows."""
         self.is_busy = False
         """The leader is storing something that a close should not cut off. It lasts seconds at most."""
         self.shut_keys: tuple[str, ...] = ()
@@ -205,9 +203,9 @@ class Scheme(ABC, Generic[TotalT]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return True
 
-    def has_too_few(self, maker: str) -> bool:
-        """Its phones sit out, since they could not fill a bucket."""
-        return False
+    def rounds_out(self, maker: str) -> int:
+        """For how many, this one included, its phones sit out since they could not fill a bucket."""
+        return 0
 
     def is_beyond(self, request: CheckIn) -> bool:
         """That app can take part in no round of this kind."""
@@ -278,9 +276,6 @@ class Scheme(ABC, Generic[TotalT]):
 
     def count(self, commit: Table, counts: Counts) -> None:
         """Given each commit once, when it is in `counts`. It adds what only the scheme can tell."""
-
-    def settle(self, counts: Counts) -> None:
-        """Once the round is published, if this server knew its final counts."""
 
     def closed_layers(self, maker: str) -> Collection[int]:
         """Those that its phones are not asked to train."""

@@ -346,7 +346,7 @@ class Tracker:
             if not self.state or now_s() - self.read_at_s > _GAP_S:
                 self._revision_after_gap = view.revision
             if self.state and not same_round:
-                self.state.book.end(view.leader == self.my_id)
+                self.state.book.scheme.end(view.leader == self.my_id)
             self.state, self.read_at_s = State(view, book), now_s()
             self._has_dozed = self.is_dozing
             self._stirred.set()

@@ -56,6 +56,9 @@ class NoisedBuckets(Buckets):
         taken = Counter(one.before for one in self._draws.values() if one.before)
         if max(taken.values(), default=0) > 1:
             yield Violation("privacy", "a holder took one draw of its noise back twice")
+        places = {one.secret: one.place for one in self._draws.values()}
+        if any(places.get(one.before, -1) >= one.place for one in self._draws.values() if one.before):
+            yield Violation("privacy", "a holder took back a draw that is not of an earlier place")
         if len({one.secret for one in self._draws.values()}) < len(self._draws):
             yield Violation("privacy", "two envelopes have the same noise")
         for (digest, slot), buckets in self._given.items():
