@@ -73,6 +73,12 @@ class Book:
     def shortfalls(self):
         return {i: self.settings.quorum - n for i, n in enumerate(self.by_layer) if n < self.settings.quorum}
 
+    def wanted_of(self, maker):
+        return self.shortfalls().keys()
+
+    def wanted_phones(self):
+        return sum(self.shortfalls().values())
+
     def maker_limit(self, now_s):
         since_s = now_s - (self._first_s or now_s)
         return maker_caps.maker_limit(self.settings, len(self.by_maker), self._expected, since_s)
