@@ -82,6 +82,20 @@ async def test_a_kit_from_a_file_needs_no_extra_and_must_be_whole_and_this_model
     assert "damaged" in await cli.error("kit", "--from", path, "--name=default")
 
 
+async def test_a_kit_that_a_later_command_has_overtaken_is_not_stored(
+    cli, start_cluster, tmp_path, monkeypatch
+):
+    def overtaken(*_):
+        asyncio.run(publish(cluster, b"later"))
+        return b"older", 128
+
+    cli.use(cluster := await start_cluster())
+    monkeypatch.setattr(kits, "read", overtaken)
+    for _ in "the first kit", "the same again":
+        assert "another kit was stored" in await cli.error("kit", "--from", tmp_path / "kit")
+    assert await offered(cluster, "a") == b"later"
+
+
 async def test_a_new_kit_outlasts_the_replacement_of_every_disk_in_its_round(start_cluster):
     cluster = await start_cluster(storage_nodes=3)
     kit = await publish(cluster, data := b"kit" * 100_000)

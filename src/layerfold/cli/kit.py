@@ -44,13 +44,14 @@ def kit(
     if source:
         if out or window:
             raise LayerfoldError("--from takes the kit as it is, so leave out --out and --window")
-        return _store(source, OneModel(config, name, is_changed=True), config, as_json)
+        return _store(source, name, config, as_json)
     for needed in ("torch", "onnxscript", "onnxruntime"):
         if importlib.util.find_spec(needed) is None:
             raise LayerfoldError(
                 f"`layerfold kit` needs {needed}: install Layerfold with its `kit` extra, "
                 "or make the kit elsewhere with --out, and pass it here with --from"
             )
+    after = None if out else _stamp(config, name)
     from layerfold.client import Client
     from layerfold.operator import kits
     from layerfold.operator.client import OperatorClient
@@ -77,7 +78,7 @@ def kit(
             raise LayerfoldError(f"cannot write the kit to {out}: {error}") from None
         file = str(out)
     else:
-        file = _publish(chosen, config, data, window or asked).name
+        file = _publish(chosen, config, data, window or asked, after).name
     show(
         as_json,
         {"name": file, "size_bytes": len(data), "window": length, "error": made.error},
@@ -87,22 +88,29 @@ def kit(
     )
 
 
-def _store(source: Path, model: OneModel, config: Path | None, as_json: bool) -> None:
+def _stamp(config: Path | None, name: str | None) -> str:
     from layerfold.operator import kits
 
+    return with_storage(load(config), lambda ledger, _: kits.stamp(ledger), name)
+
+
+def _store(source: Path, name: str | None, config: Path | None, as_json: bool) -> None:
+    from layerfold.operator import kits
+
+    after, model = _stamp(config, name), OneModel(config, name, is_changed=True)
     data, window = kits.read(source, model.ask(lambda client: client.manifest()))
-    stored = _publish(model, config, data, window)
+    stored = _publish(model, config, data, window, after)
     show(as_json, stored, f"Invitations now name {stored.name}.")
 
 
-def _publish(model: OneModel, config: Path | None, data: bytes, window: int) -> "Kit":
+def _publish(model: OneModel, config: Path | None, data: bytes, window: int, after: str | None) -> "Kit":
     from layerfold.operator import kits
 
     if why := model.ask(lambda client: client.lack_of_memory(len(data))):
         size = f"{len(data) / 1e6:,.0f} MB"
         raise LayerfoldError(f"the kit of {size} was not stored. {why}. First raise that on every aggregator")
     return with_storage(
-        load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window), model.id
+        load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window, after), model.id
     )
 
 

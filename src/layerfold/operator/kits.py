@@ -1,5 +1,6 @@
 """Gives a running cluster its kit, or another one."""
 
+import secrets
 from pathlib import Path
 
 import msgspec
@@ -42,20 +43,33 @@ def read(path: Path, manifest: Manifest) -> tuple[bytes, int]:
     return data, window
 
 
-async def publish(ledger: Ledger, blobs: Blobs, data: bytes, window: int) -> records.Kit:
-    """It is named as a file of the open round, so no node sweeps it before that round's entry lists it."""
+async def stamp(ledger: Ledger) -> str:
+    config = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config)
+    return config.kit.stamp if config and config.kit else ""
+
+
+async def publish(
+    ledger: Ledger, blobs: Blobs, data: bytes, window: int, after: str | None = None
+) -> records.Kit:
+    """It is named as a file of the open round, so no node sweeps it before that round's entry lists it.
+
+    `after` is the `stamp` from when the command began.
+    """
+    own = secrets.token_hex(8)
     for _ in range(_ATTEMPTS):
         seen = await ledger.read(records.ROUND, records.CONFIG, records.STORAGE, records.RESCUE)
         if records.is_being_rescued(seen.decoded(records.RESCUE, records.Rescue)):
             raise LayerfoldError(records.UNFINISHED_RESCUE)
         name = names.version_file(round_to_configure(seen).number, "kit", data).name
         config = seen.required(records.CONFIG, records.Config)
+        if after is not None and config.kit and config.kit.stamp not in (after, own):
+            raise LayerfoldError("another kit was stored since this command began, so nothing was changed")
         if config.kit and names.matches(config.kit.name, data):
             name = config.kit.name  # Phones need not fetch it again.
         blobs.use(storage := seen.required(records.STORAGE, records.StorageMap))
         await blobs.put({name: data}, storage)
         kit, still = (
-            records.Kit(name, len(data), window),
+            records.Kit(name, len(data), window, own),
             transactions.unchanged(seen, records.ROUND, records.STORAGE),
         )
         if await ledger.write(transactions.configure(seen, replace(config, kit=kit), still)):

@@ -240,6 +240,8 @@ class Kit(Struct, frozen=True):
     size_bytes: int
     window: int
     """The `recipe.window` that it was made for."""
+    stamp: str = ""
+    """Drawn each time that one is stored."""
 
 
 class Config(Struct, frozen=True, kw_only=True):
