@@ -17,6 +17,8 @@
 | Enter a shared command in every model's list | With 60 models that is 120 keys and up to 1,920 answers in one transaction. |
 | `resume --all` as one transaction | A model that waits for a privacy choice would keep all the others paused. With one mark, each part yields to a later `pause`, which is what matters. |
 
+**Test.** `tests/operator/test_every_pair.py` delays and repeats each of the 21 changing routes across every other, and fails if the table of routes gains one. With the lists not read across models, it fails.
+
 **Cost.** A command that changes something makes the same number of requests, but for `resume` without `--name`, which lists the models once more. A pause or a resume reads the configs once more, and the list of any model whose config has changed since its mark. Not timed.
 A question that is left open across 32 other commands fails with `no_longer_known`.
 A program that sends a name, and asks for a new mark after `stale`, works as before, with the same gaps.

@@ -40,7 +40,7 @@ Up to release 0.4.0 the rule judged only the settings. [A round of 24 phones the
 | `revert` | Withheld, if the revert came before the seal. |
 | One thin layer in a full round | Q is at least half of that layer's part of the least round. |
 | A fleet smaller than `fleet` says | Rounds run while they find enough rested phones, and then wait. |
-| A round that 0.4.0 opened | The rule needs nothing stored in an open round. One that it had sealed is paid for. |
+| A round that 0.4.0 opened | It is [spared the rule](bugs/upgraded-private-round-stays-open.md), and paid for. |
 
 **Why a withheld round is free.** The proof's transcript is the releases. Whether a round is withheld depends on who took part with which layers, which is public, and on the operator. So the rounds that do release form a period by themselves, with turns still `gap` apart.
 Nothing here reads a value, or how many phones had a score: a close that waited for those would tell of them.

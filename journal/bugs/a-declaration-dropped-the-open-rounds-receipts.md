@@ -9,7 +9,7 @@
 **Fix.** It is held against the budget that is now set. If a round with commits does not fit that, `settings` changes nothing and names the ways on. That includes a sealed round, which used to pass the budget.
 My first version looked for commits in the aggregator's view, but only a bookkeeper's has them all. They are read from the ledger.
 
-**What is left.** An update that lands between that read and the seal of an empty round is still withheld. And after a raise, the open round's phones were invited under the lower budget, which the declaration and the round together may pass.
+**What is left.** After a raise, the open round's phones were invited under the lower budget, which the declaration and the round together may pass.
 
 **Test.** `tests/operator/test_one_account.py::test_a_declaration_is_refused_rather_than_drop_receipts_and_a_raised_budget_keeps_them`.
 

@@ -27,5 +27,19 @@ I tried taking off the count what passing the threshold adds to it on average, w
 | All | 3 | 0.00, 1.06 | -0.40, 1.35 |
 | All | 4 | -0.14, 0.88 | -0.56, 1.31 |
 
-It halves the worst error, and makes the usual case worse: a count just over the threshold looks the same whether it is true or lucky. It was not kept, and this is open.
-What is left to try is the second count, or pooling a small maker's sums over rounds before any threshold.
+It halves the worst error, and makes the usual case worse: a count just over the threshold looks the same whether it is true or lucky. It was not kept.
+
+## The fix that held
+
+No estimate from one such sum can be right on average. But the error is a share of the distance to the range's centre, and each point becomes the next centre. So a maker's first two points now only move the centre, if their margin is over 1.25 nats.
+[This script](../experiments/first_private_points.py) runs the product's estimate on drawn noise, for 1,500 makers a cell. Each has the error of the first point that is shown, the share of intervals that miss, and the mean round in which it comes.
+
+| Phones that score | None hidden | One | Two (chosen) | Three |
+|---|---|---|---|---|
+| 34 of 68 | +1.08, 15%, 5.2 | +0.42, 6%, 10.6 | +0.17, 5%, 15.6 | +0.08, 4%, 20.4 |
+| 60 of 120 | +0.13, 3%, 1.2 | +0.02, 2%, 2.4 | +0.03, 3%, 3.4 | +0.03, 3%, 4.0 |
+| 120 of 240 | -0.06, 2%, 1.0 | +0.13, 2%, 1.3 | +0.13, 2%, 1.3 | +0.13, 2%, 1.3 |
+| 60 of 60 | -0.16, 1%, 1.2 | +0.02, 1%, 2.5 | 0.00, 1%, 3.7 | +0.01, 1%, 4.9 |
+
+The third row is the price: the rule on the margin selects a little too. A limit of 0.75 nats moved that to makers of 200, at +0.06, and made those of 120 wait a round.
+The test is `tests/privacy/test_first_points.py`.

@@ -10,4 +10,7 @@
 
 **Test.** `test_a_write_whose_first_answer_is_lost_is_known_to_have_landed` in `tests/storage/test_ledger.py`.
 
-**Cost.** One more read, only after a write that was sent twice and refused. A witness that is written again before that read, as a closing round's is by its seal, still hides the first write's line.
+**Cost.** One more read, only after a write that was sent twice and refused.
+
+**A witness that is written again** before that read, as a closing round's is by its seal, still hid the first write's line. A leader whose close or seal was refused now reads the round, and if that has got further, it logs the line with `perhaps_by_another`. The test is the last in `tests/simulation/test_ending.py`.
+A command already found its own id in that case, unless its next read failed. It now logs `operator_unconfirmed` then.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_verdict_that_an_earlier_release_forgot_is_found_in_its_round` in `tests/operator/test_scores.py`.
 
-**Cost.** Two small reads for each old version, once, and again after a restore. The search begins about five seconds after an aggregator leads, and a `release` before it ends can still miss such a verdict.
+**Cost.** Two small reads for each old version, once, and again after a restore. The search begins about five seconds after an aggregator leads, and at first a `release` before its end could miss such a verdict. Now the request for a version's comparisons finishes the search itself. The test covers that too.
 
 **Tries and wrong guesses.** Two other ways were weighed and not built. Searching at each `release` has no bound, and retention would delete the evidence. Marking each entry as done would make every storage node read all entries again after each batch.

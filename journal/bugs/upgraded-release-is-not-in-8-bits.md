@@ -1,13 +1,15 @@
-# An upgraded release is not in 8 bits (open)
+# An upgraded release was not in 8 bits
 
 **Found by.** A model testing the operator's tools.
 
-**How it shows.** After an upgrade, a release "in 8 bits" shipped 82% of float32's bytes, against 27% on a new cluster, with no word. Private rounds train only the top layers, so there it lasts.
+**How it showed.** After an upgrade from 0.4.0, a release "in 8 bits" shipped 82% of float32's bytes, against 27% on a new cluster. Private rounds train only the top layers, so there it lasted.
 
-**Cause.** Nothing makes the 8-bit files of layers that were carried over, and `release` asks only that some layer has one.
+**Cause.** Nothing made the 8-bit files of layers that were carried over.
 
-**How bad.** Downloads are three times the stated size.
+**Fix.** The publisher makes any that its version would lack, also after a revert. That release now has 27%. Versions that 0.5.0 published stay as they are.
 
-**Fix.** None yet.
+**Test.** `test_layers_from_before_there_were_8_bit_files_get_them_though_nobody_trains_them` in `tests/operator/test_lean_release.py`.
 
-**Test.** `tests/known_issues/scripts/upgrades/upgraded_release_is_not_in_8_bits.py`, an expected failure.
+**Cost.** One close reads and packs those layers, one at a time. It was not timed. Their entries in that manifest gain a file, though they did not change.
+
+**Tries and wrong guesses.** Making the files at `release` cannot work, since a manifest never changes. Refusing a partly packed version would have stopped makers from approving one that already ships.

@@ -1,13 +1,15 @@
-# A verdict stays behind in the experiment (open)
+# A verdict stayed behind in the experiment
 
-**Found by.** A model testing the fixes to learning and shipping.
+**Found by.** A model trying to break the fixes to verdicts.
 
-**How it shows.** An experiment's version was found worse than its version 0, which has the main release's weights. It was adopted and released with no question.
+**How it showed.** Phones of an experiment found its version worse than the weights that production shipped. It was adopted, and released with no question.
 
-**Cause.** `comparisons` in `aggregator/reports/score_reports.py` reads one model's entries, and `adopt` carries none over.
+**Cause.** `release` read only its own model's comparisons.
 
-**How bad.** A worse version ships unasked.
+**Fix.** It also reads those of the models that its model was copied from or has adopted from, by the identity of the weights. `adopt` stores what it finds, so that deleting the experiment loses nothing. Only harm counts: other phones cannot prove a trial, or clear a verdict. `protocol/foreign_verdicts.py` has the rules.
 
-**Fix.** None yet.
+**Test.** `test_an_experiments_verdict_follows_its_weights` and the next in `tests/operator/test_verdicts.py`.
 
-**Test.** `tests/known_issues/scripts/verdicts/verdict_stays_behind_in_the_experiment.py`, an expected failure.
+**Cost.** `release` reads the list of versions of each such model. It was not timed. A verdict is not heeded if it was reached in a model from which this one took nothing, or after the adoption in one that is deleted by now.
+
+**Tries and wrong guesses.** Heeding every comparison of the same weights would have had a copy's version 0 questioned as soon as its parent improved on it. Searching all models would read 32 years of entries for a year of 32 languages.

@@ -5,10 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.client import Client, NotPrivate
-from layerfold.privacy import noised_scores
-from layerfold.protocol import scores, tokens
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
-from tests.kit.several import phone, private
+from tests.kit.several import phone, play, private
 from tests.trust.callers import model_of
 
 
@@ -36,13 +35,8 @@ async def test_no_manifest_can_confirm_a_guess_at_one_phones_update(start_cluste
     assert (await model_of(cluster, 1)).manifest.round.layers[0].total_hash is None
 
 
-@pytest.mark.xfail(reason="a count that barely passes looks the same whether it is true or lucky")
-def test_a_small_makers_private_loss_is_right_on_average_if_half_of_its_phones_have_no_score():
-    rng, within = np.random.default_rng(0), noised_scores.base_range(None)
-    reports = [scores.pack({scores.BASE: scores.Score(3, 0.3, 0.5)}), scores.pack({})] * 34
-
-    def noised(sums, bound):
-        return sums + rng.normal(0, 6 * bound, len(sums)).astype(np.int64), 6.0 * bound
-
-    points = [noised_scores.figures(reports, None, within, 2, noised)[0] for _ in range(2000)]
-    assert np.mean([each.loss.mean for each in points if each]) == pytest.approx(3, abs=0.3)
+@pytest.mark.xfail(reason="only the ledger has a declaration, until the next version states it")
+async def test_an_export_from_the_disks_carries_what_was_just_declared(start_cluster, tiny_settings):
+    await play(cluster := await start_cluster(private(tiny_settings)), "default")
+    await cluster.operator.change_settings({"privacy": {"spent_at_least": 6}})
+    assert (await cluster.operator.manifest()).privacy.epsilon >= 6

@@ -1,11 +1,13 @@
 """Random commands over several models, against a tally of the rounds that really ran."""
 
 import random
+import uuid
 
 import pytest
 
-from layerfold.privacy.accounting import rho_of
+from layerfold.privacy.accounting import epsilon_of, rho_of
 from layerfold.sim.chaos.checker.privacy import worst_rho
+from tests.kit.rescues import forgotten
 from tests.kit.several import overview, play, private
 
 STEPS, DELTA, SLACK = 25, 1e-7, 1 + 1e-6
@@ -65,6 +67,49 @@ class History:
             await self.cli.text("models", "delete", name, "--yes")
             self.live.remove(name)
 
+    async def lose_rounds(self, name):
+        """Returns the highest version of each model, as an operator finds it in the logs."""
+        for _ in range(2):
+            await self.train(name)
+            await self.check()
+        return {one: (await self.cluster.operator_of(one).version()).version for one in self.live}
+
+    async def resume(self, highest):
+        for name, version in highest.items():
+            word = "resume", f"--name={name}", f"--last-version={version}"
+            if refusal := (await self.cli.run(*word))[0]:
+                assert "--spent" in refusal
+                await self.cli.text(*word, f"--spent={epsilon_of(self.stated[name], DELTA)}")
+
+    async def restore(self, name, start_cluster):
+        await self.cli.text("backup", "safe")
+        highest = await self.lose_rounds(name)
+        for node in self.cluster.aggregators + self.cluster.storage:
+            await node.kill()
+        keys, self.cluster = self.cluster.maker_keys, await start_cluster(checkpoint=None)
+        self.cluster.maker_keys = keys
+        self.cli.use(self.cluster)
+        await self.cli.text("restore", "safe")
+        await self.cluster.ready()
+        await self.resume(highest)
+
+    async def rescue(self, name, start_cluster):
+        async with forgotten(self.cli, self.cluster, its_id=uuid.uuid4().hex):
+            highest = await self.lose_rounds(name)
+        await self.resume(highest)
+
+    async def play(self, steps):
+        usual = [self.train, self.adopt, self.copy] * 2
+        for _ in range(steps):
+            await self.take(
+                self.rng.choice([*usual, self.declare, self.switch_off_and_on, self.revert, self.delete])
+            )
+
+    async def take(self, step, *more):
+        self.done.append((step.__name__, name := self.rng.choice(self.live)))
+        await step(name, *more)
+        await self.check()
+
     async def check(self):
         found = await overview(self.cli)
         now = {row["name"]: rho_of(row["epsilon"] or 0, DELTA) for row in found["models"]}
@@ -81,12 +126,14 @@ async def test_the_account_covers_the_tally_never_falls_and_stays_within_each_bu
     cli, start_cluster, tiny_settings, seed
 ):
     cli.use(cluster := await start_cluster(private(tiny_settings)))
-    history = History(cli, cluster, rng := random.Random(seed))
-    usual = [history.train, history.adopt, history.copy] * 2
-    for _ in range(STEPS):
-        step = rng.choice(
-            [*usual, history.declare, history.switch_off_and_on, history.revert, history.delete]
-        )
-        history.done.append((step.__name__, name := rng.choice(history.live)))
-        await step(name)
-        await history.check()
+    await History(cli, cluster, random.Random(seed)).play(STEPS)
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_it_does_so_through_restores_and_rescues(cli, start_cluster, tiny_settings, seed):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    history = History(cli, cluster, random.Random(seed))
+    for kind in divmod(seed % 4, 2):
+        await history.play(5)
+        await history.take((history.restore, history.rescue)[kind], start_cluster)
+    await history.play(5)

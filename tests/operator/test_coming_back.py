@@ -1,7 +1,5 @@
 """Every model comes back from a restore or a rescue, and none less strict than the evidence shows."""
 
-import asyncio
-import contextlib
 import shutil
 from pathlib import Path
 from unittest import mock
@@ -22,6 +20,7 @@ from layerfold.protocol.masking import MaskSettings
 from layerfold.storage import connect, scopes, transactions
 from layerfold.storage.interfaces import Transaction
 from tests.kit.operating import upload
+from tests.kit.rescues import forgotten, rescue
 from tests.kit.several import overview, play, private
 from tests.storage.rig import until
 
@@ -53,39 +52,6 @@ async def config_of(cluster, name, change=None):
         if change:
             await ledger.write(Transaction("test", {}, {records.CONFIG: json.encode(change(config))}))
         return config
-
-
-async def rescue(cli, cluster):
-    await cluster.aggregators[0].kill()
-    async with connect(cluster.storage_urls) as storage:
-        await until(lambda: storage.ledger.write(transactions.rescue("an id")))
-    said = await cli.text("nodes", "declare-lost", "storage-0")
-    await cluster.aggregators[0].start()
-    await cluster.ready()
-    return said
-
-
-@contextlib.asynccontextmanager
-async def forgotten(cli, cluster, before_the_start=lambda: None):
-    """The ledger is rescued as it was before the block, and the disk keeps all files."""
-    (node,), blobs = cluster.storage, cluster.storage[0].data_dir / "blobs"
-    await node.kill()
-    older = {path: path.read_bytes() for path in node.data_dir.glob("ledger.sqlite*")}
-    await node.start()
-    await cluster.ready()
-    yield
-    for name in await cluster.operator.model_names():
-        ref = await cluster.operator_of(name).version()
-        folder = "_".join(filter(None, [f"v{ref.version}", model_ids.scope_of(ref.model)]))
-        await until(lambda folder=folder: any(blobs.glob(f"{folder}/*-published*")))
-    await asyncio.gather(node.kill(), cluster.aggregators[0].kill())
-    for path in node.data_dir.glob("ledger.sqlite*"):
-        path.unlink()
-    for path, data in older.items():
-        path.write_bytes(data)
-    before_the_start()
-    await node.start()
-    await rescue(cli, cluster)
 
 
 async def test_a_rescue_takes_the_budget_and_the_quorum_from_before_an_adopt(cli, pair):

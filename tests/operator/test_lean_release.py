@@ -1,6 +1,8 @@
 """A release in 8 bits, from the operator's command to a phone's tensors and an export."""
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 from safetensors.numpy import load_file
 
 from layerfold.client import Client
@@ -46,3 +48,25 @@ def test_a_trial_a_promotion_and_a_rollback_keep_each_versions_precision():
     assert promoted.release(first, EVERYONE, 0).roll_back(second, 0).is_8_bit(second)
     assert promoted.release(second, EVERYONE, 0, True) == promoted
     assert promoted.release(second, EVERYONE, 0).number == promoted.number + 1
+
+
+async def test_layers_from_before_there_were_8_bit_files_get_them_though_nobody_trains_them(
+    cli, start_cluster, train_round, monkeypatch
+):
+    encode, due = weights.encode_layer, {}
+
+    def as_of_old(version, layer, flat):
+        files, data = encode(version, layer, flat)
+        due[layer.name] = bytes(data.pop(files.int8.name))
+        return replace(files, int8=UNSET), data
+
+    monkeypatch.setattr(weights, "encode_layer", as_of_old)
+    cli.use(cluster := await start_cluster(checkpoint=shapes.filled(shapes.of_sizes([200_000] * 4), 0)))
+    await train_round(cluster)
+    await cli.text("revert", 0, "--yes")
+    for version, first_untrained in (1, 1), (2, 0):
+        made = await cluster.operator.manifest(version)
+        for layer, files in list(zip(made.layout.layers, made.layer_files("int8"), strict=True))[
+            first_untrained:
+        ]:
+            assert await cluster.operator.file(files.name) == due[layer.name]

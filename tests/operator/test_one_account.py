@@ -5,12 +5,14 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.operator.coming_back import Shown
+from layerfold.privacy import across_models
 from layerfold.privacy.accounting import epsilon_of, rho_of
 from layerfold.protocol import records
 from layerfold.protocol.messages import ComeBack, Profile
-from layerfold.protocol.privacy import Loss
+from layerfold.protocol.privacy import Loss, Settlement
 from layerfold.storage import connect, transactions
 from tests.kit.several import overview, phone, play, private
+from tests.storage.rig import until
 from tests.trust.callers import model_of
 
 
@@ -161,3 +163,66 @@ async def test_a_declaration_is_refused_rather_than_drop_receipts_and_a_raised_b
     made = (await model_of(cluster, 1)).manifest
     assert [one.phones for one in made.round.layers if one.applied] == [4, 4]
     assert 8.1 < made.privacy.epsilon < 20
+
+
+async def configured(cluster, change):
+    async with connect(cluster.storage_urls) as storage:
+        seen = await storage.ledger.read(records.CONFIG, records.ROUND)
+        config = change(seen.required(records.CONFIG, records.Config))
+        assert await storage.ledger.write(transactions.configure(seen, config))
+    return seen.required(records.ROUND, records.Round), config
+
+
+async def test_a_round_that_no_longer_fits_invites_nobody_and_keeps_its_receipts_for_a_raise(
+    cli, start_cluster, tiny_settings
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    await send(cluster, 3)
+    await configured(cluster, lambda config: replace(config, settings=having_spent(8, config.settings)))
+    async with phone(cluster) as client:
+        assert (await client.check_in(Profile(2))).reason == "paused"
+    assert "gives up the round's 3 updates" in (await cluster.status()).waiting_for
+    await cli.text("settings", "--set=privacy.epsilon=20")
+    await send(cluster, 1)
+    assert [one.phones for one in (await model_of(cluster, 1)).manifest.round.layers if one.applied] == [4, 4]
+
+
+async def test_a_declaration_is_refused_while_a_sealed_round_may_still_be_paid_for(
+    cli, start_cluster, tiny_settings
+):
+    """It has no receipt. It stays sealed, since the version that it reverts to cannot be read."""
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    ref = await cluster.operator.version()
+    lost = records.Revert("id", 1, replace(ref, manifest=ref.manifest[:-8] + "0" * 8))
+    await configured(cluster, lambda config: replace(config, ended_round=1, revert=lost))
+
+    async def is_sealed():
+        return (await cluster.status()).round.phase == "sealed"
+
+    await until(is_sealed)
+    assert "is sealed" in await cli.error("settings", "--set=privacy.spent_at_least=8")
+
+
+async def test_a_loss_that_is_paid_for_costs_a_deleted_model_nothing_more(start_cluster, tiny_settings):
+    await play(cluster := await start_cluster(settings := private(tiny_settings)), "default")
+    loss = Loss(version=0, manifest="", open_budget=settings.budget, next_budget=settings.budget)
+    paid = replace(loss, settlement=Settlement(1, 0.0, 1e-7))
+    opened, config = await configured(cluster, lambda config: replace(config, loss=paid, paused=True))
+    base = await cluster.operator.manifest()
+    assert across_models.at_its_end(base, opened, config) == base.privacy.rho
+
+
+async def test_what_leaves_too_little_is_refused_if_it_is_a_choice_and_told_if_it_is_a_fact(cli, public):
+    await cli.text("settings", "--name=default", "--set=privacy.epsilon=10.1", "--set=goal=1500")
+    assert "leave too little" in await cli.error("adopt", "other:1", "--name=default", "--yes")
+    assert "drowns" in await cli.text("settings", "--name=default", "--set=privacy.spent_at_least=10")
+
+
+async def test_resume_judges_the_budget_that_is_left_after_the_lost_rounds(cli, public):
+    budget, base = (await public.status()).next_settings.budget, (await public.operator.version()).manifest
+    loss = Loss(version=0, manifest=base, open_budget=budget, next_budget=budget)
+    await cli.text("settings", "--name=default", "--set=goal=250")
+    await configured(public, lambda config: replace(config, loss=loss, paused=True))
+    assert "drowns" in await cli.error("resume", "--name=default", "--spent=10")
+    await cli.text("settings", "--name=default", "--set=goal=5000")
+    await cli.text("resume", "--name=default", "--spent=10")

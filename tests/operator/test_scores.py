@@ -243,6 +243,9 @@ async def test_a_verdict_that_an_earlier_release_forgot_is_found_in_its_round(cl
     await asyncio.gather(*(node.start() for node in worse_trial.aggregators))
     await until(lambda: worse_trial.operator.comparisons(1))
     assert "worse for 2" in await cli.error("promote")
+    async with connect(worse_trial.storage_urls) as storage:  # As before the leader's search.
+        await storage.ledger.write(Transaction("operate", {}, old, [records.SEARCHED]))
+    assert "worse for 2" in await cli.error("promote")
 
 
 async def test_comparisons_with_no_result_push_out_no_verdict_and_do_not_pile_up(cli, worse_trial):

@@ -139,3 +139,36 @@ async def test_a_guests_verdict_outlasts_a_new_number_its_rival_and_a_first_adop
     for _ in range(2):
         number = (await cli.json("adopt", "worse:1", DEFAULT, "--yes"))["version"]
         assert "worse for 1" in await cli.error("release", number, DEFAULT)
+
+
+@pytest.mark.parametrize("order", ["compare adopt delete", "adopt compare"])
+async def test_an_experiments_verdict_follows_its_weights(cli, start_cluster, order):
+    cli.use(cluster := await start_cluster())
+    await cli.text("init", "--from=default:0", "--name=trial")
+    for _ in range(2):
+        await play(cluster, "trial")
+    for step in order.split():
+        if step == "compare":
+            await cli.text("compare", 1, "--against=2", "--name=trial")
+            await play(cluster, "trial")
+        elif step == "adopt":
+            for version in 1, 2:
+                await cli.text("adopt", f"trial:{version}", DEFAULT, "--yes")
+        else:
+            await cli.text("models", "delete", "trial", "--yes")
+    assert "trial:2: better for 0 of 1 makers, and worse for 1" in await cli.error("release", 1, DEFAULT)
+    await cli.text("release", 2, DEFAULT)
+    await cli.text("revert", 1, DEFAULT, "--yes")
+    assert "version 2: better for 0 of 1 makers, and worse for 1" in await cli.error("release", 3, DEFAULT)
+
+
+async def test_a_guests_verdict_holds_in_its_own_model_and_a_parents_progress_does_not(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cli.text("init", "--from=default:0", "--name=trial")
+    await play(cluster, "default")
+    await cli.text("compare", 1, "--against=0", DEFAULT)
+    await play(cluster, "default")
+    assert not await cluster.operator_of("trial").comparisons(0)
+    await cli.text("compare", "trial:0", "--against=2", DEFAULT)
+    await play(cluster, "default")
+    assert "worse than version default:2" in await cli.error("release", 0, "--name=trial")

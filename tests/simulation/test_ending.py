@@ -1,14 +1,17 @@
 """Rounds that cannot finish by themselves, and what an operator's `end-round` does with them."""
 
 import asyncio
+from unittest import mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from layerfold.protocol import records
 from layerfold.protocol.messages import Unhonoured
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
+from layerfold.support import logs
 from tests.simulation.world import counted, simulated, why_late
 
 
@@ -93,3 +96,22 @@ async def test_a_lost_blob_takes_only_the_updates_that_it_held(world, is_ended_f
     listed = msgspec.json.decode(world.storage.find(record.unhonoured.name), type=list[Unhonoured])
     assert [(one.phone, one.layers) for one in listed] == [(phone, [0, 1]) for phone in lost]
     assert [one.phones for one in record.layers] == [4 * len(unlucky)] * 2 + [0]
+
+
+@simulated
+async def test_a_close_is_logged_though_its_answer_is_lost_and_its_witness_overwritten(world):
+    [server] = await world.start(servers=1)
+    ledger = server.core.tracker.ledger
+    write = ledger.write
+
+    async def overtaken(transaction):
+        landed = await write(transaction)
+        if transaction.label != "close":
+            return landed
+        sealed = replace(world.history.round, phase="sealed", reducers=(server.core.me.id,))
+        return world.ledger.set(records.ROUND, sealed, "seal")
+
+    with mock.patch.object(ledger, "write", overtaken), mock.patch.object(logs, "event") as logged:
+        world.configure(ended_round=1)
+        await world.published(1)
+    assert "closing" in [call.args[1] for call in logged.call_args_list]

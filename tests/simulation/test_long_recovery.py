@@ -201,7 +201,7 @@ class BusyOperator(Operator):
         }
         for weights, number in self.compared:
             if weights in kept:
-                found = await reports.comparisons(state, kept[weights])
+                found = await reports.comparisons(state, self.world.ledger.versions(), kept[weights])
                 assert number in [one.comparison.round for one in found if one.verdict]
 
 

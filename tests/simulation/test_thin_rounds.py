@@ -182,3 +182,23 @@ def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6
     for record in filter(None, (one.round for world in worlds for one in world.history.manifests.values())):
         seen[record.phones >= least, any(layer.total_hash for layer in record.layers)] += 1
     assert seen[True, True] and seen[False, False] and not seen[False, True], seen
+
+
+@simulated
+async def test_a_round_in_which_fewer_than_q_have_a_turn_invites_nobody_unless_more_come(world):
+    [server] = await start(world, 1, goal=30, fleet=62, privacy=replace(BUDGET, rounds=8, turns=2))
+    with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
+        for number, name in enumerate("ab", 1):
+            await send(world, server, name, 30)
+            await world.published(number)
+        scheme = (await server.core.tracker.fresh()).book.scheme
+        waits = [await scheme.rounds_to_wait("acme", phone) for phone in ("x", "a0", "y", "x", "z")]
+    assert waits == [1, 2, 1, 1, 0]
+
+
+@simulated
+async def test_a_round_that_opened_before_there_was_a_least_number_does_not_wait_for_it(world):
+    with mock.patch.object(records.Round, "first_format", 4):
+        [server] = await start(world, 1)
+        await send(world, server, "a", 2)
+        assert (await world.published(1)).round.layers[2].applied

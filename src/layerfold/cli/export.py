@@ -116,6 +116,10 @@ def export(
         )
     elif disks or without_ledger:
         lines.append("Only the ledger knows the release, so this may not be it. `--version` chooses another.")
+        lines.append(
+            "Its privacy account is that version's. Give `init` whatever was spent or declared since, as "
+            "privacy.spent_at_least."
+        )
     else:
         lines.append("No version is released to every phone.")
     if done.widened:

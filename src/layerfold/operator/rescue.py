@@ -327,7 +327,8 @@ async def settlement(
     secrets = seen.required(records.SECRETS, records.Secrets)
     if loss.replaced_key == _manifest_key(secrets):
         raise LayerfoldError(REPLACED_KEY)
-    if config.is_public and (why := worth.refusal(config.settings, known.privacy, known.layout)):
+    spent = lost_rounds.settled(known.privacy, paid, known) if paid else known.privacy
+    if config.is_public and (why := worth.refusal(config.settings, spent, known.layout)):
         raise LayerfoldError(f"not resumed: first mend this with `layerfold settings`. {why}")
     after = replace(config, loss=None)
     if paid:

@@ -14,7 +14,7 @@ from layerfold.privacy import accounting, choice, lost_rounds, record
 from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import OverallPrivacy
-from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, Settlement, shown
+from layerfold.protocol.privacy import DEFAULT_DELTA, Budget, Loss, Settlement, shown
 from layerfold.protocol.records import Config, Models, Round
 
 Parts = dict[str, float]
@@ -80,10 +80,16 @@ def overruns(base: Manifest, opened: Round, config: Config, ended_empty: bool = 
     return after > all_of(config.settings.budget or budget) or (ended_empty and after > all_of(budget))
 
 
+def unpaid(config: Config, number: int) -> Loss | None:
+    """In round `number`. A loss stays in the config until `resume`, even once a version records its cost."""
+    loss = config.loss
+    return None if loss and loss.settlement and loss.settlement.round < number else loss
+
+
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
     """The most that a model can have spent, if it is deleted now."""
-    if config.loss and not choice.is_about_choice(config.loss):  # Its lost rounds are not paid for.
-        return all_of(config.loss.open_budget, config.loss.next_budget, config.settings.budget)
+    if (loss := unpaid(config, opened.number)) and not choice.is_about_choice(loss):
+        return all_of(loss.open_budget, loss.next_budget, config.settings.budget)
     return _after_a_round(
         base, opened.settings.budget if opened.phase == "sealed" else None, declared(opened, config)
     )
@@ -188,8 +194,7 @@ def require_affordable(
 
 def require_paid(config: Config, number: int) -> None:
     """Before round `number` takes in another model's cost, which the price of lost rounds would leave out."""
-    loss = config.loss
-    if loss and not (choice.is_about_choice(loss) or (loss.settlement and loss.settlement.round < number)):
+    if (loss := unpaid(config, number)) and not choice.is_about_choice(loss):
         raise LayerfoldError(f"not adopted. {lost_rounds.advice_in(config, loss)}")
 
 

@@ -32,6 +32,7 @@ _LOSS_REACH = 3.0
 _COUNT_DEVIATIONS = 3
 """The count has noise too, so it must be this far above Q."""
 _NORMAL = 1.96
+_SIGHTINGS, _WIDE_NATS = 2, 1.25
 
 
 class Range(NamedTuple):
@@ -48,6 +49,14 @@ def loss_range(trend: Trend | None) -> tuple[float, float]:
     """Around the maker's last published loss."""
     last = trend.recent[-1].loss if trend else Estimate(2 * _LOSS_REACH, _LOSS_REACH)
     return last.mean, _LOSS_REACH + min(last.margin, _LOSS_REACH)
+
+
+def is_a_sighting(loss: Estimate, trend: Trend | None) -> bool:
+    """A count that noise has lifted over the threshold pulls a point toward the range's centre.
+
+    So a small maker's first points only move that centre, and are not shown.
+    """
+    return loss.margin > _WIDE_NATS and len(trend.recent if trend else ()) < _SIGHTINGS
 
 
 def around(loss: float, reach: float) -> Range:

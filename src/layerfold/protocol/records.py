@@ -18,7 +18,7 @@ from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Reverted
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Loss, Runs
-from layerfold.protocol.scores import Comparison
+from layerfold.protocol.scores import Comparison, Judged
 from layerfold.protocol.settings import Retention, RoundSettings
 
 LEDGER_FORMAT = 5
@@ -527,6 +527,8 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     taken_from: Origin | UnsetType = UNSET
     comparisons: tuple[Comparison, ...] = ()
     """Those that are `filed_under` it, oldest first. The last of all is in the config."""
+    brought: tuple[Judged, ...] | UnsetType = UNSET
+    """Other models' comparisons of the weights that the next version adopted. They outlast those models."""
     has_scores: bool = True
     """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None

@@ -20,6 +20,11 @@ def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
     return replace(entry, comparisons=tuple(sorted((*entry.comparisons, asked), key=lambda one: one.round)))
 
 
+def every(entries: Mapping[int, VersionEntry], last: Comparison | None) -> list[Comparison]:
+    """`last` is the config's."""
+    return [one for entry in entries.values() for one in filed(entry, last).comparisons]
+
+
 def outdated(results: Sequence[ComparisonResult]) -> list[Comparison]:
     """Of one pair's results, oldest first: those that are no maker's last word, and not the newest."""
     found, judged = [], set[str]()
@@ -34,6 +39,7 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
     """Those that keep weights or receipts, or the scores of weights that are kept. `last` is the config's."""
     kept = {version for version, entry in entries.items() if entry.has_weights or entry.has_receipts}
     kept |= {version + 1 for version in kept}
+    kept |= {version for version, entry in entries.items() if entry.brought}
     shippable = {entry.first_version for entry in entries.values() if entry.has_weights}
     # An entry of release 0.3.0 may have the weights of any version up to its own.
     old = (version for version, entry in entries.items() if entry.has_weights and entry.first_version is None)
@@ -43,7 +49,7 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
         first = entries[version].first_version if version in entries else version
         return oldest <= version if first is None else first in shippable or first <= last_old
 
-    for one in (one for entry in entries.values() for one in filed(entry, last).comparisons):
+    for one in every(entries, last):
         own = [side.version for side in (one.candidate, one.against) if side.model != GUEST]
         # Another model's weights can be adopted at any time, and again.
         is_foreign = one.guest or any(version in entries and entries[version].taken_from for version in own)

@@ -252,6 +252,14 @@ class ComparisonResult(Struct, frozen=True):
         )
 
 
+class Judged(Struct, frozen=True):
+    """A result in a form that means the same in any model."""
+
+    result: ComparisonResult
+    weights: tuple[str, str]
+    """The `weights.identity` of the candidate, and of its rival."""
+
+
 def verdict_of(difference: Figures) -> Verdict:
     loss = difference.loss
     return "unclear" if abs(loss.mean) <= loss.margin else "better" if loss.mean < 0 else "worse"

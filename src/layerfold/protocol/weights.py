@@ -72,12 +72,16 @@ def encode_layer(
         lambda: add(exact),
         lambda: add(split(layer, halved(flat))),
         lambda: add(_packed(layer, exact, in_6_bits)),
-        lambda: add(_packed(layer, shipped, lambda name: codes.encode_int8(shipped[name]))),
+        lambda: add(in_8_bits(layer, shipped)),
         *[lambda: add(shipped)] * (average is not None),
     ]
     full, half, six, eight, *mean = files = side_by_side(jobs, flat.nbytes)
     listed = LayerFiles(full, half, int6=six, average=mean[0] if mean else None, int8=eight)
     return listed, {file.name: blobs[file.name] for file in files}
+
+
+def in_8_bits(layer: Layer, shipped: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
+    return _packed(layer, shipped, lambda name: codes.encode_int8(shipped[name]))
 
 
 def _packed(

@@ -300,9 +300,16 @@ def publish(seen: Seen, entry: records.VersionEntry, next_round: records.Round) 
     return Transaction("publish", guards, puts, deletes, records.version_key(entry.ref.version))
 
 
-def revert(seen: Seen, kept: Guards, config: records.Config, asked: records.Revert) -> Transaction:
+def revert(
+    seen: Seen,
+    kept: Guards,
+    config: records.Config,
+    asked: records.Revert,
+    base: records.VersionEntry | None = None,
+) -> Transaction:
     """`kept` says that the target has its weights. From here on, retention leaves them."""
     puts = {records.CONFIG: encode(replace(config, ended_round=asked.round, revert=asked))}
+    puts |= {records.version_key(base.ref.version): encode(base)} if base else {}
     return Transaction("revert", kept | unchanged(seen, records.ROUND, records.CONFIG), puts)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import secrets
+from collections import defaultdict
 
 import numpy as np
 
@@ -16,10 +17,10 @@ USELESS = {"fleet": 0}, {"goal": 520}, {"fleet": 100_000}, {"privacy.delta": 1e-
 SCORED_ROUNDS, SCORERS = 60, 20
 SCORED = {"privacy.epsilon": 20, "privacy.rounds": SCORED_ROUNDS + 2, "privacy.turns": 1, "privacy.layers": 2}
 SCORE = {"loss": 3.0, "top1": 0.5, "top3": 0.5}
-# The most that one more phone can send. Its loss may be cut to about 3 nats around the last point.
-OUTLIER = {"loss": 5.5, "top1": 1.0, "top3": 1.0}
-# Over four standard errors of a variance from 170 points.
-SAMPLING_SLACK = 1.5
+# A loss is cut to this around the last point, widened by that point's margin.
+LOSS_REACH = 3.0
+# Sound noise reads 0.98 +/- 0.08, from 170 points.
+SAMPLING_SLACK = 1.25
 
 
 class Budgets(Drill):
@@ -135,13 +136,13 @@ class Budgets(Drill):
         def train_with_no_budget(events, data):
             one(events, "expected", case="no budget")["got"] = "counted"
 
-        def quarter_the_scores_noise(events, data):
+        def lessen_the_scores_noise(events, data):
             for event in events:
                 for past in (
                     event["reply"]["history"] if event["op"] == "figures" and "reply" in event else []
                 ):
                     for name, value in SCORE.items() if past.get("on_phones") else []:
-                        past["on_phones"][name]["mean"] = (past["on_phones"][name]["mean"] + 3 * value) / 4
+                        past["on_phones"][name]["mean"] = 0.6 * past["on_phones"][name]["mean"] + 0.4 * value
 
         def forget_a_plain_update(events, data):
             """A new seal key excuses `no_longer_known` only for an update that the old one blinded."""
@@ -150,7 +151,23 @@ class Budgets(Drill):
 
         yield "kept", forget_a_plain_update
         yield from (("account", forget_the_account), ("required", train_with_no_budget))
-        yield "score_noise", quarter_the_scores_noise
+        yield "score_noise", lessen_the_scores_noise
+
+
+def cost_of_one_phone(points):
+    """By maker and version. A mean is no Gaussian, but the noise of the sum behind it is."""
+    noises = defaultdict(list)  # Each in units of the most that one phone can add.
+    for (maker, version), point in points.items():
+        # A count is cut at the number of phones, so only half of its noise shows.
+        noises["count"].append((SCORERS - point["phones"]) * 2**0.5)
+        for kind, figures in ("tokens", point), ("words", point.get("words")):
+            for name in ("top1", "top3") if figures else ():
+                noises[kind, name].append((figures[name]["mean"] - SCORE[name]) * figures["phones"] / 0.5)
+        if last := points.get((maker, version - 1)):
+            centre, reach = last["loss"]["mean"], LOSS_REACH + min(last["loss"]["margin"], LOSS_REACH)
+            total = (point["loss"]["mean"] - centre) * point["phones"]
+            noises["loss"].append((total - (SCORE["loss"] - centre) * SCORERS) / reach)
+    return sum(1 / np.mean(np.square(own)) for own in noises.values()) / 2
 
 
 def check_score_noise(history, report):
@@ -164,13 +181,11 @@ def check_score_noise(history, report):
     }
     if not report.require(len(points) > 2 * SCORED_ROUNDS, "score_noise", "only", len(points), "points"):
         return
-    seen = np.array([[p["phones"], *(p[name]["mean"] for name in SCORE)] for p in points.values()])
-    shift = np.array([1, *((OUTLIER[name] - SCORE[name]) / (SCORERS + 1) for name in SCORE)])
-    cost = shift @ np.linalg.solve(np.cov(seen.T), shift) / 2
-    # The words' noise is drawn apart, so their cost adds. Their shares move as the tokens' do.
-    words = [[p["words"][name]["mean"] for name in ("top1", "top3")] for p in points.values() if "words" in p]
-    if report.require(len(words) > SCORED_ROUNDS / 2, "score_noise", "only", len(words), "points of words"):
-        cost += shift[2:] @ np.linalg.solve(np.cov(np.transpose(words)), shift[2:]) / 2
+    if not report.require(
+        sum("words" in p for p in points.values()) > SCORED_ROUNDS / 2, "score_noise", "few points of words"
+    ):
+        return
+    cost = cost_of_one_phone(points)
     paid = max(manifest["privacy"]["period"]["score_rho"] for manifest in scored.values())
     report.require(cost <= SAMPLING_SLACK * paid, "score_noise", "one phone costs", cost, "and pays", paid)
     report.seen["percent of a turn's scores' budget that a phone can use"] = round(100 * cost / paid)

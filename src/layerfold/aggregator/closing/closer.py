@@ -26,7 +26,7 @@ from layerfold.aggregator.peers.messages import Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import State, Tracker
-from layerfold.aggregator.state.view import View
+from layerfold.aggregator.state.view import View, round_in
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
 from layerfold.privacy import across_models, lost_rounds
@@ -121,7 +121,7 @@ class Closer:
             unsettled = tuple(sorted(rules.unflushed(view)))
             sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
             is_dropped = bool(book.least_phones and revert.pending(view))
-            ended_empty = view.is_ended and not any(view.sequences.values())
+            ended_empty = not any(view.sequences.values())
             is_dropped |= across_models.overruns(book.base, view.round, view.config, ended_empty)
             sealed = replace(sealed, least_phones=book.least_phones, is_dropped=is_dropped)
             return await self._move(state, "seal", sealed)
@@ -158,7 +158,13 @@ class Closer:
         members = rules.may_undo_quorum(*state) if label == "seal" else []
         if await self._tracker.ledger.write(transactions.move(state.view, label, to, members)):
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted)
+        elif label != "reopen" and await self._is_past(to):  # That has overwritten this write's witness.
+            logs.event(logger, to.phase, round=to.number, phones=state.book.counted, perhaps_by_another=True)
         return True
+
+    async def _is_past(self, to: records.Round) -> bool:
+        now = round_in(await self._tracker.ledger.read(records.ROUND))
+        return now.number > to.number or (to.phase, now.phase) == ("closing", "sealed")
 
     async def answer(self, asks: Question) -> Tagged:
         """What another reducer wants. It may have heard of the seal first."""

@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 
@@ -14,12 +15,13 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Missing
-from layerfold.migrations import old_runs
+from layerfold.migrations import old_layers, old_runs
 from layerfold.privacy import accounting, across_models, lost_rounds, record
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import (
     CountedLayer,
     FileRef,
+    LayerFiles,
     Manifest,
     Receipt,
     RoundRecord,
@@ -60,6 +62,7 @@ def version_files(
     older: Manifest | None,
     listing: Listing,
     once_private: Runs = (),
+    completed: Mapping[int, LayerFiles] = {},
 ) -> tuple[VersionRef, dict[str, bytes]]:
     """All of the new version but its layers and its receipts, which are stored already."""
     blobs, scored = dict[str, bytes](), listing.scored
@@ -134,7 +137,9 @@ def version_files(
     if (paid := lost_rounds.paid_with(loss, book.base)) and paid.carried:
         manifest = across_models.carrying(manifest, paid.carried)
     manifest = across_models.standing(manifest, view.round, view.config, round_rho)
-    ref, data = sign_manifest(revert.reverted(manifest, older) if older else manifest, view.secrets)
+    manifest = revert.reverted(manifest, older) if older else manifest
+    layers_now = tuple(completed.get(index, files) for index, files in enumerate(manifest.layers))
+    ref, data = sign_manifest(msgspec.structs.replace(manifest, layers=layers_now), view.secrets)
     return ref, blobs | {ref.manifest: data}
 
 
@@ -154,6 +159,18 @@ async def _once_private(tracker: Tracker, base: Manifest) -> Runs:
         return ()
 
 
+async def _completed(
+    tracker: Tracker, me: Incarnation, view: View, carried: Manifest, results: Mapping[int, records.Reduced]
+) -> dict[int, LayerFiles]:
+    """The layers that would have no 8-bit file. One at a time, which bounds the memory."""
+    found = {}
+    for index, layer in enumerate(carried.layout.layers):
+        if not (files := results[index].files if index in results else carried.layers[index]).int8:
+            given = view.storage, view.round.number, layer, files, partial(compute, me, 4 * layer.size)
+            found[index] = await old_layers.with_8_bits(tracker.blobs, *given)
+    return found
+
+
 async def publish(
     tracker: Tracker,
     me: Incarnation,
@@ -165,8 +182,18 @@ async def publish(
     view, book = state
     older = await revert.wanted(view, tracker.blobs)
     once_private = await _once_private(tracker, book.base)
+    completed = await _completed(tracker, me, view, older or book.base, {} if older else results)
     ref, blobs = await compute(
-        me, BYTES_A_RECEIPT * book.counted, version_files, view, book, results, older, listing, once_private
+        me,
+        BYTES_A_RECEIPT * book.counted,
+        version_files,
+        view,
+        book,
+        results,
+        older,
+        listing,
+        once_private,
+        completed,
     )
     await listing.stored.store(view)
     await tracker.blobs.put(blobs, view.storage)

@@ -25,6 +25,8 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return None
     if view.config.paused:
         return "paused"
+    if book.scheme.is_too_dear:
+        return "spent" if book.counted else None
     if book.is_spent:  # Settings are fixed for a round, so a new budget needs the next.
         return "spent" if view.config.settings.privacy == book.settings.privacy else None
     if (book.scheme.is_outdated or book.scheme.is_void) and view.is_booked and not book.counted:
@@ -44,6 +46,8 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
 
 def must_reopen(view: View, book: Book) -> bool:
     """Where not every phone counts for Q, those that a close took in can leave no layer with it."""
+    if book.scheme.is_too_dear and (book.counted or any(view.sequences.values())) and not view.is_ended:
+        return True
     may_be_thin = view.is_ended or book.is_spent or book.is_idle
     return bool(book.counts.toward_quorum) and not (book.is_enough or may_be_thin)
 

@@ -14,6 +14,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
 from layerfold.learning import scoring, trends
+from layerfold.privacy import noised_scores
 from layerfold.protocol.messages import RoundRecord
 from layerfold.protocol.scores import ComparisonResult, Figures, RoundScores, Trend
 from layerfold.storage.interfaces import Blobs
@@ -61,5 +62,10 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
     compared = ComparisonResult(comparison, verdict, differences) if comparison else None
     losses = {maker: figures.loss for maker, figures in makers.items()}
     after = trends.advance(known, book.base.version, losses, trends.PHONES, since)
+    if book.settings.budget:
+        seen = centres(view, before)
+        makers = {
+            m: one for m, one in makers.items() if not noised_scores.is_a_sighting(one.loss, seen.get(m))
+        }
     base = scoring.version_scores(book.base.version, makers)
     return RoundScores(base=base, compared=compared, trends=after, basis=basis) if after or compared else None

@@ -131,6 +131,16 @@ def _require_caller(request: web.Request, began_s: float) -> None:
         raise Unavailable("the command has waited too long to be carried out")
 
 
+@contextmanager
+def _unconfirmed(sent: Done | None) -> Iterator[None]:
+    try:
+        yield
+    except LayerfoldError:
+        if sent:
+            logs.event(logger, "operator_unconfirmed", logging.WARNING, **sent.logged)
+        raise
+
+
 async def make_change(
     request: web.Request,
     make: Make,
@@ -170,12 +180,11 @@ async def _change(
     whole = f"{request.method} {request.path} ".encode() + await read_body(request)
     asked = across.request if across else names.digest(whole)
     for _ in range(_ATTEMPTS):
-        state, operator = await read()
-        key = kind + operator.maker if kind == records.ORDERS else kind
-        given, last = (
-            commands.parse(request.headers.get(commands.HEADER)),
-            await _commands(tracker.ledger, key),
-        )
+        with _unconfirmed(own):  # A write that was refused may have been a copy of one that landed.
+            state, operator = await read()
+            key = kind + operator.maker if kind == records.ORDERS else kind
+            last = await _commands(tracker.ledger, key)
+        given = commands.parse(request.headers.get(commands.HEADER))
         if done := next((one for one in last.done if one.id == given.id), None):
             # The server that stored it may not have lived to log it.
             logs.event(logger, "operator" if own else "operator_repeated", **done.logged)
@@ -211,13 +220,10 @@ async def _change(
             logged={**logged, "changes": _values(state, change) if change else {}},
         )
         _require_caller(request, began_s)
-        try:
+        with _unconfirmed(own):
             landed = await tracker.ledger.write(
                 transactions.command(last.guards, key, [*last.done, own], change)
             )
-        except Unavailable:
-            logs.event(logger, "operator_unconfirmed", logging.WARNING, **own.logged)
-            raise
         if landed:
             logs.event(logger, "operator", **own.logged)
             with suppress(Missing):

@@ -33,7 +33,12 @@ _PAUSE_OF_ALL = "pause of all"
 
 
 def _may_waste_budget(old: RoundSettings, new: RoundSettings) -> bool:
-    """Masks can always go off, and the quorum down, since neither makes a budget worth less."""
+    """Masks can always go off, and the quorum down, since neither makes a budget worth less.
+
+    What was spent elsewhere is a fact, and rounds wait for as many phones as the rest then needs.
+    """
+    if old.budget and new.budget:
+        new = replace(new, privacy=replace(new.budget, spent_at_least=old.budget.spent_at_least))
     before, after = ((one.privacy, one.goal, one.fleet, one.simulated_phones) for one in (old, new))
     return before != after or new.quorum > old.quorum or bool(new.masking and not old.masking)
 
@@ -56,6 +61,7 @@ class OperatorRoutes:
                 await self._require_memory(False, settings=config.settings)
                 await self._require_receipts_kept(state, config)
             names_the_round = config.ended_round != view.config.ended_round or view.config.paused
+            names_the_round |= config.settings.privacy != view.config.settings.privacy
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
 
@@ -127,7 +133,7 @@ class OperatorRoutes:
             config = state.view.config
             if paused:
                 return replace(config, paused=True)
-            if (loss := config.loss) and not (loss.settlement and loss.settlement.round < state.book.number):
+            if loss := across_models.unpaid(config, state.book.number):
                 why = lost_rounds.advice_in(config, loss)
                 raise Unavailable(why) if loss.settlement else LayerfoldError(why)
             if config.privacy_choice == "fresh" and state.view.is_ended:
@@ -160,8 +166,14 @@ class OperatorRoutes:
         """This asks the ledger, since only a bookkeeper's view has every aggregator's commits."""
         view, book = state
         before, after = (across_models.overruns(book.base, view.round, one) for one in (view.config, config))
-        if config.loss or before or not after:
+        if across_models.unpaid(config, book.number) or before or not after or view.round.is_dropped:
             return
+        if view.round.phase == "sealed":
+            raise LayerfoldError(
+                f"not changed. Round {book.number} is sealed, and can no longer be withheld. "
+                "Once it is published, try again, with its cost included in privacy.spent_at_least. "
+                "`layerfold pause` keeps the next round from inviting phones"
+            )
         seen = await self._aggregator.tracker.ledger.read(under(records.SEQUENCE))
         if seen.decoded_under(records.SEQUENCE, int):
             raise LayerfoldError(
@@ -188,8 +200,6 @@ class OperatorRoutes:
                 raise LayerfoldError(f"not changed. {why}")
             declared_rho = across_models.declared(state.view.round, config)
             config = replace(config, settings=settings, declared_rho=declared_rho)
-            if not config.loss and across_models.overruns(base, state.view.round, config):
-                config = replace(config, ended_round=state.book.number)
             return choice.after_change(config, state.view.round, base, "privacy" in changes)
 
         return await self._configure(request, change, lambda config: config.settings, *changes)

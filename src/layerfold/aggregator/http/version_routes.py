@@ -12,12 +12,14 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import caller, json_answer, json_body
+from layerfold.aggregator.http.answers import HOST, caller, json_answer, json_body
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
+from layerfold.aggregator.reports import related_verdicts
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError
-from layerfold.privacy import across_models, lost_rounds
+from layerfold.migrations import old_verdicts
+from layerfold.privacy import across_models, lost_rounds, worth
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Manifest, Origin, Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
@@ -212,15 +214,27 @@ class VersionRoutes:
             keep, noted = Keeper(self._aggregator), Reverted(view.round.number, asked.version, time.time())
             if asked.copy:
                 target = await self._adopted(state, asked)
+                base = await self._with_verdicts(request, state, target, keep)
                 noted = replace(noted, taken_from=Origin(target.model, target.version))
             else:
-                target = await keep(asked.version)
+                target, base = await keep(asked.version), None
             shown = (*(last.last if last else ()), noted)
             wanted = records.Revert(asked.id, view.round.number, target, shown[-_REVERTS_SHOWN:])
             answer = {"version": wanted.round, "reverted_to": asked.version}
-            return transactions.revert(view, keep.guards, view.config, wanted), answer
+            return transactions.revert(view, keep.guards, view.config, wanted, base), answer
 
         return json_answer(await make_change(request, make, "revert"))
+
+    async def _with_verdicts(
+        self, request: web.Request, state: State, adopted: VersionRef, keep: Keeper
+    ) -> records.VersionEntry | None:
+        """The latest version's entry, if it must take in what the other model has found."""
+        weights = await self._scores.weights(adopted)
+        if not (found := await related_verdicts.judged_in(request.app[HOST], [adopted.model], weights)):
+            return None
+        entry, guard = await self._archive.entry(state.book.base.version)
+        keep.guards.update(guard)
+        return entry and replace(entry, brought=tuple(found))
 
     async def _copy(self, name: str, rounds: range) -> tuple[Manifest, bytes]:
         """Its files last until the round that they are named for is published."""
@@ -242,6 +256,10 @@ class VersionRoutes:
         owed = None if is_spared else book.settings.budget, across_models.declared(view.round, view.config)
         across_models.require_paid(view.config, book.number)
         across_models.require_affordable(book.base, copy, budgets, asked.without_privacy, *owed)
+        accounts = book.base.privacy, across_models.adopting(book.base, copy).privacy
+        before, after = (worth.refusal(view.config.settings, spent, book.base.layout) for spent in accounts)
+        if view.config.is_public and after and not before:
+            raise LayerfoldError(f"not adopted, since those weights leave too little of the budget. {after}")
         return VersionRef(copy.version, asked.copy, "", copy.model or "")
 
     async def _comparison(
@@ -307,9 +325,17 @@ class VersionRoutes:
         return json_answer(await make_change(request, make, "comparison"))
 
     async def comparisons(self, request: web.Request) -> web.Response:
-        state, _ = await caller(request, "operator", "scorer", "viewer")
+        state, who = await caller(request, "operator", "scorer", "viewer")
         version = whole_number(request.match_info["version"], "a version")
-        return json_answer(await self._scores.comparisons(state, version))
+        entries = await paging.version_entries(self._ledger)
+        if any(entry.first_version is None for entry in entries.values()):  # The leader may not have yet.
+            await old_verdicts.file_all(self._ledger, self._aggregator.tracker.blobs)
+            entries = await paging.version_entries(self._ledger)
+        own = await self._scores.comparisons(state, entries, version)
+        more = await related_verdicts.against(
+            request.app[HOST], who, self._scores, state.view, entries, version
+        )
+        return json_answer(own + more)
 
     async def deletions(self, request: web.Request) -> web.Response:
         """What would go under a change to the retention, or without the pin in `?unpin=`. Changes nothing."""

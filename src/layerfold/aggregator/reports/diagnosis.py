@@ -105,7 +105,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             return (
                 "The privacy budget is spent, so no phone is invited. To spend more, raise it with "
                 "`layerfold settings --set privacy.epsilon=N`."
-            )
+            ) + f" `layerfold end-round` gives up the round's {book.counted:,} updates." * bool(book.counted)
         case "phones" | "thin" | "any_quorum" if not view.config.makers:
             return "No maker has a key, so no phone can check in. Admit one with `layerfold makers add`."
         case "phones" if book.is_idle:

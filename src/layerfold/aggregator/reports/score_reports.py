@@ -18,11 +18,19 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records, scored
-from layerfold.protocol.messages import VersionRef
+from layerfold.protocol.messages import Origin, VersionRef
 from layerfold.protocol.operator import Baseline, Evaluation
-from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Rise, RoundScores, VersionScores
+from layerfold.protocol.scores import (
+    GUEST,
+    Comparison,
+    ComparisonResult,
+    Judged,
+    Rise,
+    RoundScores,
+    VersionScores,
+)
 from layerfold.protocol.weights import decode_manifest, identity
-from layerfold.storage import paging
+from layerfold.storage import every_model, paging
 from layerfold.storage.interfaces import Span
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
@@ -139,17 +147,16 @@ class ScoreReports:
         outdated = scored.outdated(await asyncio.gather(*(self.result(state, one) for one in pair)))
         return replace(entry, comparisons=tuple(one for one in entry.comparisons if one not in outdated))
 
-    async def comparisons(self, state: State, version: int) -> list[ComparisonResult]:
+    async def comparisons(
+        self, state: State, entries: Mapping[int, records.VersionEntry], version: int
+    ) -> list[ComparisonResult]:
         """Those of its weights under any number, the newest first.
 
         The same weights are given one number in all of them: `version`, the release's, or their newest.
         """
-        entries, config = await paging.version_entries(self._tracker.ledger), state.view.config
         if version not in entries:
             return []
-        filed = [
-            one for entry in entries.values() for one in scored.filed(entry, config.comparison).comparisons
-        ]
+        filed = scored.every(entries, state.view.config.comparison)
         own = (side for one in filed for side in (one.candidate, one.against) if side.model != GUEST)
         asked_about = [ref for ref in (state.view.shipping.target, entries[version].ref) if ref]
         adopters = {entry.taken_from: entry.ref for entry in entries.values() if entry.taken_from}
@@ -180,6 +187,34 @@ class ScoreReports:
         its = (one for one in filed if weights[version] in (weights_of(one, ref) for ref, _ in one.sides))
         return await asyncio.gather(*map(result, sorted(its, key=lambda one: -one.round)))
 
+    async def judged(self, weights: str) -> list[Judged]:
+        """Every result that this model holds of those weights. It needs nothing of the open round."""
+        seen = await self._tracker.ledger.read(records.CONFIG, records.ROUND)
+        if (config := seen.decoded(records.CONFIG, records.Config)) is None:  # It has just been deleted.
+            return []
+        entries = await paging.version_entries(self._tracker.ledger)
+        found = [one for entry in entries.values() for one in entry.brought or () if weights in one.weights]
+        for one in scored.every(entries, config.comparison):
+            own = [side for side, _ in one.sides if side.model != GUEST]
+            known = dict(zip(own, await asyncio.gather(*map(self.weights, own)), strict=True))
+            pair = known.get(one.candidate, one.guest_weights), known.get(one.against, one.guest_weights)
+            if weights in pair and one.round < every_model.open_round(seen).number:
+                found.append(Judged(await self._published(one), pair))
+        return found
+
+    async def weights(self, ref: VersionRef) -> str:
+        """Their identity. A lost manifest equals no other."""
+        try:
+            return await self._identity(ref.manifest)
+        except Missing:
+            return ref.manifest
+
+    async def origin(self, ref: VersionRef) -> Origin | msgspec.UnsetType:
+        try:
+            return decode_manifest(await self._tracker.blobs.get(ref.manifest)).taken_from
+        except Missing:
+            return msgspec.UNSET
+
     async def _identities(
         self, refs: Sequence[VersionRef], entries: Mapping[int, records.VersionEntry]
     ) -> dict[int, str]:
@@ -200,8 +235,9 @@ class ScoreReports:
         return {ref.version: known.get(first(ref), str(first(ref))) for ref in refs}
 
     async def result(self, state: State, asked: Comparison) -> ComparisonResult:
-        if asked.round >= state.book.number:
-            return ComparisonResult(asked)
+        return ComparisonResult(asked) if asked.round >= state.book.number else await self._published(asked)
+
+    async def _published(self, asked: Comparison) -> ComparisonResult:
         key = records.version_key(asked.round)
         entry = (await self._tracker.ledger.read(key)).decoded(key, records.VersionEntry)
         found = await self._of(entry.ref.manifest) if entry else None

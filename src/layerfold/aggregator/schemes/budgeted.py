@@ -20,6 +20,9 @@ from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import Floats
 
+_FIRST_GUARDED_FORMAT = 5
+"""A round that an earlier release opened has given its receipts with no least number of phones."""
+
 
 class BudgetedScheme(Scheme[TotalT]):
     hides_lengths = needs_proofs = True
@@ -28,7 +31,7 @@ class BudgetedScheme(Scheme[TotalT]):
 
     def _spend(self, round: PrivateRound, files: TurnFiles) -> None:
         """The end of `__init__`."""
-        self.round, self._turn_files = round, files
+        self.round, self._turn_files, self._spared = round, files, set[str]()
         self.layers, self.is_spent = self.round.layers, self.round.period is None
         if period := self.round.period:
             self.gap, self.resting = period.gap, self.round.turns.resting()
@@ -40,11 +43,24 @@ class BudgetedScheme(Scheme[TotalT]):
         """A trial may waste its budget, until real phones can reach it."""
         super().follow(view)
         self._declared_rho = across_models.declared(view.round, view.config)
-        if self.round.period and view.config.is_public and not self.settings.simulated_phones:
+        self.is_too_dear = across_models.overruns(self.base, view.round, view.config)
+        is_guarded = view.config.is_public and view.round.first_format >= _FIRST_GUARDED_FORMAT
+        if self.round.period and is_guarded and not self.settings.simulated_phones:
             self.least_phones = worth.least_phones(self.round.period, bool(self.settings.masking))
 
     async def rounds_to_wait(self, maker: str, phone: str) -> int:
-        return await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, phone_key(maker, phone)))
+        key = phone_key(maker, phone)
+        rounds = await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, key))
+        return rounds or int(self._would_train_in_vain(key))
+
+    def _would_train_in_vain(self, phone: str) -> bool:
+        """Fewer than Q phones have a turn, unless so many come that `fleet` must be too low."""
+        left = self.settings.fleet - self.resting
+        if not (self.is_out_of_turns and self.least_phones and left < self.quorum(self.least_phones)):
+            return False
+        if len(self._spared) <= left:
+            self._spared.add(phone)
+        return len(self._spared) <= left
 
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         private, phone = self.round, phone_key(guest.maker, guest.phone)

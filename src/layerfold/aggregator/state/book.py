@@ -59,7 +59,7 @@ class Book:
 
     @property
     def is_spent(self) -> bool:
-        return self.scheme.is_spent
+        return self.scheme.is_spent or self.scheme.is_too_dear
 
     @property
     def counts(self) -> Counts:

@@ -136,6 +136,8 @@ class Scheme(ABC, Generic[TotalT]):
         """Those that phones may train."""
         self.is_spent = False
         """The round takes no update, until its settings change."""
+        self.is_too_dear = False
+        """Spending that was declared since it opened leaves it no room. It then closes only if empty."""
         self.is_outdated = False
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
         self.most_of_a_maker: int | None = None
