@@ -350,3 +350,17 @@ def test_each_new_file_is_rebuilt_first_by_the_node_that_the_others_then_ask():
     assert all(set(list(plan)[:20]) == set(files[:20]) for plan in plans.values())
     sums = [a_sum(b"", sequence) for sequence in (2, 3, 1)]
     assert list(in_turns(sums, nodes, "a").items()) == [(name, None) for name in sums]
+
+
+@pytest.mark.parametrize("count", [3, 4, 7])
+@pytest.mark.parametrize("size_bytes", [100, spread.WHOLE_BYTES + 1])
+@pytest.mark.parametrize("fault", [None, "silent", "refuses"])
+def test_any_one_sound_disk_has_all_of_a_version_once_it_is_written(run, count, size_bytes, fault):
+    async def main(cluster):
+        cluster.nodes[0].fault, cluster.nodes[1].takes_s = fault, 0.3
+        name, began_s = names.version_file(1, "weights", data := os.urandom(size_bytes)).name, now_s()
+        await cluster.client.put({name: data}, cluster.map)
+        assert all(node.files.get(name) == data for node in cluster.nodes if not node.fault)
+        assert now_s() - began_s < (spread.LATE + 1) * cluster.nodes[1].takes_s
+
+    run(main, count)

@@ -9,7 +9,7 @@ from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import messages
+from layerfold.storage import messages, roles
 from layerfold.storage.client.gather import Gather
 from layerfold.storage.client.health import health
 from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
@@ -21,6 +21,12 @@ from layerfold.support.tasks import each
 NAMES_PER_REQUEST = 2000
 DELETE_WITHIN_S = 3.0
 """Longer than a commit's interval."""
+
+
+def _is_for_each(batch: Batch, storage: StorageMap) -> bool:
+    """Where the storage nodes keep the ledger, a rescue may need every version from any one disk."""
+    keep_the_ledger = not storage.ledger_nodes and len(storage.nodes) <= roles.MOST_WITH_LEDGER
+    return keep_the_ledger and any(isinstance(names.parse_stored(n), names.VersionFileName) for n in batch)
 
 
 class BlobClient:
@@ -36,7 +42,7 @@ class BlobClient:
         async def store(job: tuple[Batch, bool]) -> None:
             batch, is_large = job
             async with self._lanes if is_large else contextlib.nullcontext():
-                await spread(batch, peers, is_large, self._paces)
+                await spread(batch, peers, is_large, self._paces, _is_for_each(batch, storage))
 
         self._peers.tell_apart(storage)
         self._peers.sound()

@@ -66,16 +66,21 @@ def batched(blobs: Mapping[str, names.Bytes]) -> Iterator[tuple[Batch, bool]]:
             yield batch, is_large
 
 
-async def spread(batch: Batch, peers: Sequence[Peer], is_large: bool, paces: Paces) -> None:
-    """Return once the batch is durable on `peers`, which are all the listed nodes."""
-    most_k = rule.MAX_PIECES if is_large else 1
+async def spread(
+    batch: Batch, peers: Sequence[Peer], is_large: bool, paces: Paces, is_for_each: bool = False
+) -> None:
+    """Return once the batch is durable on `peers`, which are all the listed nodes.
+
+    With `is_for_each`, every node that is neither late nor failing then has all of it.
+    """
+    most_k = rule.MAX_PIECES if is_large and not is_for_each else 1
     if sum(peer.is_trusted for peer in peers) < messages.majority(len(peers)):
         for peer in peers:  # The fault was ours, or is over, or stops any write. Whole copies would not help.
             peer.forgive()
     while True:
         usable = sum(peer.is_trusted for peer in peers)
         k = min(most_k, rule.choose_k(usable, len(peers)))
-        if await _Spread(batch, peers, k, paces).run():
+        if await _Spread(batch, peers, k, paces).run(is_for_each):
             return
         most_k = k - 1
 
@@ -104,7 +109,7 @@ class _Spread:
         self._news = asyncio.Event()
         self._is_over = False
 
-    async def run(self) -> bool:
+    async def run(self, is_for_each: bool) -> bool:
         """False if the code has too few pieces for the nodes that are left, so that k must be smaller."""
         # A node that has let us down is tried with a piece for which nothing waits.
         first = [peer for peer in self._peers if peer.is_trusted or peer.is_due_a_trial]
@@ -117,7 +122,8 @@ class _Spread:
                 await self._send(plan)
                 await wait_for_event(self._news, max(LOOK_EVERY_S, began_s + PATIENCE_S - time.monotonic()))
                 self._news.clear()
-                if rule.is_durable(self._held.values(), self._k):
+                awaited = (w.transfer.peer.is_trusted and not w.transfer.late for w in self._writes)
+                if rule.is_durable(self._held.values(), self._k) and not (is_for_each and any(awaited)):
                     self._leave_stragglers()
                     self._paces.note(self._sound_s(), self._piece_bytes)
                     return True
