@@ -136,6 +136,13 @@ class Operator:
         await asyncio.sleep(1)  # Its last write may still land.
         return await command()
 
+    async def _with_a_number_if_asked(self, command):
+        try:
+            await self._killed_at_first(command)
+        except LayerfoldError as error:
+            assert "--above" in str(error)
+            await command(max(self.highest, self.release_number))
+
     async def back_up(self):
         done = await self._killed_at_first(lambda: back_up(self.link, self.link, self.folder))
         self.backups.append((self.folder / done.index, set(self.protected)))
@@ -156,11 +163,7 @@ class Operator:
             if records.ROUND not in self.world.ledger.entries:
                 await restore(self.link, self.link, Backup(path), OPERATOR, above=above)
 
-        try:
-            await self._killed_at_first(command)
-        except LayerfoldError as error:
-            assert "--above" in str(error)
-            await command(max(self.highest, self.release_number))
+        await self._with_a_number_if_asked(command)
         self.protected = set(protected)
         await self._resume()
 
@@ -172,12 +175,13 @@ class Operator:
         await asyncio.sleep(5)
         ledger.write(transactions.rescue(self.rng.randbytes(8).hex()))
 
-        async def command():
+        async def command(above=None):
             while not ledger.get(records.RESCUE, records.Rescue).is_finished:
                 seen = ledger.read(under(records.LIVE))
-                await rescue.finish(self.link, self.link, Holdings(storage, self.link), seen, OPERATOR)
+                holdings = Holdings(storage, self.link)
+                await rescue.finish(self.link, self.link, holdings, seen, OPERATOR, above=above)
 
-        await self._killed_at_first(command)
+        await self._with_a_number_if_asked(command)
         for node in storage.nodes:
             node.keeping = watched(node.keep())
         await self._resume()

@@ -35,12 +35,12 @@ async def get(cluster, path, role="maker"):
     return await call(cluster.urls[0] + path, "GET", maker_token(cluster, role))
 
 
-async def stage_rescue(cli, cluster):
+async def stage_rescue(cli, cluster, *options):
     """As if the one node had started on an operator's word."""
     await cluster.aggregators[0].kill()
     async with connect(cluster.storage_urls) as storage:
         assert await storage.ledger.write(transactions.rescue("an id"))
-    await cli.text("nodes", "declare-lost", "storage-0")
+    await cli.text("nodes", "declare-lost", "storage-0", *options)
     await cluster.aggregators[0].start()
     await cluster.ready()
 
@@ -123,7 +123,7 @@ async def test_a_rescue_skips_the_numbers_of_lost_versions_whatever_the_clock(
             data = msgspec.json.encode(replace(first, version=highest, previous="v2-manifest.lost"))
             nodes = (await storage.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
             await storage.blobs.put({names.version_file(highest, "manifest", data).name: data}, nodes)
-    await stage_rescue(cli, cluster)
+    await stage_rescue(cli, cluster, *["--above=1"] * (who_knows == "the disks"))
     assert "version 1 is known" in await cli.error("resume", "--without-privacy", "--last-version", 0)
     said = highest if who_knows == "the operator" else 1
     await cli.text("resume", "--without-privacy", "--last-version", said)

@@ -442,6 +442,24 @@ async def test_a_release_before_resume_is_numbered_above_those_that_were_lost(wo
     assert operator.shipping.number > highest and operator.shipping.target == shipped
 
 
+def test_two_rescues_from_one_disk_share_no_number_under_a_clock_that_starts_anew(tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start()
+        await operator.rescue()
+        disk = world.ledger.revision, dict(world.ledger.entries)
+        blobs, first = [dict(node.disk) for node in world.storage.nodes], operator.highest
+        with mock.patch("layerfold.operator.rescue.time", mock.Mock(time=lambda: 60.0)):
+            for _ in range(2):
+                operator._stop()
+                for node, kept in zip(world.storage.nodes, blobs, strict=True):
+                    node.disk = dict(kept)
+                used = set(operator.published)
+                await operator.rescue(disk)
+                assert min(number for number in world.ledger.versions() if number > first) > max(used)
+
+    simulate(main)
+
+
 def test_two_jumps_from_one_disk_differ_under_a_clock_that_is_behind():
     used = 1000 * (date_s := 1_800_000_000) + 1000 * HOUR_S
     assert used < after_jump(used, date_s) < after_jump(used, date_s + 60)

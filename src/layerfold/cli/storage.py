@@ -147,6 +147,10 @@ def move_ledger(
 @nodes.command()
 def declare_lost(
     names: Annotated[list[str], typer.Argument(help="The nodes whose disks are gone for good.")],
+    above: Annotated[
+        int | None,
+        typer.Option(min=0, max=2**52, help="If a clock was ever wrong: the highest number used so far."),
+    ] = None,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -164,7 +168,7 @@ def declare_lost(
     key = load_key(load(config).key_path)
 
     async def declare(cluster: "Cluster") -> None:
-        if await rescue.declare_lost(cluster, names, key) and not json:
+        if await rescue.declare_lost(cluster, names, key, above) and not json:
             print(
                 "The ledger may have gone back, so the cluster is paused and ships nothing. Start the "
                 "aggregators, revoke again any key that was revoked lately, run `layerfold keys replace "

@@ -39,8 +39,13 @@ _PATIENCE_S = 120.0
 _KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS, *listing.KEYS
 
 
-async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey) -> bool:
-    """Return once the ledger runs. Says whether the cluster now waits for `resume`."""
+async def declare_lost(
+    cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey, above: int | None = None
+) -> bool:
+    """Return once the ledger runs. Says whether the cluster now waits for `resume`.
+
+    `above` is the highest number ever used, for when a clock has been wrong.
+    """
     await membership.declare_lost(cluster, lost)
     deadline_s = time.monotonic() + _PATIENCE_S
     while True:
@@ -53,8 +58,8 @@ async def declare_lost(cluster: Cluster, lost: Collection[str], operator_key: Ed
                 config = seen.decoded(records.CONFIG, records.Config)
                 return lost_rounds.holds_the_round(config.loss if config else None)
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
-            if not await _finish_another(cluster, lost, operator_key):
-                await _finish_the_first(cluster, lost, seen, operator_key)
+            if not await _finish_another(cluster, lost, operator_key, above):
+                await _finish_the_first(cluster, lost, seen, operator_key, above)
         except Unavailable as error:
             if time.monotonic() > deadline_s:
                 raise Unavailable(f"{error}. See `layerfold nodes list`, and run this again") from None
@@ -76,7 +81,9 @@ async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.R
     await cluster.ledger.write(transactions.recall(seen, puts))
 
 
-async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey) -> bool:
+async def _finish_another(
+    cluster: Cluster, lost: Collection[str], operator_key: Ed25519PrivateKey, above: int | None
+) -> bool:
     """Try the next model that is waiting, if any. The first goes last, and with it the rescue ends."""
     listed = scopes.models(every := await cluster.ledger.read(records.MODELS, records.RESCUE))
     rescue = every.required(records.RESCUE, records.Rescue)
@@ -89,7 +96,7 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
             continue
         source, mark = await salvage.Witnesses.of(cluster, lost, scope), json.encode(rescue.id)
         try:
-            await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark})
+            await finish(ledger, blobs, source, seen, operator_key, {records.RESCUED: mark}, above)
         except forgotten.NothingWhole:  # It may have been deleted since, and must not hold up the others.
             after = await lost_models.given_up(ledger, seen, models.remembering(listed, seen), scope, source)
             await cluster.ledger.write(transactions.models(every, after))
@@ -106,26 +113,37 @@ async def _finish_another(cluster: Cluster, lost: Collection[str], operator_key:
 
 
 async def _finish_the_first(
-    cluster: Cluster, lost: Collection[str], seen: Snapshot, operator_key: Ed25519PrivateKey
+    cluster: Cluster,
+    lost: Collection[str],
+    seen: Snapshot,
+    operator_key: Ed25519PrivateKey,
+    above: int | None,
 ) -> None:
     try:
-        await finish(
-            cluster.ledger, cluster.blobs, await salvage.Witnesses.of(cluster, lost), seen, operator_key
-        )
+        source = await salvage.Witnesses.of(cluster, lost)
+        await finish(cluster.ledger, cluster.blobs, source, seen, operator_key, above=above)
     except forgotten.NothingWhole:
         listed = scopes.models(await cluster.ledger.read(records.MODELS))
         if records.ROUND not in seen.entries or not (listed.scopes or listed.lost):
             raise
         opened, config = current_round(seen), seen.required(records.CONFIG, records.Config)
         loss = coming_back.broken(config, opened.base.version, opened.settings.budget)
-        number = numbering.after_jump(
-            max(opened.number, shipping(seen).number, config.release_floor), time.time()
-        )
+        number = _fresh_number(max(opened.number, shipping(seen).number, config.release_floor), above)
         entry = records.VersionEntry(
             ref=opened.base, published_at=time.time(), service_age_s=opened.service_age_s
         )
         after = coming_back.paused(config, loss, number, opened.base.version, trusted(operator_key))
         await _jump(cluster.ledger, seen, entry, after, _end_of(seen))
+
+
+def _fresh_number(used: int, above: int | None) -> int:
+    """Without a clock, only the operator can know what an earlier rescue from this disk chose."""
+    if numbering.is_behind(date_s := time.time(), used) and above is None:
+        raise LayerfoldError(
+            f"the rescue waits: new numbers come from this machine's clock, which is behind number {used}. "
+            "Set it and run this again, or give the highest version or release number ever used with --above"
+        )
+    return numbering.after_jump(max(used, above or 0), date_s)
 
 
 def _end_of(seen: Snapshot) -> dict[str, bytes]:
@@ -140,6 +158,7 @@ async def finish(
     seen: Snapshot,
     operator_key: Ed25519PrivateKey,
     mark: Mapping[str, bytes] | None = None,
+    above: int | None = None,
 ) -> None:
     """List what is left, and go on from the newest whole version under a new number, unless `seen` is old.
 
@@ -166,7 +185,7 @@ async def finish(
         return
 
     used = max(found.highest, shipping(seen).number, config.release_floor)
-    number = numbering.after_jump(used, time.time())
+    number = _fresh_number(used, above)
     shown = coming_back.Shown.by(found.later)
     settings = shown.over(config.settings)
     known = coming_back.with_account(found.known, settings.budget)

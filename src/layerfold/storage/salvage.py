@@ -85,8 +85,11 @@ class Witnesses(Servers):
             _answered(peers, messages.PUBLISHED),
         )
         heard = {name for name, url in nodes.items() if name in infos and url in manifests and url in markers}
+        if halting := [name for name, url in nodes.items() if (url in manifests) != (url in markers)]:
+            raise Unavailable(f"{halting[0]} gave only part of its list: it may hold versions")
         kept = [name for name in heard - set(lost) if markers[nodes[name]] and not infos[name].is_refilling]
-        if (silent := sorted(nodes.keys() - heard - set(lost))) and len(kept) < messages.majority(len(nodes)):
+        silent = sorted(nodes.keys() - heard - set(lost if heard else ()))
+        if silent and len(kept) < messages.majority(len(nodes)):
             raise Unavailable(f"start {', '.join(silent)}, empty if the disk is gone: it may hold versions")
         return cls(cluster, manifests, set[str]().union(*markers.values()), scope)
 
