@@ -16,7 +16,7 @@ import psutil
 
 from layerfold.protocol import names
 from layerfold.storage.interfaces import Transaction
-from layerfold.support.pages import for_ciphertext, huge_buffer
+from layerfold.support.pages import huge_buffer
 from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig, a_sum, until
 from tests.storage.versions import History
@@ -75,7 +75,7 @@ async def tls(directory):
 async def logs(directory, commits=30, warm_up=8, every_s=0.75, segment_bytes=1 << 30):
     """A lean round's 800 commits, with TLS: a log of about 26 MB and one layer's sum, kept for a while."""
     identity = Authority.open_or_create(directory / "tls").issue("node", ["127.0.0.1"])
-    rng, memory, batches = random.Random(0), for_ciphertext(huge_buffer(32_000_000)), []
+    rng, memory, batches = random.Random(0), huge_buffer(32_000_000), []
     memory[:] = os.urandom(len(memory))
     for sequence in range(warm_up + commits):
         log, commit = memory[: rng.randint(20_000_000, len(memory))], names.SumName(1, "aa", sequence)

@@ -1,5 +1,7 @@
 # Sealed pieces outside TLS
 
+**This was taken out again,** since [it weakened forward secrecy](bugs/recorded-logs-opened-with-a-disk-and-the-seal-key.md). Release 0.5.0 has its code.
+
 ## The problem
 
 Logs and sums are sealed with AES-GCM, cut into pieces, and were then encrypted again by TLS: each byte at both ends.

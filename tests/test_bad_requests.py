@@ -10,7 +10,6 @@ import psutil
 import pytest
 
 from layerfold.protocol import commands, tokens
-from layerfold.storage import bare
 from tests.aggregator.phones import Phones, until
 from tests.kit.several import play
 
@@ -132,9 +131,6 @@ async def test_a_storage_node(cluster):
     for name in ODD_NAMES[:-1]:
         assert await status_of(url, f"GET /v1/receipts/{name}") == 404
     assert await status_of(url, "POST /v1/walk", 2**40) == 400
-    blob = {"Layerfold-Blobs": f"log-1-ab-1-0.{'0' * 32}:9"}
-    for tags in "", "zz", "ab", "ab" * 1001:
-        assert await status_of(url, "POST /v1/blobs", 9, blob | {bare.HEADER: tags}) == 400
 
 
 async def test_a_key_holder(cluster):

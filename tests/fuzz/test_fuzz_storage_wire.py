@@ -1,4 +1,4 @@
-"""Seeded answers to the client of short calls, and seeded tags and bodies outside TLS, sound or spoilt."""
+"""Seeded answers to the client of short calls, sound or spoilt."""
 
 import asyncio
 import os
@@ -6,7 +6,6 @@ import random
 
 import pytest
 
-from layerfold.storage import bare
 from layerfold.trust.authority import Authority
 from tests.kit.answering import answer, answering
 
@@ -57,29 +56,3 @@ async def test_a_call_gets_its_own_whole_answer_or_an_os_error(is_secure, tmp_pa
                     assert fault != "none", seed
                 else:
                     assert fault == "spoilt" or (fault, got) == ("none", (200, body)), seed
-
-
-def test_no_other_bytes_pass_for_a_body_and_no_header_lets_them(monkeypatch):
-    monkeypatch.setattr(bare, "CHUNK_BYTES", 64)
-
-    def passes(header, chunks):
-        try:
-            tags = bare.Tags(header)
-            for chunk in chunks:
-                tags.require(memoryview(chunk))
-        except (ValueError, bare.Altered):
-            return False
-        return True
-
-    for seed in range(25 * RUNS):
-        rng = random.Random(seed)
-        parts = [rng.randbytes(rng.choice([1, 64, 65, 128, rng.randint(1, 300)])) for _ in range(3)]
-        header = bare.header_for(map(memoryview, [b"", *parts]))
-        chunks = [part[at : at + 64] for part in parts for at in range(0, len(part), 64)]
-        at, mixed = rng.randrange(len(chunks)), rng.sample(chunks, len(chunks))
-        changed = [*chunks[:at], spoilt(chunks[at], rng), *chunks[at + 1 :]]
-        assert passes(header, chunks) and header != bare.header_for(map(memoryview, parts)), seed
-        assert not passes(header, changed) and not passes(header, [*chunks, b""]), seed
-        assert passes(header, mixed) == (mixed == chunks), seed
-        assert not passes(spoilt(header.encode(), rng).decode("latin-1"), changed), seed
-        assert not passes(header[: rng.randrange(len(header))], chunks), seed

@@ -1,4 +1,4 @@
-"""What may travel outside TLS shows nothing, even to one who later gets the seal key."""
+"""Without its round's salt, a log or a sum shows nothing, even to one who later gets the seal key."""
 
 import struct
 from unittest import mock
@@ -8,18 +8,17 @@ import pytest
 from layerfold.aggregator.counting import log
 from layerfold.errors import Lost
 from layerfold.protocol.update import UpdateFormat
-from layerfold.support.pages import is_ciphertext
 from tests.simulation.link import Link
 from tests.simulation.world import SEAL_KEY, counted, simulated
 
 
 @simulated
-async def test_only_logs_and_sums_are_marked_and_the_seal_key_alone_opens_none(world):
+async def test_the_seal_key_alone_opens_no_log_and_no_sum(world):
     found, put = [], Link.put
 
     async def noting(link, blobs, storage):
         opened = world.history.round
-        found.extend((name, bytes(b), is_ciphertext(memoryview(b)), opened) for name, b in blobs.items())
+        found.extend((name, bytes(b), opened) for name, b in blobs.items())
         await put(link, blobs, storage)
 
     server, _ = await world.start(goal=4, quorum=1)
@@ -31,9 +30,8 @@ async def test_only_logs_and_sums_are_marked_and_the_seal_key_alone_opens_none(w
             await world.published(number)
 
     assert len({opened.seal_salt for *_, opened in found} - {""}) == 2
-    assert {name[:3] for name, _, is_marked, _ in found if is_marked} == {"log", "sum"}
-    assert all(name.startswith("v") for name, _, is_marked, _ in found if not is_marked)
-    for name, data, _, opened in found:
+    assert {name[:3] for name, *_ in found if not name.startswith("v")} == {"log", "sum"}
+    for name, data, opened in found:
         unsalted = SEAL_KEY.for_round(opened.number)
         seal = unsalted.salted(opened.seal_salt)
         assert opened.seal_salt.encode() not in data
@@ -45,7 +43,3 @@ async def test_only_logs_and_sums_are_marked_and_the_seal_key_alone_opens_none(w
             assert seal.open(data)
             with pytest.raises(Lost):
                 unsalted.open(data)
-
-
-def test_a_round_that_an_earlier_release_opened_stays_inside_tls():
-    assert not is_ciphertext(SEAL_KEY.for_round(1).salted("").room(memoryview(bytearray(8))))

@@ -13,7 +13,6 @@ import pytest
 
 from layerfold.storage import messages, pacing
 from layerfold.storage.node import turns
-from layerfold.support.pages import for_ciphertext
 from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig, a_sum, until
 
@@ -67,13 +66,12 @@ def test_a_writer_asks_for_turns_only_while_its_share_is_too_small_to_pace_or_ot
     assert word(30e3, 0.001) is word(10e6, 0.25) is None
 
 
-@pytest.mark.parametrize("mark", [memoryview, for_ciphertext])
-async def test_a_real_node_stores_writes_that_wait_for_their_turns(tmp_path, monkeypatch, mark):
+async def test_a_real_node_stores_writes_that_wait_for_their_turns(tmp_path, monkeypatch):
     monkeypatch.setattr(pacing, "is_far", lambda _: True)
     identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
     async with Rig(tmp_path, 1, identity, ledger="sqlite") as rig:
         link = rig.peers.at(rig.nodes[0].url).link
-        blobs = {a_sum(data): mark(memoryview(data)) for data in map(os.urandom, [500_000] * 20)}
+        blobs = {a_sum(data): memoryview(data) for data in map(os.urandom, [500_000] * 20)}
         await asyncio.gather(*(link.put({name: data}, []) for name, data in blobs.items()))
         assert {name: path.read_bytes() for name, path in rig.nodes[0].blobs().items()} == blobs
 

@@ -7,7 +7,6 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.protocol.names import Bytes
-from layerfold.storage import bare
 from layerfold.support.heard import Heard, NotHttp
 from layerfold.support.wire.stream import Stream
 
@@ -42,7 +41,6 @@ class Channel:
         """Moved either way, so far."""
         self._early = b""
         """What came with the last head, and follows it."""
-        self._tags: bare.Tags | None = None
 
     def send(self, first_line: str, headers: Mapping[str, object], *body: Bytes) -> None:
         head = "".join([first_line, *(f"\r\n{name}: {value}" for name, value in headers.items())]).encode()
@@ -52,19 +50,10 @@ class Channel:
         else:
             self.stream.send_each([head + _END_OF_HEAD, *body])
 
-    def send_body(self, body: Sequence[memoryview], is_bare: bool) -> None:
-        """After its head. Anyone on the way can read a bare one, and the head must have `bare.HEADER`."""
+    def send_body(self, body: Sequence[memoryview]) -> None:
+        """After its head."""
         self.body_bytes += sum(map(len, body))
-        if is_bare:
-            self.stream.move_bare(body, is_send=True)
-        else:
-            self.stream.send_each(body)
-
-    def expect_bare(self, header: str) -> None:
-        """Until the next head, each `fill` must be of one of the sender's chunks."""
-        if self._early or not self.stream.has_peer_certificate:
-            raise ValueError(f"{bare.HEADER} needs a cluster certificate, and a body outside TLS")
-        self._tags = bare.Tags(header)
+        self.stream.send_each(body)
 
     def read_head(self, is_request: bool) -> Head:
         data, searched = bytearray(self._early), 0
@@ -76,13 +65,10 @@ class Channel:
                 raise ConnectionResetError("the connection ended")
             data += more
         end += len(_END_OF_HEAD)
-        self._early, self._tags = bytes(data[end:]), None
+        self._early = bytes(data[end:])
         return _parse(bytes(data[:end]), is_request)
 
     def fill(self, view: memoryview) -> None:
-        if self._tags:
-            self.stream.move_bare([view], is_send=False)
-            return self._tags.require(view)
         self.body_bytes += len(view)
         count = min(len(view), len(self._early))
         view[:count], self._early = self._early[:count], self._early[count:]

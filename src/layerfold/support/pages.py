@@ -169,22 +169,6 @@ def recycled_buffer(
     return lent.data
 
 
-class _Ciphertext(np.ndarray):
-    pass
-
-
-def for_ciphertext(memory: memoryview) -> memoryview:
-    """The same memory, with a promise: while any view of it lives, it gets only bytes that anyone may see.
-
-    Its slices and casts keep the promise. A copy does not, nor does an array that is made from it.
-    """
-    return np.frombuffer(memory, np.uint8).view(_Ciphertext).data
-
-
-def is_ciphertext(view: memoryview) -> bool:
-    return isinstance(view.obj, _Ciphertext)
-
-
 def recycled_array(size: int, dtype: type[Number]) -> NDArray[Number]:
     return np.frombuffer(recycled_buffer(size * np.dtype(dtype).itemsize), dtype)
 

@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from layerfold.errors import LayerfoldError, Lost
 from layerfold.protocol.names import Bytes
 from layerfold.support import files
-from layerfold.support.pages import for_ciphertext, recycled_buffer
+from layerfold.support.pages import recycled_buffer
 
 FILE_NAME = "seal.key"
 
@@ -45,13 +45,9 @@ class Seal:
     def salted(self, salt: str) -> "Seal":
         """For logs and sums, with the round's salt. A round that an earlier release opened has none.
 
-        The salt travels only in TLS, so a seal key that leaks opens no traffic that was recorded before.
+        Only the ledger has the salt, so a seal key that leaks opens no stray log or sum by itself.
         """
         return Seal(blake3(f"salt {salt}".encode(), key=self._key).digest(), True) if salt else self
-
-    def room(self, memory: memoryview) -> memoryview:
-        """Memory that only `close` and `masked` will fill. With a salt, it needs no second encryption."""
-        return for_ciphertext(memory) if self._is_salted else memory
 
     def masked(self, short: Bytes, beside: Bytes) -> bytes:
         """Hides a few bytes, or shows them again. The sealed bytes `beside` them lend their nonce, once."""

@@ -134,7 +134,7 @@ class Sums:
             data, dtype, shift = self._scheme.to_store(self.layers[key[0]], key[1], plain[key])
             is_squeezed = dtype == "<i4" and not self._scheme.hides_lengths
             data = squeezed(data) if is_squeezed else data
-            self._seal.close(data, target := self._seal.room(recycled_buffer(sealed_bytes(len(data)))))
+            self._seal.close(data, target := recycled_buffer(sealed_bytes(len(data))))
             name = names.sum_file(commit, *key, target)
             return SealedPart(
                 records.Part(key[0], name, "~i4" if is_squeezed else dtype, shift, True), target

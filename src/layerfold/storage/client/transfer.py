@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
-from layerfold.storage import bare, messages, pacing
+from layerfold.storage import messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.settings import address
 from layerfold.support.threads import Pool
@@ -29,10 +29,6 @@ MAX_IDLE = 12
 CONNECTION_BYTES = 64 << 30
 """It is not used again after this. TLS allows one AES-GCM key 389 GB, and OpenSSL never changes it."""
 LARGE_BYTES = 1 << 20
-BARE_BYTES = 64 << 10
-"""Less goes in TLS even if it is sealed, since a key and tags would cost more than they save."""
-IN_TLS_S, IN_TLS_GROWTH, LONGEST_IN_TLS_S = 10.0, 30, 86_400.0
-"""After a write outside TLS fails, none is tried for a while: a firewall may cut or change all but TLS."""
 TURN_BYTES = 64 << 10
 """A smaller write never waits for a turn."""
 _REASON_BYTES = 4096
@@ -72,7 +68,6 @@ class Link:
         self._idle: list[Channel] = []
         self._threads = Pool(MAX_TRANSFERS, "blob-link")
         self._crowding = pacing.Crowding()
-        self._bare_from_s, self._next_in_tls_s = 0.0, IN_TLS_S
 
     async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
         def send(channel: Channel) -> None:
@@ -90,35 +85,25 @@ class Link:
         await self._run(send)
 
     def _store(self, channel: Channel, described: Mapping[str, object], body: Sequence[memoryview]) -> None:
-        is_bare = bool(self._credentials) and time.monotonic() >= self._bare_from_s and _is_ciphertext(body)
         try:
             with pacing.paced(channel.stream):
-                self._post(channel, dict(described), body, is_bare)
+                self._post(channel, dict(described), body)
         except (OSError, OtherHash):
             self._crowding.doubt()
-            if is_bare and (now_s := time.monotonic()) >= self._bare_from_s:
-                self._bare_from_s = now_s + self._next_in_tls_s
-                self._next_in_tls_s = min(IN_TLS_GROWTH * self._next_in_tls_s, LONGEST_IN_TLS_S)
             raise
-        if is_bare:
-            self._next_in_tls_s = IN_TLS_S
 
-    def _post(
-        self, channel: Channel, headers: dict[str, object], body: Sequence[memoryview], is_bare: bool
-    ) -> None:
+    def _post(self, channel: Channel, headers: dict[str, object], body: Sequence[memoryview]) -> None:
         may_crowd = sum(map(len, body)) >= TURN_BYTES and pacing.is_far(channel.stream)
         before = pacing.counts_of(channel.stream) if may_crowd else None
         if word := may_crowd and self._crowding.word:
             headers[messages.TURN_HEADER] = word
-        if is_bare:
-            headers[bare.HEADER] = bare.header_for(body)
         waited_s = 0.0
         # A node that refuses hangs up at once. Its reason is still there to read.
         with contextlib.suppress(ConnectionError):
-            if word or is_bare:
+            if word:
                 self._ask(channel, f"POST {messages.BLOBS}", headers)
                 waited_s = _wait_for_turn_s(channel) if word else 0.0
-                channel.send_body(body, is_bare)
+                channel.send_body(body)
             else:
                 self._ask(channel, f"POST {messages.BLOBS}", headers, *body)
         _words(channel, _accepted(channel, channel.read_head(is_request=False)))
@@ -229,14 +214,6 @@ def _wait_for_turn_s(channel: Channel) -> float:
         if head.status != messages.KEEP_WAITING:
             raise Unavailable(_words(channel, head))
     return time.monotonic() - began_s
-
-
-def _is_ciphertext(body: Sequence[memoryview]) -> bool:
-    if sum(map(len, body)) < BARE_BYTES:
-        return False
-    from layerfold.support.pages import is_ciphertext  # NumPy is slow to import.
-
-    return all(map(is_ciphertext, body))
 
 
 def _body(channel: Channel, size_bytes: int) -> names.Bytes:

@@ -55,7 +55,7 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
     import numpy as np  # Slow to import, and most commands never get here.
 
     from layerfold.storage.coding import isal, proof
-    from layerfold.support.pages import for_ciphertext, is_ciphertext, recycled_array
+    from layerfold.support.pages import recycled_array
 
     row_bytes, coded = -(-len(whole) // k), [number for number in numbers if number >= k]
     rows = [np.frombuffer(whole, np.uint8)[row * row_bytes :][:row_bytes] for row in range(k)]
@@ -72,9 +72,8 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
         # After the hashes: what changes from here on, a node's own check refuses.
         if not proof.is_parity(given, coded, derived):
             raise Unavailable(f"the parity of {blob} came out wrong: test this host's memory")
-    view = for_ciphertext if is_ciphertext(whole) else memoryview
     return [
-        (f"{blob}~{k}-{number}-{len(whole)}.{hashers[number].hexdigest()}", view(made[number].data))
+        (f"{blob}~{k}-{number}-{len(whole)}.{hashers[number].hexdigest()}", made[number].data)
         for number in numbers
     ]
 

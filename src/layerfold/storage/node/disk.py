@@ -20,13 +20,13 @@ from typing import NamedTuple, TypeVar, cast
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.storage import messages
-from layerfold.storage.bare import CHUNK_BYTES
 from layerfold.storage.coding import pieces
 from layerfold.support.files import sync_directory
 from layerfold.support.pages import huge_buffer
 
 T = TypeVar("T")
 
+CHUNK_BYTES = 8 << 20
 BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""

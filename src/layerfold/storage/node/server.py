@@ -14,7 +14,7 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.storage import bare, gateway, messages, pacing
+from layerfold.storage import gateway, messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
@@ -85,8 +85,7 @@ class _Handler:
         except Unavailable as error:
             status, reason = 503, str(error)
         except (LayerfoldError, ValueError, RecursionError) as error:
-            is_changed = isinstance(error, WrongBytes | bare.Altered)
-            status, reason = messages.OTHER_HASH if is_changed else 400, str(error)
+            status, reason = messages.OTHER_HASH if isinstance(error, WrongBytes) else 400, str(error)
         except (OSError, sqlite3.Error) as error:
             status, reason = 507, str(error)
             self._state.disk_failed(error)
@@ -181,8 +180,6 @@ class _Handler:
             or any(s < 0 for _, s in sizes)
         ):
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
-        if (tags := self.headers.get(bare.HEADER)) is not None:
-            self._channel.expect_bare(tags)
         with self._turn(state), state.metrics.write_seconds.time():
             state.disk.write(sizes, self._receive)
         state.metrics.stored_bytes.inc(total)

@@ -22,8 +22,6 @@ class Link:
     def receive(self, parts: Sequence[WriteableBuffer], least_bytes: int, silence_s: float, /) -> int: ...
     def send(self, parts: Sequence[ReadableBuffer], silence_s: float, /) -> int:
         """After a short count, the next call must go on with the same bytes."""
-    def move_bare(self, parts: Sequence[ReadableBuffer], is_send: bool, silence_s: float, /) -> int:
-        """Past TLS, so neither secret nor authentic. After a short count, the link is of no more use."""
     def say(self, text: bytes, /) -> None:
         """It is sent at the start of the next call or job."""
     def say_goodbye(self) -> None: ...

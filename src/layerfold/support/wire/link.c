@@ -335,7 +335,7 @@ static Progress move_securely(Link *link, Py_ssize_t until) {
 }
 
 static Progress move(Link *link, Py_ssize_t until) {
-    return link->tls && link->job != DISCARD && !link->is_bare ? move_securely(link, until) : move_plainly(link, until);
+    return link->tls && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
 }
 
 /* Takes a whole record, so that the loop need not call OpenSSL for a short request, nor miss a part left in it. */
@@ -390,7 +390,7 @@ Progress link_step(Link *link) {
     if (link->moved >= link->wanted) return FINISHED;
     if (why == WANTS_WRITE && link->queue_bytes) tell_limit(link, link->queue_bytes / 2); /* for fewer, longer steps */
     if (why == WANTS_READ && link->is_open) {
-        Py_ssize_t slack = link->tls && !link->is_bare ? RECORD_BYTES : 0;
+        Py_ssize_t slack = link->tls ? RECORD_BYTES : 0;
         wake_at(link, Py_MIN(link->wanted + slack, link->coming - slack) - link->moved);
     }
     return why;
@@ -428,7 +428,7 @@ Py_ssize_t job_end(LinkObject *self) {
     while (link->part_count) PyBuffer_Release(&link->parts[--link->part_count]);
     PyMem_Free(link->parts);
     PyMem_Free(link->origins), link->origins = NULL;
-    link->parts = NULL, link->is_bare = self->is_busy = false;
+    link->parts = NULL, self->is_busy = false;
     return link->moved;
 }
 
@@ -515,19 +515,6 @@ static PyObject *Link_send(LinkObject *self, PyObject *args) {
     return run(self, silence_s);
 }
 
-/* Between two whole records, and only for one job, so that nothing can pass by TLS unless it asks to. */
-static PyObject *Link_move_bare(LinkObject *self, PyObject *args) {
-    PyObject *parts;
-    int is_send;
-    double silence_s;
-    if (!PyArg_ParseTuple(args, "Opd", &parts, &is_send, &silence_s)) return NULL;
-    if (!job_begin(self, is_send ? SEND : RECEIVE, parts)) return NULL;
-    Link *link = self->link;
-    if (!link->is_open || link->unsent || link->words || (link->tls && ssl.pending(link->tls))) end(link, EPROTO);
-    link->is_bare = true;
-    return run(self, silence_s);
-}
-
 static PyObject *Link_say(LinkObject *self, PyObject *text) {
     if (self->is_busy || !self->link->is_open || self->link->unsent_plain_bytes || !PyBytes_Check(text))
         return PyErr_Format(PyExc_RuntimeError, "this needs bytes, and an open link that is between two messages");
@@ -580,7 +567,6 @@ PyTypeObject LinkType = {
     .tp_methods = (PyMethodDef[]){
         {"receive", (PyCFunction)Link_receive, METH_VARARGS},
         {"send", (PyCFunction)Link_send, METH_VARARGS},
-        {"move_bare", (PyCFunction)Link_move_bare, METH_VARARGS},
         {"say", (PyCFunction)Link_say, METH_O},
         {"say_goodbye", (PyCFunction)Link_say_goodbye, METH_NOARGS},
         {NULL},

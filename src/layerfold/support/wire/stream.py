@@ -88,12 +88,6 @@ class Stream(socket.socket):
             raise openssl.failure(link)
         return size_bytes
 
-    def move_bare(self, parts: Sequence[memoryview], is_send: bool) -> None:
-        """Past TLS. Anyone on the way can read or change these bytes."""
-        link = self._open_link()
-        if link.move_bare(parts, is_send, self._patience_s()) < sum(part.nbytes for part in parts):
-            raise openssl.failure(link)
-
     def send(self, data: "ReadableBuffer", flags: int = 0) -> int:
         return self.send_each([data])
 

@@ -6,7 +6,7 @@
  *
  *   Place     Holder             Goes to   When                              The Connection
  *   --------  -----------------  --------  --------------------------------  ------------------------------------
- *   IDLE      Python             CALLED    Link.receive, .send, .move_bare   The loop reads for a protocol, or if
+ *   IDLE      Python             CALLED    Link.receive or .send             The loop reads for a protocol, or if
  *                                READY     Lane.start or .answer, or accept  `_is_taken` a handler starts jobs. Once
  *                                DONE      Lane.start on a stopped lane      `_is_closing`, it ends `_flushing`, then
  *                                (freed)   its last reference goes           lingers if asked, then frees the socket.
@@ -71,7 +71,6 @@ typedef struct Link {
     bool is_last; /* nothing follows them but link_close */
 
     Job job;
-    bool is_bare; /* it passes by TLS */
     Py_buffer *parts;
     Py_ssize_t part_count, part, offset;
     Origin *origins;          /* by part, or NULL */
