@@ -14,6 +14,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A second reading of the checks that were loosened](loosened-checks.md)
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)
 - [A rescue begins with one voter](rescue-from-one-voter.md)
+- [A restart in good order is a pause](farewell.md)
 
 ## Counting and closing
 

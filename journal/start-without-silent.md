@@ -24,6 +24,7 @@ A's notes are older than the copy, so B passes. But B's copy has notes too, and 
 It shrinks the unsafe copies from that hour to the moment at which A dropped out. Its price is a wait with sound disks, when one node has missed work and then another goes dark.
 
 The last row cannot be mended. A and the copy are then just what a power cut at that moment would have left, and the setting exists to start those. So it is off by default.
+Only [copies of files](bugs/copied-files-started-without-a-silent-node.md) leave a sign.
 
 ## Smaller choices
 

@@ -25,13 +25,13 @@ The model broke our first draft too: a learner that began to join again forgot t
 
 | Nodes | Change | Entries | Disks lost | States | Today's rule |
 |---|---|---|---|---|---|
-| 3 | One joins anew | 4 | 2 | 233,971 | safe |
-| 4 | One is added | 3 | 1 | 351,047 | safe |
+| 3 | One joins anew | 4 | 2 | 236,766 | safe |
+| 4 | One is added | 3 | 1 | 351,047 | safe, before the changes below |
 | 4 | One joins anew | 3 | 1 | 238,533 | safe, in an earlier draft of the model |
-| 3 | Two are added to one | 4 | 1 | 8,808 | **fails**: [a copy of the first node leads alone](bugs/a-copy-of-the-only-voter-led-alone.md) |
-| 5 | Two are added to three | 4 | 1 | 1,311,444 | Failed where the model kept a log that the product gives up. The model was mended, and this was not run again. |
+| 3 | Two are added to one | 4 | 1 | 67,019 | safe |
+| 5 | Two are added to three | 4 | 1 | | The run had not ended after 20 minutes. See below. |
 
-The tests run smaller bounds, and a third node being added.
+The tests run smaller bounds, a third node being added, and one growing to three.
 
 ## The options
 
@@ -47,6 +47,31 @@ A waiting node reports that *roll* with its position. A member that runs is aske
 
 A node that the best log gives a vote, and that says it has none, is an old disk or has yet to hear. To tell those apart it notes on its disk that it is about to ask. If it never asked, it counts as empty.
 For the same reason a node that joins anew now keeps its log until etcd has removed its vote.
+
+## Two changes in a row
+
+A model that had not written this one read the two steps that were narrowed after it failed.
+
+| Narrowing | Verdict |
+|---|---|
+| A member catches up only if a barrier could commit, and a removed one hears of that from any leader | As strict about losses: a leader applies nothing without such a quorum, and the check of elections still runs in every state. About waits it assumes that a removed member's calls reach the leader. |
+| The first way keeps no log from before the list last changed | **Not as strict.** It took the list to change after each promotion, but two `nodes add` could list both newcomers first. And the five-node run still failed with it, after 1,285,850 states: [a real gap](bugs/a-forgotten-promotion-made-an-old-majority.md). The model now calls the product's own test. |
+
+Once [the first node's copy](bugs/a-copy-of-the-only-voter-led-alone.md) no longer led alone, growing to three showed more. Each needs two nodes that both say that they have no vote, or a member that counts by an old list.
+
+| Failure | Rule now |
+|---|---|
+| Of two such nodes the wrong one was taken for the learner, and a write was lost | One whose own log gives it a vote is the voter. |
+| A removed node started "in case it has a vote", and made a majority with an old copy | Only if the best log counts it, among an even number. |
+| Members held every place, and counted by different lists | The best log may always start then. |
+
+| Tried | How the model broke it |
+|---|---|
+| A node that its own log gives a vote is always a voter | It may be giving that vote up. Two lost disks then went back with no rescue. |
+| A further note on the disk, to tell those apart | An old copy lacks it, and the nodes waited for each other. |
+| A node that passed the barrier to join is never counted | Four nodes waited, while its removal was not applied everywhere. |
+
+With a fifth entry, growing to three loses nothing in 253,518 states, but has one wait: a node passes the barrier through a member that has yet to note its vote. By reading, `_possible_guides` never allows that. The model was left as it is.
 
 ## What remains
 

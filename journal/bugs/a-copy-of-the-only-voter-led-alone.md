@@ -7,5 +7,5 @@
 - **Fix.** A log in which its node votes alone counts as empty, beside a second voter's that has gone further. No sound disk is like that, since an only voter leads. With two nodes the start then waits for `declare-lost`, as for any empty disk, and loses nothing.
 - **Test.** `test_a_copy_from_when_a_node_voted_alone_does_not_start_beside_the_second`, in `tests/storage/test_votes.py`.
 - **Cost.** None.
-- **What remains.** The model still fails for one node that grows to three. It lists the third before the second has noted its vote, which the command never does.
-  By reading, a real gap lies behind that: a copy from the instant between the promotion's entry and the note that it is committed looks like a sound disk.
+- **That fix fell short,** and the model still failed for one node that grows to three. It asked that the second node had noted its vote, and judged the first by the end of its log, though etcd counts by what it knows to be committed.
+  Now any further log with a second voter will do. [More lay behind that](../who-has-a-vote.md#two-changes-in-a-row). `test_no_old_disk_loses_a_write_while_one_node_grows_to_three` is in `tests/storage/test_model.py`.

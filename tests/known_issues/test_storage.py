@@ -9,7 +9,7 @@ from layerfold.protocol.records import StorageMap
 from layerfold.storage import membership, roles
 from tests.kit.node_faults import heir, only_node_with_little_room
 from tests.kit.node_lists import named, risks, walk
-from tests.storage import model_members
+from tests.storage import model
 
 
 @pytest.mark.xfail(reason="two minorities are half of the voters at a step that no order avoids", strict=True)
@@ -25,6 +25,6 @@ async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_pat
         await membership.replace(rig.cluster, "s0", "s0", (await heir(rig)).url, 60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of the first node can lead alone")
-def test_no_old_disk_loses_a_write_while_one_node_grows_to_three():
-    assert model_members.Model(added=2).check()[1] is None
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just what a power cut would have left")
+def test_no_snapshot_of_a_disk_loses_a_write_under_start_without_silent_s():
+    assert model.Model(terms=1, restarts=2, mishap="frozen", passes_over="any copy").check()[1] is None

@@ -205,7 +205,7 @@ class World:
             for k, one in enumerate(self._nodes)
             if one.standing == "voter" and not (node.is_outgrown and one.role == "later")
         )
-        return None if node.blank else Roll(position_of(node), voters, voters)
+        return None if node.blank else Roll(position_of(node), voters, voters, voters)
 
     def _info(self, j):
         node, (listed, newness) = self._nodes[j], self._heard_by(self._nodes[j])
@@ -375,4 +375,4 @@ class World:
         return None
 
     require_usable_machine = remove = move_leader = become_guest = has_new_database = _nothing
-    last_change_ns = glance = delete_set_aside = log_stop = _nothing
+    last_change_ns = glance = delete_set_aside = log_stop = forget_farewells = _nothing

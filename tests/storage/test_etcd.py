@@ -1,5 +1,6 @@
 """What a node assumes of etcd: its version, its environment and its space."""
 
+import asyncio
 import os
 import subprocess
 from pathlib import Path
@@ -11,12 +12,13 @@ from layerfold.aggregator.reports import server_warnings
 from layerfold.errors import LayerfoldError
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
-from layerfold.storage.node.etcd import certificates, child, database
+from layerfold.storage.node.etcd import certificates, child, database, wal
+from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.settings import StorageSettings
-from layerfold.support import tls
+from layerfold.support import files, tls
 from layerfold.trust.authority import Authority
-from tests.kit.node_faults import fill, one_node_in_this_process
+from tests.kit.node_faults import fill, one_node_in_this_process, value_at
 from tests.storage.rig import Rig, until
 
 needs_etcd = pytest.mark.skipif(not child.find_etcd(), reason="needs etcd")
@@ -161,3 +163,38 @@ async def test_half_of_a_file_stops_no_member(tmp_path, monkeypatch, file):
         async with connect([node.url], ours) as cluster:
             await until(lambda: cluster.ledger.read("x"), 20)
         assert not stops.called
+
+
+async def test_the_folder_is_synced_once_etcd_has_renamed_a_database_into_it(tmp_path, monkeypatch):
+    synced, sync = set(), files.sync_directory
+
+    def noting(path):
+        if path.name == "snap":
+            synced.add((path / "db").stat().st_ino)
+        sync(path)
+
+    monkeypatch.setattr(files, "sync_directory", noting)
+    async with Rig(tmp_path, 1) as rig, one_node_in_this_process(rig, node := rig.nodes[0]):
+        await rig.ready()
+        admin = EtcdAdmin(rig.peers, (await node.info()).ledger_url)
+        await admin.shrink((await until(admin.status)).header.revision)
+        await until(lambda: (node.data / "etcd/member/snap/db").stat().st_ino in synced)
+
+
+async def test_a_member_whose_new_database_lost_its_name_in_a_power_cut_is_replaced(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        (node := rig.nodes[2]).kill()
+        old = (path := node.data / "etcd/member/snap/db").read_bytes()
+        await rig.start(node)
+
+        async def write():
+            while not wal.last_snapshot(node.data / "etcd"):
+                await rig.set({}, ["nothing"])
+
+        await rig.set({"x": b"1"})
+        await asyncio.gather(*(write() for _ in range(50)))
+        for one in rig.nodes:
+            one.kill()
+        path.write_bytes(old)
+        await rig.start(*rig.nodes)
+        assert await value_at(node, "x") == b"1"

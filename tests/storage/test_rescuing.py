@@ -217,6 +217,30 @@ async def test_disks_that_went_on_without_a_rescued_node_keep_their_ledger_when_
         assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"1", None)
 
 
+@pytest.mark.parametrize("was_frozen", [True, False])
+async def test_a_rescued_node_that_returns_joins_the_majority_that_went_on(tmp_path, was_frozen):
+    async with Rig(tmp_path, 3) as rig:
+        survivor, *found = rig.nodes
+        put_back = [node.copy_disk() for node in found]
+        for node in found:
+            node.wipe()
+            node.start()
+        await declared(rig, found, is_serving)
+        await rig.ready()
+        survivor.signal(signal.SIGSTOP) if was_frozen else survivor.kill()
+        for restore in put_back:
+            restore()
+        for node in found:
+            node.start()
+        await go_on_without(rig, [survivor], found)
+        await rig.set({"x": b"1"})
+        await rig.ready(*found)
+        survivor.signal(signal.SIGCONT) if was_frozen else survivor.start()
+        await until(lambda: list(survivor.data.glob("etcd.lost-*")))
+        await rig.ready()
+        assert (await value_at(survivor, "x"), await rig.get(records.RESCUE)) == (b"1", None)
+
+
 async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(tmp_path):
     """Two disks of five are lost, and their settings list three nodes."""
     async with Rig(tmp_path, 3) as rig:

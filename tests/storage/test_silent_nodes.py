@@ -1,6 +1,7 @@
 """`start_without_silent_s`: a majority starts by itself, unless one of its nodes knows better."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -68,6 +69,27 @@ async def test_an_old_disk_waits_for_the_silent_node_that_has_the_last_write(tmp
             await advises(rig, "Start s0, since going on without could lose receipts")
         await rig.start(knows)
         assert await rig.get("x") == b"3"
+
+
+async def test_copied_files_wait_though_no_note_shows_that_they_are_old(tmp_path):
+    async with Rig(tmp_path, 3, start_without_silent_s=1) as rig:
+        knows, forgets, lags = rig.nodes
+        for node in rig.nodes:
+            await write_until_noted(rig, b"1", node, *rig.nodes)
+        cut_the_power(rig)
+        copy = shutil.copytree(forgets.data, tmp_path / "copy", ignore=shutil.ignore_patterns("*.tmp"))
+        await rig.start(knows, forgets)
+        await rig.set({"x": b"2"})
+        cut_the_power(rig, forgets, lags, meanwhile=lambda: (forgets.wipe(), copy.rename(forgets.data)))
+        for node in (forgets, lags):
+            await node.says("the files of s1 are a copy")
+        await rig.start(knows)
+        assert await rig.get("x") == b"2"
+
+        async def is_its_own_again():
+            return not (await forgets.info()).is_copy
+
+        await until(is_its_own_again)
 
 
 async def advises(rig, words):

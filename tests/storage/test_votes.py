@@ -93,6 +93,38 @@ async def test_a_copy_from_when_a_node_voted_alone_does_not_start_beside_the_sec
         assert (await rig.get("x"), await rig.get(records.RESCUE)) == (b"on both", None)
 
 
+async def test_a_log_that_has_forgotten_a_promotion_is_given_up(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        old, new = rig.nodes[0], await list_a_newcomer(rig)
+        admin = EtcdAdmin(rig.peers, (await rig.nodes[1].info()).ledger_url)
+        await until(lambda: new.name in read_memory(old.data).nodes)
+        put_back = old.copy_disk()
+        await rig.start(new)
+        before = {member.name: member.id for member in await until(admin.members)}
+        put_back()
+        await rig.start(old)
+        await until(admin.barrier)
+        assert before[old.name] not in [member.id for member in await until(admin.members)]
+
+
+async def test_no_second_newcomer_is_listed_before_the_first_has_its_vote(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        first = await list_a_newcomer(rig)
+        rig.nodes.append(second := Node(rig, "s4"))
+        second.start()
+        await until(second.info)
+
+        async def is_held_up():
+            with pytest.raises(Unavailable) as raised:
+                await membership.add(rig.cluster, second.name, second.url, 1)
+            assert second.name not in (await rig.storage()).nodes
+            return "waiting for s3 to join first" in str(raised.value)
+
+        await until(is_held_up)
+        await rig.start(first)
+        await membership.add(rig.cluster, second.name, second.url)
+
+
 async def test_a_members_files_say_who_votes_before_and_after_a_snapshot(tmp_path):
     async with Rig(tmp_path, 3) as rig:
         infos, folder = [await node.info() for node in rig.nodes], rig.nodes[0].data / "etcd"
@@ -104,10 +136,10 @@ async def test_a_members_files_say_who_votes_before_and_after_a_snapshot(tmp_pat
 
         await until(lambda: admin.add_learner(Node(rig, "never started").url))
         await until(admin.barrier)
-        assert roll.read(folder)[1:] == (urls, urls)
+        assert roll.read(folder)[1:] == (urls, urls, urls)
         await asyncio.gather(*(write() for _ in range(50)))
-        assert roll.read(folder)[1:] == (urls, urls)
+        assert roll.read(folder)[1:] == (urls, urls, urls)
         await membership.retire(rig.cluster, "s2")
         await until(admin.barrier)
     left = urls - {infos[2].peer_url}
-    assert roll.read(folder) == (wal.whole_position(folder), left, left)
+    assert roll.read(folder) == (wal.whole_position(folder), left, left, left)

@@ -286,6 +286,11 @@ class _Change:
             for name in retired.keys() & set(self.leavers):
                 await self._require_not_needed(name, retired[name], found)
             return True
+        # The start-up rule is safe only while etcd lacks at most one of the listed voters.
+        voting = [member.name for member in members if not member.is_learner]
+        joining = [name for name in old.voters if not any(is_listed(one, [name]) for one in voting)]
+        if joining and len(new.voters) > len(old.voters):
+            raise Unavailable(f"waiting for {min(joining)} to join first, or to be retired")
         for name, url in self.newcomers.items() & new.everyone.items() - old.everyone.items():
             try:
                 await _introduce(self.cluster, name, url)

@@ -18,6 +18,8 @@ DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it
 LEAD = "/v1/lead"  # POST: the caller has no leader, so take the lead if that reaches more members
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
+FAREWELL = "/v1/farewell"  # POST a Farewell: whether the node will vouch for it
+TAKE_BACK = "/v1/take-back"  # POST a node's URL, or "" for all: the life of the Farewell that it now forgets
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
@@ -100,6 +102,8 @@ class Roll(NamedTuple):
     """At its end."""
     counted: frozenset[str]
     """With those whose removal it does not know to be committed, which its etcd still counts."""
+    settled: frozenset[str]
+    """By what it knows to be committed. Its etcd asks these for their votes when it starts."""
 
 
 class Report(Struct, frozen=True):
@@ -133,6 +137,13 @@ class Word(Struct, frozen=True):
     life: str = ""
     """The node's. Its etcd member starts once in a life, so the word cannot reach a later start."""
     lost: frozenset[str] = frozenset()
+
+
+class Farewell(Struct, frozen=True):
+    """This node's member has stopped in good order, at the end of this life."""
+
+    url: str
+    life: str
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):
@@ -184,10 +195,16 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """The rescues that its ledger has marked."""
     reached: Reached | None = None
     """Only under `start_without_silent_s`."""
+    is_copy: bool = False
+    """The same: its files were copied since it last served."""
     is_hung: bool = False
     """Its disk or its loop has stopped, so all else that it says may be long out of date."""
     former_voters: frozenset[str] = frozenset()
     """Their URLs, which newcomers take over. See `node/herald.py`."""
+    farewells: dict[str, str] = {}
+    """By URL, the lives whose end it vouches for."""
+    has_served: bool = False
+    """This process has served the history that it follows. So it took part in no rescue since."""
 
     @property
     def map(self) -> StorageMap:

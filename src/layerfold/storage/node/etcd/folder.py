@@ -10,6 +10,7 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
+from layerfold.protocol.names import digest
 from layerfold.storage.etcd_releases import Release
 from layerfold.storage.messages import Position, Roll
 from layerfold.storage.node import page_cache
@@ -60,6 +61,16 @@ def read_roll(data: DataDir) -> Roll | None:
     except (OSError, LookupError, ValueError) as error:
         logs.event(log, "voters_unread", logging.WARNING, reason=repr(error))
         return None
+
+
+def log_hash(data: DataDir) -> str:
+    """Of the log's last file, where each entry and each vote is written."""
+    return digest(b"".join(map(Path.read_bytes, sorted(data.etcd.glob("member/wal/*.wal"))[-1:])))
+
+
+def sync_renames(data: DataDir) -> None:
+    """etcd 3.5.30 renames a new database into place, and leaves the folder for the kernel to write."""
+    files.sync_directory(database_of(data).parent)
 
 
 def set_aside(data: DataDir) -> None:

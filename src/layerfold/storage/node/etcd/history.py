@@ -18,3 +18,8 @@ def is_lost(own: History, others: Collection[History], size: int, silent: int = 
         return False
     ahead = Counter(other for other in others if other - own)
     return any(own < other or count >= majority(size) for other, count in ahead.items())
+
+
+def is_overtaken(own: History, served: Collection[History], size: int) -> bool:
+    """Most nodes have served another since they were started. This one has had no majority since."""
+    return any(other != own and count >= majority(size) for other, count in Counter(served).items())

@@ -10,7 +10,7 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup, votes
+from layerfold.storage.node.etcd import farewell, folder, hearing, history, outgrown, silence, startup, votes
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -44,11 +44,14 @@ GLANCE_S = 1.0
 def read_log(turn: Turn) -> Log:
     try:
         position = turn.disk(folder.read)
+        stop = turn.me.memory.last_stop
+        is_as_it_stopped = bool(stop and position and stop.log_hash == turn.disk(folder.log_hash))
     except OSError as error:
         return Log(unreadable=str(error))
-    if position:  # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
-        turn.do(Hands.walk)
-    return Log(position, roll=turn.disk(folder.read_roll) if position else None)
+    if not position:
+        return Log()
+    turn.do(Hands.walk)  # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
+    return Log(position, roll=turn.disk(folder.read_roll), is_as_it_stopped=is_as_it_stopped)
 
 
 def step(turn: Turn, state: Starting) -> Next:
@@ -94,7 +97,7 @@ class _Start:
         self._require_vote()
         self._wait = replace(self._wait, misses_a_node=bool(self._awaited(others)))
         self._leave_a_lost_history(others)
-        return self._by_barrier(others) or self._by_best_logs(others)
+        return self._by_barrier(others) or self._by_farewell(others) or self._by_best_logs(others)
 
     def wait_for(self, obstacle: Obstacle) -> Next:
         self._announce("waiting")
@@ -136,6 +139,7 @@ class _Start:
         self._require_own_url(others)
         self._require_one_history({info.name: info for info in running})
         self._give_way(others)
+        self._take_back_farewell(others)
         # Said first, or nodes that take the second way in would leave this one out of their count.
         self._announce("starting")
         return Next(Passing(self._wait, others, guide, is_rescue))
@@ -165,6 +169,8 @@ class _Start:
         me, memory = own_member(members, self._peer_url), self._me.memory
         reshaped = snapshot.revision_of(records.RESHAPED)
         belongs = memory.cluster in (guide.cluster, "") and memory.listing.newness.reshaped >= reshaped
+        voting = {url for one in members if not one.is_learner for url in one.peer_urls}
+        belongs = belongs and not (reshaped and votes.escapes_a_barrier(self._wait.log.roll, voting))
         # The second way leaves out a learner's log, so one that had its vote may differ from what came after.
         was_left_out = memory.learner and me and not me.is_learner
         position = self._own_position if self._is_trusted and belongs and not was_left_out else None
@@ -281,6 +287,42 @@ class _Start:
     def _since_barrier_s(self) -> float:
         return self._me.now_s - (self._wait.first_barrier_s or 0.0)
 
+    # After a stop in good order, which needs neither way.
+
+    def _by_farewell(self, others: Survey) -> Next | None:
+        me, memory = self._me, self._me.memory
+        is_whole = self._wait.log.is_as_it_stopped and self._is_trusted and self._own_position
+        if not ((stop := memory.last_stop) and is_whole and self._awaited(others)):
+            return None
+        holding = [info for info in others.values() if info.farewells.get(me.settings.url) == stop.life]
+        is_current = me.listing.newness[:2] == memory.listing.newness[:2]
+        if not (is_current and farewell.is_vouched_for(len(me.voters), stop.told, len(holding))):
+            return None
+        self._require_own_url(others)
+        self._require_one_history(others)
+        self._announce("starting")  # First, so that whoever finds the farewell gone also finds this.
+        if not farewell.is_vouched_for(
+            len(me.voters), stop.told, self._take_back_farewell(others).count(stop.life)
+        ):
+            raise Blocked("another node has begun to start without this one")
+        return self._launch(Launch({self._name: self._peer_url}))
+
+    def _take_back_farewell(self, others: Survey) -> list[str]:
+        own = self._me.settings.url
+        holding = (info.url for info in others.values() if own in info.farewells)
+        return [self._turn.do(Hands.call, url, messages.TAKE_BACK, own, str) for url in holding]
+
+    def _survey_with_no_farewells(self) -> Survey:
+        """A node that waits in this survey cannot start by its farewell, beside the bare majority."""
+        turn, first = self._turn, hearing.survey(self._turn)
+        turn.node(NodeState.forget_farewells)
+        for info in first.values():
+            turn.do(Hands.call, info.url, messages.TAKE_BACK, "", str)
+        others = hearing.survey(turn)
+        if hearing.generation(self._me, others) != hearing.generation(self._me, first):
+            raise Blocked("another node has just stopped or come back")
+        return others
+
     # The second way in, and the founding of a new cluster.
 
     def _by_best_logs(self, others: Survey) -> Next:
@@ -299,7 +341,7 @@ class _Start:
         return Next(Confirming(self._wait))
 
     def confirm(self) -> Next:
-        turn, others = self._turn, hearing.survey(self._turn)
+        turn, others = self._turn, self._survey_with_no_farewells()
         if self._decide(others) == "rescue":
             return self._begin_rescue()
         if silent := self._me.voters.keys() - {self._name, *others}:
@@ -402,7 +444,7 @@ class _Start:
         if not (is_due and me.voters.keys() - reports.keys() - self._excused):
             return decision
         survivors = {
-            name: silence.Survivor(reports[name], one.serving, one.reached)
+            name: silence.Survivor(reports[name], one.serving, one.reached, one.is_copy)
             for name in me.voters.keys() & reports.keys()
             for one in [others.get(name) or me]
         }
@@ -490,7 +532,9 @@ class _Start:
         if joins := self._decision(others).action == "join":
             histories += [info.follows for info in others.values() if info.running and info.in_rescue]
         heard = {self._name, *self._excused, *(name for name, info in others.items() if info.report)}
-        if history.is_lost(memory.follows, histories, len(voters), len(voters.keys() - heard)):
+        served = [one for name, one in _histories(others).items() if others[name].has_served]
+        is_lost = history.is_lost(memory.follows, histories, len(voters), len(voters.keys() - heard))
+        if is_lost or history.is_overtaken(memory.follows, served, len(voters)):
             self._set_folder_aside()
             self._turn.disk(folder.keep_as_lost)
             self._turn.remember(follows=frozenset(), in_rescue=joins or memory.in_rescue)

@@ -35,7 +35,7 @@ class Member:
                 else:
                     await asyncio.sleep(pause_s)
         finally:
-            await self._hands.halt()
+            await self._hands.halt(is_in_good_order=self._node.serving)
 
     async def _turn_or_ending(self, state: State) -> Next:
         """No call to a member is waited for once that has ended."""
@@ -81,6 +81,7 @@ class Member:
             lost=node.lost,
             unlisted_callers=node.unlisted_callers,
             reached=node.reached,
+            is_copy=node.is_copy,
             serving=node.serving,
             is_guest=node.is_guest,
             is_settled=node.is_settled,

@@ -14,6 +14,8 @@ from layerfold.support import files
 from layerfold.support.sharing import tick
 
 FILE_NAME = "reached.json"
+ORIGIN_FILE = "origin"
+"""Empty, and never written again. No copy of a file can keep the time at which its inode last changed."""
 EVERY_S = 1.0
 
 
@@ -21,6 +23,8 @@ class _Note(msgspec.Struct):
     follows: frozenset[str]
     """Entries are numbered anew after a rescue."""
     reached: Reached
+    origin_ns: int = 0
+    """Releases up to 0.5.0 did not note it."""
 
 
 def recall(state: NodeState) -> None:
@@ -30,7 +34,18 @@ def recall(state: NodeState) -> None:
         if not state.settings.start_without_silent_s:
             return path.unlink()  # It would be stale by the time that the setting came back.
         if (note := msgspec.json.decode(path.read_bytes(), type=_Note)).follows == state.data.memory.follows:
+            state.is_copy = bool(note.origin_ns) and note.origin_ns != _origin_ns(state)
             state.reached = note.reached
+
+
+def _origin_ns(state: NodeState) -> int:
+    if not (path := state.data.path / ORIGIN_FILE).exists():
+        files.write(path, b"")
+    return path.stat().st_ctime_ns
+
+
+def _write(state: NodeState, follows: frozenset[str], reached: Reached) -> None:
+    files.write(state.data.path / FILE_NAME, msgspec.json.encode(_Note(follows, reached, _origin_ns(state))))
 
 
 async def keep_noted(state: NodeState, peers: Peers) -> None:
@@ -44,10 +59,11 @@ async def keep_noted(state: NodeState, peers: Peers) -> None:
             continue
         urls = list(state.map.voters.values())
         known = {**(state.reached or {}), **last.reached}
-        if last.reached and (reached := {url: known[url] for url in urls if url in known}) != state.reached:
-            note, state.reached = msgspec.json.encode(_Note(follows, reached)), reached
+        reached = {url: known[url] for url in urls if url in known}
+        if last.reached and (reached != state.reached or state.is_copy):
+            state.reached, state.is_copy = reached, False
             try:
-                await asyncio.to_thread(files.write, state.data.path / FILE_NAME, note)
+                await asyncio.to_thread(_write, state, follows, reached)
             except OSError as error:
                 state.disk_failed(error)
         applied = await asyncio.gather(*(_applied(peers, url, follows) for url in urls))

@@ -34,10 +34,10 @@ def read(folder: Path) -> Roll | None:
     """None if there is no log. `LookupError` or `ValueError` if it is damaged."""
     taken_at, store = wal.last_snapshot(folder) or (Position(0, 0), b"")
     members, tail = _members_in(store) if store else {}, wal.tail_after(folder, taken_at)
-    may_vote = set[str]()
+    lists = list[frozenset[str]]()
     for change in tail.changes:
         if change.entry > tail.committed:
-            may_vote |= _voters(members)
+            lists.append(_voters(members))
         if change.kind == _REMOVE:
             members.pop(change.member_id, None)
         elif change.kind in (_ADD_VOTER, _ADD_LEARNER):
@@ -45,7 +45,8 @@ def read(folder: Path) -> Roll | None:
                 members.setdefault(change.member_id, member)
             elif change.member_id in members:
                 members[change.member_id].is_learner = False
-    return Roll(tail.end, _voters(members), _voters(members) | may_vote) if members else None
+    lists.append(_voters(members))
+    return Roll(tail.end, lists[-1], lists[0].union(*lists), lists[0]) if members else None
 
 
 def _members_in(store: bytes) -> dict[int, _Member]:

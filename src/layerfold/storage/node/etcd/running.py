@@ -286,6 +286,13 @@ class _Watch:
             # One that has no quorum may still say that it serves.
             if witness.follows - me.memory.follows and not (witness.in_rescue or self._has_quorum()):
                 raise _MustStop("the others have rescued the ledger without it")
+            if (
+                witness.has_served
+                and me.serving
+                and me.memory.follows - witness.follows
+                and not self._has_quorum()
+            ):
+                raise _MustStop("the others have gone on from their own disks, without its rescue")
         if self._me.serving:
             turn.do(Hands.glance, [witness for witness in found.values() if witness.serving])
 

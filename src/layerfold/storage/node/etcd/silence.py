@@ -13,6 +13,7 @@ class Survivor(NamedTuple):
     report: Report
     serving: bool
     reached: Reached | None
+    is_copy: bool = False
 
 
 def objection(voters: Mapping[str, str], survivors: Mapping[str, Survivor]) -> Obstacle | None:
@@ -33,6 +34,8 @@ def objection(voters: Mapping[str, str], survivors: Mapping[str, Survivor]) -> O
         return Obstacle("most nodes are silent")
     if len(survivors) - len(unfit) < majority(len(voters)):
         return Obstacle(f"{min(unfit)} cannot tell how far the ledger had come")
+    if copied := [name for name, one in survivors.items() if one.is_copy]:
+        return Obstacle(f"the files of {min(copied)} are a copy, which may be an old one", "forgot")
     return None
 
 

@@ -1,7 +1,9 @@
 """Clears etcd's space alarm, which refuses every write on every member until someone does."""
 
+import asyncio
 import logging
 
+from layerfold.storage.node.etcd import folder
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
@@ -29,6 +31,7 @@ async def make_room(state: NodeState, etcd: EtcdAdmin) -> float:
         state.say("space", "")
         return min(max(CHECK_S, (quota_bytes - status.size_bytes) / _FASTEST_BYTES_PER_S), RARE_CHECK_S)
     await etcd.shrink(status.header.revision)
+    await asyncio.to_thread(folder.sync_renames, state.data)
     size_bytes = (await etcd.status()).size_bytes
     logs.event(log, "etcd_shrunk", logging.WARNING, from_bytes=status.size_bytes, to_bytes=size_bytes)
     if size_bytes >= _NEARLY_FULL * quota_bytes:

@@ -9,6 +9,8 @@ as a start from an old disk, and takes one of two ways in:
 2. If the others have no quorum, hear from every node, and start just enough of the best logs to make a bare
    majority. An election then needs every one of them, the best log included. The rest take the first way.
 
+Only a member that can show that it has forgotten nothing needs neither: see `farewell.py`.
+
 This module decides the second. A node that is told to start says "starting", asks everyone again, and starts
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
 
@@ -83,13 +85,19 @@ def decide(
             return Decision("start")
         return _too_few([*silent, *empty])
     able.sort(
-        key=lambda name: (logs[name] or Position(-1, 0), not reports[name].misses_a_node, name), reverse=True
+        key=lambda name: (
+            logs[name] or Position(-1, 0),
+            not reports[name].misses_a_node,
+            name not in spared,
+            name,
+        ),
+        reverse=True,
     )
     chosen = able[: max(0, places)]
     if me in chosen and (unaware := _may_outvote(voters, reports, lost)):
         return Decision("stop others", f"waiting for {_listed(unaware)} to restart etcd")
-    # A learner may have got its vote and not know. Among an even number, the others would then need it.
-    if me in chosen or (reports[me].learner and reports[me].position and len(voters) % 2 == 1):
+    own = reports[me]
+    if me in chosen or (own.position and votes.may_be_needed(own, reports.values(), len(voters))):
         return Decision("start")
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
 

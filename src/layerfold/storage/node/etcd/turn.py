@@ -35,6 +35,7 @@ class Me(NamedTuple):
     lost: frozenset[str] = frozenset()
     unlisted_callers: Mapping[str, str] = {}
     reached: Reached | None = None
+    is_copy: bool = False
     serving: bool = False
     is_guest: bool = False
     is_settled: bool = False

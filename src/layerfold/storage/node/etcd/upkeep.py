@@ -35,15 +35,22 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
                     space_due_s = await space.make_room(state, own) + time.monotonic()
             if time.monotonic() >= reach_due_s:
                 reach_due_s = await _look_at_peer_ports(state, peers) + time.monotonic()
+        if stopped := state.farewells.lives.keys() & state.map.voters.values():
+            for info in filter(None, await peers.ask(stopped, 1.0)):
+                state.farewells.saw(info)
         await tick(SETTLED_POLL_S if state.is_settled else POLL_S)
 
 
 async def watch_files(state: NodeState) -> None:
     """Nothing else reads them from the disk before the next start, when this copy may be needed."""
-    life = ""
+    life, synced_id = "", 0
     while True:
         if life != state.life:
             life, scrubbed_s = state.life, time.monotonic()  # etcd has just read its log.
+        try:
+            synced_id = await asyncio.to_thread(_sync_a_new_database, state, synced_id)
+        except OSError as error:
+            state.disk_failed(error)
         is_scrub_due = time.monotonic() - scrubbed_s > state.settings.scrub_interval_s
         if state.serving and (state.watch.is_due or is_scrub_due):
             await asyncio.to_thread(state.has_sound_tree, reads_disk=True)
@@ -51,6 +58,14 @@ async def watch_files(state: NodeState) -> None:
             await asyncio.to_thread(state.passes, partial(folder.has_damaged_log, state.data))
             scrubbed_s = time.monotonic()
         await tick(SETTLED_POLL_S)
+
+
+def _sync_a_new_database(state: NodeState, synced_id: int) -> int:
+    with contextlib.suppress(FileNotFoundError):  # It was set aside.
+        if (found := folder.database_id(state.data)) not in (0, synced_id):
+            folder.sync_renames(state.data)
+        return found
+    return 0
 
 
 async def _remove_retired(own: EtcdAdmin) -> None:

@@ -1,10 +1,10 @@
 """Which of the listed nodes have a vote in etcd, for `startup.py`. No I/O. See journal/who-has-a-vote.md."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 
 from msgspec.structs import replace
 
-from layerfold.storage.messages import Position, Report, majority
+from layerfold.storage.messages import Position, Report, Roll, majority
 
 
 def are_plain(size: int, reports: Collection[Report]) -> bool:
@@ -17,16 +17,43 @@ def believed(reports: Mapping[str, Report]) -> dict[str, Report]:
     """A node's word that it has no vote may be as old as its disk, so the best log can overrule it.
 
     If it never asked for that vote, its disk was put back, and counts as empty. If it did ask, it may only
-    have yet to hear. But etcd has one learner at a time, so of several, all but the furthest are voters.
+    have yet to hear. But etcd has one learner at a time, so of several, all but one are voters. That one is
+    the furthest of those whose own logs give them no vote.
     """
     usable = {name: one for name, one in reports.items() if not one.in_rescue}
-    roll = max(usable.values(), key=lambda one: (_end(one), bool(one.roll)), default=Report()).roll
+    roll = _best_roll(usable.values())
     voting = {name for name, one in usable.items() if not roll or one.peer_url in roll.voters}
-    old = {n: as_empty(usable[n]) for n in voting if usable[n].is_spared and usable[n].phase != "running"}
-    learners = [n for n, one in usable.items() if one.learner and (one.position or one.phase == "running")]
-    learners = sorted(set(learners) - old.keys(), key=lambda n: (n not in voting, _end(usable[n]), n))
-    promoted = {name: replace(usable[name], learner=False) for name in learners[:-1] if name in voting}
-    return {**reports, **old, **promoted}
+    found, learners = dict(reports), []
+    for name, one in usable.items():
+        if one.is_spared and name in voting and one.phase != "running":
+            found[name] = as_empty(one)
+        elif one.is_spared and name in voting and roll:  # It has been started as an empty voter.
+            found[name] = replace(one, learner=False, is_spared=False)
+        elif one.is_spared or (one.learner and (one.position or one.phase == "running")):
+            learners.append(name)
+    learners.sort(
+        key=lambda n: (n not in voting, _is_untold(usable[n]), _end(usable[n]), usable[n].peer_url, n)
+    )
+    return found | {name: replace(usable[name], learner=False) for name in learners[:-1] if name in voting}
+
+
+def _is_untold(report: Report) -> bool:
+    return not (report.roll and report.peer_url in report.roll.settled)
+
+
+def may_be_needed(own: Report, reports: Collection[Report], voters: int) -> bool:
+    """Whether a log is to start though it has no place, since the members may not agree on who votes.
+
+    A learner may have a vote and not know. Among an even number, the others would then be too few. And
+    whatever list they count by, the best log can help to elect no worse one.
+    """
+    roll, may_make_even = _best_roll(reports), own.learner and voters % 2 == 1
+    if not roll or own.peer_url not in roll.counted:
+        return may_make_even and not roll
+    running = [one.roll for one in reports if one.phase == "running" and not one.is_spared]
+    is_in_doubt = own.learner or any(one and one.settled != roll.voters for one in running)
+    is_best = _end(own) == roll.end and all(running)
+    return (may_make_even and len(roll.counted) % 2 == 0) or (is_in_doubt and is_best)
 
 
 def still_counted(
@@ -57,18 +84,30 @@ def still_counted(
 
 
 def would_lead_alone(own: Report, others: Iterable[Report]) -> bool:
-    """By its log it is the only voter, and yet a second has gone further. So its disk was put back."""
-    if not own.roll or own.roll.voters != {own.peer_url} or own.in_rescue:
+    """It would start as the only voter, and yet a log with a second has gone further. So it was put back."""
+    if not own.roll or own.roll.settled != {own.peer_url} or own.in_rescue:
         return False
     return any(
-        one.roll and {own.peer_url, one.peer_url} <= one.roll.voters and _end(one) > own.roll.end
+        one.roll and {own.peer_url} < one.roll.voters and _end(one) > own.roll.end
         for one in others
-        if not (one.learner or one.in_rescue)
+        if not one.in_rescue
     )
+
+
+def escapes_a_barrier(roll: Roll | None, voters: Set[str]) -> bool:
+    """Whether this log could make a majority of some earlier voters with members that missed the barrier.
+
+    They could have lagged that far only if it has forgotten a promotion, or counts by an old list itself.
+    """
+    return roll is not None and (not voters <= roll.voters or len(roll.settled ^ voters) > 1)
 
 
 def as_empty(report: Report) -> Report:
     return Report(report.phase, report.formed, peer_url=report.peer_url)
+
+
+def _best_roll(reports: Iterable[Report]) -> Roll | None:
+    return max(reports, key=lambda one: (_end(one), bool(one.roll)), default=Report()).roll
 
 
 def _end(report: Report) -> Position:
