@@ -128,6 +128,19 @@ def test_feedback_believes_no_more_than_two_makers_bear_out_and_a_sudden_push_is
     assert rule(80).damping == 1 and rule(9000).damping < 0.2 > rule(-9000).damping
 
 
+def test_two_makers_of_nine_cannot_move_what_feedback_believes_beyond_the_others():
+    (crowd := Crowd()).play(2)
+
+    def believed(pair):
+        receipts = [
+            Receipt(1, f"m{maker}", "", "", 1, ANY, (CountedLayer(0, 32.0, 256, 0.0, 0, agreement),))
+            for maker, agreement in enumerate([pair, pair, *range(10, 80, 10)])
+        ]
+        return crowd.server.policy.rules(receipts * 4)[0].believed
+
+    assert believed(9000) == believed(70) > believed(10) == believed(-9000)
+
+
 @pytest.mark.parametrize("times", [500, 1500])
 def test_a_maker_whose_app_sends_huge_noise_costs_the_others_little(times):
     """On a wide layer, whose rate has far to climb, and with so little signal that noise counts."""

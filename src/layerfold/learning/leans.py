@@ -17,6 +17,8 @@ from layerfold.learning.cohort import Cohort, Reals, medians
 LEAST_MAKERS = 3
 VOTING_PHONES = 4
 """A maker with fewer on a layer says too little, and has no vote."""
+OUTVOTED_ONE_IN = 4
+"""Feedback believes no one voter, nor under this part of them together: two of nine."""
 MEMORY = 0.9
 USUAL_LEANS = 2.5
 """A maker may lean so many times as far as the median maker does."""
@@ -49,7 +51,7 @@ class Pushes:
     variances: Reals
     """Of a lean, by the luck of which phones came."""
     believed: Reals
-    """By layer: the least and the most of the mean along the trace that two makers bear out, as true lengths.
+    """By layer: the least and the most of the mean along the trace that makers bear out, as true lengths.
 
     They are infinite with too few voters. They always include 0, because a sample of a wide layer can be far
     off for all makers at once. That is also why they only bound the mean's own agreement.
@@ -85,7 +87,7 @@ class Pushes:
         variances = present * (limits * spread) ** 2 * squares / weights**2
 
         voters = present & (phones >= VOTING_PHONES)
-        lowest, highest = (sign * _second_least(sign * means, voters) for sign in (1, -1))
+        lowest, highest = (sign * _trimmed_least(sign * means, voters) for sign in (1, -1))
         borne_out = usual * np.array([np.minimum(lowest, 0), np.maximum(highest, 0)])
         believed = np.where(voters.sum(axis=0) >= LEAST_MAKERS, borne_out, [[-np.inf], [np.inf]]).T
 
@@ -144,10 +146,11 @@ def is_habitual(habits: Reals) -> NDArray[np.bool_]:
     return np.asarray((sizes > bounds).any(axis=1))
 
 
-def _second_least(values: Reals, counted: NDArray[np.bool_]) -> Reals:
-    """Over makers, for each layer. 0 where fewer than two are counted."""
-    ranked = np.sort(np.where(counted, values, np.inf), axis=0)[1:2]
-    return np.asarray(np.where(np.isfinite(ranked), ranked, 0).sum(axis=0))
+def _trimmed_least(values: Reals, counted: NDArray[np.bool_]) -> Reals:
+    """Over makers, for each layer, without the lowest few. 0 where fewer than two are counted."""
+    ranked = np.sort(np.where(counted, values, np.inf), axis=0)
+    is_next = np.arange(len(ranked))[:, None] == np.maximum(1, (counted.sum(axis=0) - 1) // OUTVOTED_ONE_IN)
+    return np.asarray(np.where(is_next & np.isfinite(ranked), ranked, 0).sum(axis=0))
 
 
 def _median(values: Reals, counted: NDArray[np.bool_]) -> Reals:
