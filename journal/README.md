@@ -10,6 +10,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Gradient importance without drift](importance-by-default.md)
 - [A layer's state follows the measured length of the deltas](measured-units.md)
 - [The floor falls in a long run](falling-floor.md)
+- [Coverage levels out on wide models too](levelling.md)
+- [Random changes in mid-training](random-changes.md)
 - [A stalled chaos run checks its receipts](stalled-runs.md)
 - [A second reading of the checks that were loosened](loosened-checks.md)
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)

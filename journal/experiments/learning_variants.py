@@ -179,8 +179,21 @@ def _floors(multiple):
     return [mock.patch.object(rates, "floor", lambda *arguments: multiple * floor(*arguments))]
 
 
+def _levelled(slope, rounds=250):
+    """The coverage's slope falls to this one in so many rounds, however little text they give."""
+    plenty = policy.Policy._plenty
+
+    def targets(self, *arguments, unlevelled=policy.Policy._targets):
+        least = (1 - slope / 7) * min(1, self._state.rounds / rounds)
+        with mock.patch.object(policy.Policy, "_plenty", lambda *each: max(least, plenty(*each))):
+            return unlevelled(self, *arguments)
+
+    return [mock.patch.object(policy.Policy, "_targets", targets)]
+
+
 VARIANTS = {
     "today": {},
+    **{f"levelled_{each}": partial(_levelled, each) for each in (0, 1, 2)},
     "shampoo": shampoo.patches,
     "no_importance": {"choice": "priced"},
     "no_prices": {"learning": {"steering_gain": 0}},

@@ -97,14 +97,21 @@ def test_coverage_evens_out_by_itself_as_phones_come_to_reach_every_layer():
     assert shares_of_phones(LAYOUT, rounds=1, reach=3)[0] < 0.1
 
 
-def test_a_wider_model_keeps_its_phones_at_the_top_until_it_has_had_as_much_text_for_each_weight():
-    def of_size(size):
-        return Layout(tuple(Layer(f"blocks.{i}", (TensorSpec(f"w{i}", (size,)),)) for i in range(6)))
+def of_size(size):
+    return Layout(tuple(Layer(f"blocks.{i}", (TensorSpec(f"w{i}", (size,)),)) for i in range(6)))
 
+
+def test_a_wider_model_keeps_its_phones_at_the_top_for_longer():
     assert shares_of_phones(of_size(200_000), rounds=100)[0] < 0.1
     assert shares_of_phones(of_size(200_000), rounds=1200)[0] == pytest.approx(1 / 3)
     assert shares_of_phones(of_size(200_000), rounds=100, examples=4096)[0] < 0.1
-    assert shares_of_phones(of_size(4_000_000), rounds=10**6)[0] < 0.1
+
+
+@pytest.mark.parametrize("rounds", [600, 10**6])
+def test_no_model_is_so_wide_that_its_bottom_blocks_stay_starved_if_phones_reach_them(rounds):
+    bottom, *_, top = shares_of_phones(of_size(40_000_000), rounds)
+    assert 2 * bottom < top < 3 * bottom
+    assert shares_of_phones(of_size(40_000_000), rounds, reach=3)[0] < 0.1
 
 
 def test_a_full_floor_falls_in_a_long_run_but_no_lower_than_a_thin_one():

@@ -268,7 +268,7 @@ class Policy:
     def _targets(self, cohort: Cohort, unused: Sequence[int] = ()) -> Reals:
         freedom = self._freedom(self._state.makers)
         plenty = self._plenty(cohort, min(self._state.rounds, steering.REMEMBERED_ROUNDS))
-        slope = steering.loosened(self._learning.coverage_slope, freedom, plenty)
+        slope = steering.loosened(self._learning.coverage_slope, freedom, plenty, self._state.rounds)
         heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
         heads = heads if self._learning.coverage_slope else []
         return steering.targets(cohort, self._aimed_quorum(cohort), slope, heads, unused)

@@ -25,7 +25,9 @@ LEAST_SHARE = 0.05
 EVEN_EXAMPLES = 4
 """For each weight. With fewer, the top layers still make better use of a phone than the others would."""
 REMEMBERED_ROUNDS = 2000
-"""Older examples do not count, so small rounds never come to be spread thinly."""
+"""Older examples do not count, so small rounds never come to be spread quite evenly."""
+STEEP_ROUNDS, LASTING_SLOPE = 75, 1 / 7
+"""After these the slope falls to that share, however little text they gave: `journal/levelling.md`."""
 HEAD_ODDS = 3.0
 """Over the mean layer's, at least. Blocks can stand in for each other, but not for the head."""
 UNHEARD_SHARE = 0.03
@@ -53,9 +55,10 @@ def plenty(cohort: Cohort, examples: float, rounds: int, weights: int) -> float:
     return min(1.0, seen / (EVEN_EXAMPLES * max(1, weights)))
 
 
-def loosened(slope: float, freedom: Reals, plenty: float) -> float:
-    """Phones go to the top only while the bottom may hardly move, or they are too few for all layers."""
-    return slope * (1 - plenty * float(freedom.min()))
+def loosened(slope: float, freedom: Reals, plenty: float, rounds: int) -> float:
+    """Phones go to the top only while the bottom may hardly move, or the top still has most to learn."""
+    youth = max(LASTING_SLOPE, STEEP_ROUNDS / max(STEEP_ROUNDS, rounds))
+    return slope * (1 - max(plenty, 1 - youth) * float(freedom.min()))
 
 
 def supply(phones: Reals) -> Reals:

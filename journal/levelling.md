@@ -1,0 +1,34 @@
+# Coverage levels out on wide models too
+
+## The problem
+
+[At full size](full-size.md), the bottom 15 blocks had 5% of the phones each for all of 1,000 rounds, and moved a tenth as far as the busiest. No layer is meant to be starved.
+The slope of 7 was [tuned over 100 rounds](feedback-rates.md), where a slope of 2 cost over 0.025. It fell only as the text grew plentiful for the model's size, which for a wide model in modest rounds is never.
+
+## What we tried
+
+The [quarter model](better-step.md#a-model-to-search-on), with 256 phones. Runs share their weights, phones, text and samples for the votes. One run each, from 4.591.
+*Moved* is how far the bottom eight blocks went in the last 100 rounds, over the top eight. The last column has the fewest phones in any of those rounds.
+
+| The slope | Round 200 | 400 | 800 | Moved | Phones on blocks 0, 7, 14 and 23 |
+|---|---|---|---|---|---|
+| As in 0.5.0 | 4.128 | 4.047 | 3.947 | 0.23 | 6, 7, 6, 130 |
+| Falls evenly to 2 by round 250 | 4.130 | 4.040 | 3.926 | 0.33 | 6, 11, 23, 61 |
+| To 0 | 4.131 | 4.043 | 3.923 | 0.91 | 20, 23, 19, 25 |
+| **Times `75 / rounds`, down to 1** | 4.130 | 4.038 | 3.927 | 0.52 | 9, 20, 25, 40 |
+
+A slope of 0 is best here, and we did not take it. At full size, the one branch with as many phones on every block lost 0.08, perhaps because it tripled the lower blocks' floors, and we had no four core-hours to find out.
+The chosen rule leaves the first 75 rounds as they were. It passes 2 near round 250, where a full-size branch with that slope tied and then led by 0.004. Where some phones cannot reach the bottom, the slope stays, as before.
+
+## What it costs
+
+| 800 rounds | Before | Now | Moved, before | Now |
+|---|---|---|---|---|
+| The narrow model at width 32, with 320 phones, from 4.755 | 3.980 | **3.984** | 0.28 | 0.47 |
+| With 128 | 4.084 | **4.093** | 0.23 | 0.59 |
+| The quarter model with 48, under the second row's rule | 4.177 | 4.175 | 0.81 | 0.81 |
+
+We had expected ties. The narrow model loses up to 1.3% of its gain, and its small maker, whose text it was pre-trained on, forgets more: 4.390 against 4.324 with 128 phones.
+Its blocks were all pre-trained together, whereas most of the quarter model's began nearly untrained. A real model may be more like the narrow one. We kept the rule all the same, because blocks that average a handful of phones break a promise.
+
+No model of full size has run under it, and no masked run. [`learning_variants.py`](experiments/learning_variants.py) has the rivals, as `levelled_2` and `levelled_0`.
