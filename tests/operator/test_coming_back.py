@@ -155,6 +155,8 @@ async def test_an_emptied_node_refills_a_lost_models_files(
     await emptied.ready()
     await cli.text("export", "out", "--disk", emptied.data_dir, "--name=de")
     assert "NOT backed up: the lost model de" in await cli.text("backup", "safe")
+    await cli.text("export", "saved", "--disk=safe/lost", "--name=de")
+    assert Path("saved/model.safetensors").read_bytes() == Path("out/model.safetensors").read_bytes()
 
 
 async def test_a_second_rescue_keeps_the_list_of_a_first_that_no_node_had_marked(cli, start_cluster):
@@ -186,6 +188,12 @@ async def test_a_first_model_with_no_manifest_holds_up_no_other(cli, pair, resto
     await cli.text("resume", "--name=de", "--last-version=1", "--without-privacy")
     await play(cluster, "de", key=pair.maker_keys["maker-0"])
     await cli.text("init", "--from=de:latest", "--name=fr")
+
+    assert "--new-tokenizer" in await cli.error(*(revive := ("init", "--from=de:latest", "--name=default")))
+    assert "--last-version" in await cli.text(*revive, "--new-tokenizer")
+    await cli.text("resume", "--name=default", "--last-version=0", "--without-privacy")
+    [receipt, *_] = await play(cluster, "default", key=pair.maker_keys["maker-0"])
+    assert receipt.round > 10**12
 
 
 async def test_a_restore_that_was_cut_short_lets_nothing_else_in(cli, pair, start_cluster, tiny_checkpoint):

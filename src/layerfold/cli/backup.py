@@ -54,7 +54,8 @@ def backup(
         summary,
         f"Backed up {_describe(summary)}.",
         *(
-            f"NOT backed up: the lost model {name}. `init --from` makes it a model again."
+            f"NOT backed up: the lost model {name}, but for any whole weights, which `export --disk` reads "
+            f"in {folder / 'lost'}. `init --from` makes it a model again."
             for name in summary.lost_models
         ),
         "It holds the cluster's secret keys: guard it.",

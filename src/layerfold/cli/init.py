@@ -213,8 +213,8 @@ def init(
             "notes": told + notes,
             **result,
         },
-        f"Published version 0{f' of {name}' * bool(name)}. "
-        + (lost_rounds.advice(UNCHOSEN, None) if stored.paused else opened),
+        f"Published version {ref.version}{f' of {name}' * bool(name)}. "
+        + (lost_rounds.advice(stored.loss or UNCHOSEN, stored.settings.budget) if stored.paused else opened),
         f"Makers: {', '.join(stored.makers) or 'none yet. Add them with `layerfold makers add`.'}",
         *notes,
     )

@@ -179,7 +179,8 @@ def declare_lost(
             seen = await cluster.ledger.read(records.MODELS, records.CONFIG)
             if (loss := seen.required(records.CONFIG, records.Config).loss) and loss.standstill == "broken":
                 print(
-                    "The first model has NO WHOLE VERSION, and stays paused. Resume the others with --name."
+                    "The first model has NO WHOLE VERSION, and stays paused. Resume the others with --name. "
+                    "`layerfold init --from NAME:VERSION`, with its own --name, gives it weights again."
                 )
             for name in scopes.models(seen).lost.values():
                 print(

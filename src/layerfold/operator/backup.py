@@ -11,7 +11,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator import catalogue, forgotten, models
+from layerfold.operator import catalogue, forgotten, lost_models, models
 from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
 from layerfold.privacy import across_models
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
@@ -179,6 +179,13 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                 raise LayerfoldError(
                     f"backed up every model, but a deleted one's receipts stay: {why}. Delete it"
                 )
+            for scope, name in listed.lost.items():
+                try:
+                    await lost_models.save(ledger, blobs, scope, path / "lost")
+                except Missing as error:
+                    broken[name] = error
+            if broken:
+                raise Missing(f"backed up all but the lost model {min(broken)}: {broken[min(broken)]}")
             return replace(every, lost_models=tuple(listed.lost.values()))
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {path}: {error}") from None

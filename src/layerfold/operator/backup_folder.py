@@ -97,7 +97,7 @@ class Summary(Struct, frozen=True):
     lacks_state: bool = False
     """Rounds kept overtaking the copy of some model's optimiser state."""
     lost_models: tuple[str, ...] = ()
-    """A rescue left them with no records, so no backup has them."""
+    """A rescue left them with no records, so a backup has only their newest whole weights."""
 
 
 def summary(path: Path, index: Index, size_bytes: int) -> Summary:

@@ -1,7 +1,9 @@
 """A model that a rescue cannot bring back: what it has spent, and which files the nodes keep of it."""
 
+import asyncio
 import contextlib
 from collections.abc import Mapping
+from pathlib import Path
 
 from msgspec import json
 from msgspec.structs import replace
@@ -10,12 +12,15 @@ from layerfold.errors import Lost
 from layerfold.operator import coming_back, forgotten
 from layerfold.operator.coming_back import Shown
 from layerfold.privacy import across_models
-from layerfold.protocol import model_ids, records
+from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import Cluster, paging, salvage, scopes, transactions
+from layerfold.storage import Cluster, garbage, paging, salvage, scopes, transactions
 from layerfold.storage.garbage import number_in
-from layerfold.storage.interfaces import Ledger, Snapshot
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
+from layerfold.storage.node.datadir import BLOB_FOLDER
+from layerfold.storage.node.disk import Disk
+from layerfold.support import files
 
 
 async def relist(ledger: Ledger, seen: Snapshot, entries: Mapping[int, records.VersionEntry]) -> bool:
@@ -70,6 +75,21 @@ async def version(
     entries = await paging.version_entries(scopes.ledger_of(cluster.ledger, scope))
     whole = [its for its, entry in entries.items() if entry.has_weights and number in (None, its)]
     return entries[max(whole)].ref if whole else None
+
+
+async def save(ledger: Ledger, blobs: Blobs, scope: str, path: Path) -> None:
+    """Its newest whole weights, laid out as on a node's disk. Its receipts would never expire there."""
+
+    def keep(name: str, data: names.Bytes) -> None:
+        files.write(Path(Disk(path / BLOB_FOLDER).path_of(names.scoped(name, scope))), data)
+
+    ledger, blobs = scopes.of(ledger, blobs, scope)
+    if whole := [one for one in (await paging.version_entries(ledger)).values() if one.has_weights]:
+        entry = replace(whole[-1], has_receipts=False, has_state=False, has_scores=False)
+        manifest, marker = decode_manifest(await blobs.get(entry.ref.manifest)), garbage.marker(entry.ref)
+        for name in set(garbage.version_files(entry, manifest)) - {marker[0]}:
+            await asyncio.to_thread(keep, name, await blobs.get(name))
+        await asyncio.to_thread(keep, *marker)
 
 
 async def shown(cluster: Cluster, scope: str) -> Shown:

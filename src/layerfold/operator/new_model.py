@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
-from layerfold.operator import kits, models, tokenizers
+from layerfold.operator import first_model, kits, models, tokenizers
 from layerfold.operator.catalogue import current_round
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.copies import Source
@@ -55,6 +55,8 @@ async def load(
             raise LayerfoldError(
                 f"all models share their makers: first run `layerfold makers add {unknown[0]} KEY`"
             )
+        if revived := await first_model.revive(ledger, blobs, name, source, has_new_tokenizer):
+            return Loaded(*revived, ["It keeps its own settings, and has no kit until `layerfold kit`."])
         if not has_new_tokenizer:
             assets = source.manifest.assets if isinstance(source, Source) else source.assets
             tokenizers.require_the_same((await models.read(ledger))[1], name, assets)

@@ -228,7 +228,7 @@ async def _jump(
         records.SECRETS: json.encode(secrets),
     }
     # The seal key may have been replaced since, and only the round that is dropped needed it.
-    after, config = _round_after(entry, opened, config), replace(config, kept_through=number)
+    after, config = round_after(entry, opened, config), replace(config, kept_through=number)
     await ledger.write(transactions.jump(seen, entry, after, config, more, records.SEAL))
 
 
@@ -286,7 +286,7 @@ async def _with_dropped(
     return replace(entry, unhonoured=file)
 
 
-def _round_after(entry: records.VersionEntry, opened: records.Round, config: records.Config) -> records.Round:
+def round_after(entry: records.VersionEntry, opened: records.Round, config: records.Config) -> records.Round:
     return records.Round(
         format=opened.format,
         base=entry.ref,
@@ -362,7 +362,7 @@ async def settlement(
         # Phones refuse a release whose number is below one that they have seen.
         release = replace(shipping(seen), number=max(latest, shipping(seen).number))
         more = {records.SECRETS: json.encode(secrets), records.RELEASE: json.encode(release)}
-        transaction = transactions.jump(seen, entry, _round_after(entry, opened, after), after, more)
+        transaction = transactions.jump(seen, entry, round_after(entry, opened, after), after, more)
     else:
         transaction = transactions.configure(seen, after, transactions.unchanged(seen, records.ROUND))
     return paid, transaction

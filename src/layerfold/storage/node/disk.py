@@ -172,7 +172,7 @@ class Disk:
 
     def read(self, name: str) -> Iterator[memoryview]:
         """Unchecked chunks. Each is valid until the next is asked for."""
-        with self._buffer() as buffer, io.FileIO(_open_direct(self._path(name), os.O_RDONLY)) as file:
+        with self._buffer() as buffer, io.FileIO(_open_direct(self.path_of(name), os.O_RDONLY)) as file:
             left = os.fstat(file.fileno()).st_size
             while left > 0 and (count := _directly(os.readv, file.fileno(), [buffer[: _whole_blocks(left)]])):
                 left -= count
@@ -201,7 +201,7 @@ class Disk:
         if name in self.set_aside and not self._is_sound(name):
             raise FileNotFoundError(errno.ENOENT, "set aside", name)
         self.set_aside.discard(name)
-        return os.stat(self._path(name)).st_size
+        return os.stat(self.path_of(name)).st_size
 
     def sizes(self, stored: Iterable[str]) -> dict[str, int]:
         """Of those that are here. One with a damaged inode is set aside."""
@@ -217,7 +217,7 @@ class Disk:
         return found
 
     def load(self, name: str) -> bytes:
-        with open(self._path(name), "rb") as file:
+        with open(self.path_of(name), "rb") as file:
             data = file.read()
         if not names.matches(name, data):
             raise BadBlob(f"{name} is damaged")
@@ -229,7 +229,7 @@ class Disk:
             return False
         self.set_aside.add(name)
         try:
-            os.stat(self._path(name))
+            os.stat(self.path_of(name))
         except FileNotFoundError:
             self.set_aside.discard(name)  # It was deleted, and written over, while it was being read.
         except OSError:
@@ -369,7 +369,7 @@ class Disk:
             raise BadBlob(f"not a blob's name: {name[:200]!r}")
         return self._folder(folder_of(name))
 
-    def _path(self, name: str) -> str:
+    def path_of(self, name: str) -> str:
         return f"{self._folder_of(name)}/{name}"
 
 

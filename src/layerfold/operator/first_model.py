@@ -1,0 +1,68 @@
+"""Gives weights again to a first model that came back with none. The others need its records, so it stays."""
+
+import time
+
+from msgspec import UNSET, json
+from msgspec.structs import replace
+
+from layerfold.errors import LayerfoldError, Missing, Unavailable
+from layerfold.models import Checkpoint
+from layerfold.operator import models
+from layerfold.operator.catalogue import current_round
+from layerfold.operator.copies import Source
+from layerfold.operator.rescue import round_after
+from layerfold.privacy import across_models
+from layerfold.privacy.blinding import new_salt
+from layerfold.protocol import numbering, records, weights
+from layerfold.protocol.messages import VersionRef
+from layerfold.storage import every_model, transactions
+from layerfold.storage.interfaces import Blobs, Ledger
+
+
+async def revive(
+    ledger: Ledger, blobs: Blobs, name: str, source: Checkpoint | Source, has_new_tokenizer: bool
+) -> tuple[VersionRef, records.Config] | None:
+    """None unless `name` is such a model. It keeps its settings, and still waits for `resume`."""
+    seen, listed = await models.read(ledger, records.CONFIG, records.SECRETS, records.STORAGE)
+    opened, config = current_round(seen), seen.required(records.CONFIG, records.Config)
+    if every_model.name_in(seen) != name or not (loss := config.loss) or loss.standstill != "broken":
+        return None
+    if not isinstance(source, Source):
+        raise LayerfoldError(f"load it under another name first, and then `init --from` that as {name}")
+    blobs.use(storage := seen.required(records.STORAGE, records.StorageMap))
+    parts = [across_models.parts_of(source.manifest), across_models.of_namesakes(listed, name)]
+    try:
+        last = weights.decode_manifest(await blobs.get(opened.base.manifest))
+        weights.require_alike(last, source.manifest)
+        parts.append(across_models.parts_of(last))
+    except Missing:
+        if not has_new_tokenizer:
+            raise LayerfoldError(
+                f"nothing shows which tokenizer {name} had, and phones keep text in its tokens. "
+                "If that does no harm, add --new-tokenizer"
+            ) from None
+    number = numbering.after_jump(config.release_floor, time.time())
+    copy = replace(
+        await source.copied(blobs, blobs, storage, number),
+        version=number,
+        model=opened.base.model or UNSET,
+        salt=new_salt(),
+        taken_from=source.origin,
+        privacy=None,
+        inherited=UNSET,
+        began_unprotected=True,
+    )
+    secrets = seen.required(records.SECRETS, records.Secrets)
+    ref, data = weights.sign_manifest(across_models.carrying(copy, across_models.largest(*parts)), secrets)
+    await blobs.put({ref.manifest: data}, storage)
+    entry = records.VersionEntry(
+        ref=ref, published_at=time.time(), service_age_s=opened.service_age_s, first_version=number
+    )
+    loss = replace(loss, manifest=ref.manifest, standstill="")
+    config = replace(config, loss=loss, release_floor=number, kit=None, revert=None)
+    more = {records.SECRETS: json.encode(secrets.lost(opened.number, number, loss))}
+    if not await ledger.write(
+        transactions.jump(seen, entry, round_after(entry, opened, config), config, more)
+    ):
+        raise Unavailable("the cluster changed meanwhile: run this again")
+    return ref, config
