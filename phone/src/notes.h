@@ -23,6 +23,7 @@ struct Notes {
     std::string cluster;
     Kept kept;
     std::string stage, app;  ///< Of a running turn, so a later call that finds a stage knows of a kill.
+    std::string stage_model;  ///< None until a model has invited it.
     std::map<std::string, ModelNotes> models;  ///< By the name that the app gave, which may be none.
     /// When each of `models` is due to be offered. A wait that was told for some says nothing of the others.
     std::map<std::string, double> due_at;

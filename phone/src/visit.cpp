@@ -94,8 +94,11 @@ bool Visit::give_up_training_files() {
     return had_any;
 }
 
+std::string Visit::model_in_turn() const { return chosen_ ? name_of(chosen_->name) : ""; }
+
 void Visit::enter(const char* stage) {
     notes_.stage = stage, notes_.app = app_version_.value_or("");
+    notes_.stage_model = model_in_turn();
     save();
 }
 
@@ -110,7 +113,7 @@ Shelf& Visit::shelf_of(const std::string& model_id) {
 Receipt Visit::turn(const Tasks& tasks, const OrtApiBase* runtime) try {
     if (notes_.stage == READING) notes_.stage.clear();
     if (!notes_.stage.empty())
-        notes_.kept.last_turn = {"killed", std::exchange(notes_.stage, ""), notes_.app};
+        notes_.kept.last_turn = {"killed", std::exchange(notes_.stage, ""), notes_.app, notes_.stage_model};
     if (!app_version_) notes_.kept.last_turn = {};
     begin_or_resume(tasks);
     Invited invited(chosen_->notes.invitation);
@@ -288,7 +291,7 @@ std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
 
 Receipt Visit::upload(Invited& invited) {
     ModelNotes& own = chosen_->notes;
-    notes_.stage = "upload", notes_.app = app_version_.value_or("");
+    notes_.stage = "upload", notes_.app = app_version_.value_or(""), notes_.stage_model = model_in_turn();
     save_if_possible();
     std::shared_ptr<File> body;
     try {
@@ -329,7 +332,8 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     is_news &= !(was_reading && may_pass(status));
     if (was_reading && status == LF_CANCELLED) chosen_->notes.broken_readings--;
     std::string outcome = was_reading ? "finished" : outcome_of(status, reason);
-    if (is_news) kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app};
+    if (is_news)
+        kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app, model_in_turn()};
     notes_.follow_the_date(world_.unix_s());
     bool has_tried = !std::exchange(notes_.stage, "").empty() && status != LF_CANCELLED;
     // Giving way tells a server no more than the missing upload has.

@@ -37,6 +37,7 @@ class Visit {
     double due_at(const Shelf&) const;
     bool is_due(const Tasks&);
     void note_the_wait(const Tasks& offered);
+    std::string model_in_turn() const;
     void enter(const char* stage);
     Shelf& shelf(const std::string& name);
     Shelf& shelf_of(const std::string& model_id);

@@ -124,7 +124,8 @@ async def test_a_report_goes_with_the_next_check_in_and_is_the_same_whatever_the
         unknown = [{"name": f"text-{n}", "tokens": [9999] * 20} for n in range(9)]
         assert (await phone.turn(urls=[url], texts=unknown)).status == "bad_argument"
         assert (await phone.turn(urls=[url])).status == "ok"
-    assert reports[0] is None and reports[-2:] == [{"outcome": "finished", "stage": "", "app": "1.0 😀"}] * 2
+    finished = {"outcome": "finished", "stage": "", "app": "1.0 😀", "model": "default"}
+    assert reports[0] is None and reports[-2:] == [finished] * 2
     assert report_of(phone) == ("finished", "")
 
 

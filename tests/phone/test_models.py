@@ -19,7 +19,7 @@ from layerfold.protocol.reasons import Reason, Refusal
 from tests.client.front_end import front_end
 from tests.kit.apps import TEXTS, by_both_hosts, endorse, loss_of, model, publish_kit
 from tests.kit.native import needs_library
-from tests.trust.callers import layerfold, published
+from tests.trust.callers import layerfold, published, until
 
 pytestmark = needs_library
 DE, FR = {"model": "de", "budget": 1}, {"model": "fr", "budget": 3}
@@ -76,6 +76,18 @@ async def test_an_upload_that_is_stuck_waits_while_another_model_has_a_turn(phon
             assert done.status in ("unavailable", "not_now"), done
     assert done.model == "fr"
     assert (await phone.turn(models=[DE, FR], texts=[])).receipt["model"] == stuck
+
+
+async def test_a_failure_is_reported_to_its_own_model(phone_in):
+    cluster, phone = await phone_in()
+    await added(cluster, "de", has_kit=False)
+    assert (await phone.turn(models=[DE])).status == "no_kit"
+    assert (await phone.turn(models=[{"model": "default"}])).status == "ok"
+
+    async def blamed():
+        return [name for name in ("default", "de") if (await cluster.operator_of(name).status()).last_turns]
+
+    assert await until(blamed) == ["de"]
 
 
 async def test_a_model_that_cannot_be_trained_is_left_out_of_the_next_check_in(phone_in):

@@ -41,8 +41,10 @@ Json Phone::message_for(const Profile& profile, const std::vector<Offer>& offers
                     {"masks", app_.masking.has_value()},
                     {"last_turn", nullptr}};
     if (app_.masking) message["terms_format"] = TERMS_FORMAT;
-    if (const TurnReport& last = kept_.last_turn; !last.outcome.empty())
+    if (const TurnReport& last = kept_.last_turn; !last.outcome.empty()) {
         message["last_turn"] = {{"outcome", last.outcome}, {"stage", last.stage}, {"app", last.app}};
+        if (!last.model.empty()) message["last_turn"]["model"] = last.model;
+    }
     for (const auto& [name, own_profile] : offers) {
         Json offer = {{"model", name}};
         if (auto known = seen.ids.find(name); known != seen.ids.end()) {

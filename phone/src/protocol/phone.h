@@ -25,7 +25,7 @@ struct Offer {
 };
 
 struct TurnReport {
-    std::string outcome, stage, app;  ///< With no outcome, there is none.
+    std::string outcome, stage, app, model;  ///< With no outcome, there is none.
 };
 
 /// What must not go backward when the app starts again.
