@@ -33,3 +33,14 @@ All figures are from the model with lean files, as means of one to ten seeds. Th
 **Tries and wrong guesses.** Scouts in a first round too, where no trip is known, cut the mean share at a third from 71% to 56%. With 64 scouts the round at a fortieth took 1,250 s.
 While scouts earned growth like any phone, a fifth gave 14%, and an older test fell under its limit.
 Letting the flight grow with the share of scouts that are back gave 49% at a fifth, but 59% at a half, and made sound rounds 9% longer. Growth by a quarter or a half after long trips left the worst seed at 64% and 61%.
+
+**A later try at the half, not kept.** Where trips are known, `experiments/half_a_cdn.patch` lets the flight pass what the schedule needed by only 0.3 for each phone that is back. From `experiments/half_a_cdn.py`:
+
+| The round after a calm one | As it is | With the patch |
+|---|---|---|
+| The CDN falls to a half: share of what it carries, twelve seeds | 36% to 93%, five under 60% | 84% to 87% |
+| Nothing changes: length, four seeds | 219 to 238 s | 238 to 250 s |
+| Phones become twice as slow: counted of 1,000, four seeds | 965 to 1,000 | 772 to 902 |
+| Three times as slow, one seed | 929 | 442 |
+
+Longer trips look the same from either cause, and need opposite answers. The patch only moves the loss to a round after a heavier recipe, and lengthens every sound one. The case is an expected failure in `tests/known_issues/test_servers.py`.

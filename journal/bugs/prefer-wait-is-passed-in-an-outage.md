@@ -6,7 +6,7 @@
 
 **Cause.** The phone's patience applied only to the commit, and not to the seat and the claim before it.
 
-**Fix.** All that follows the entrance runs in a task of its own, and the request waits for it, or for a timer that starts when the body is in hand. A plain time-out would not do: an interrupted claim ends the incarnation.
+**Fix.** All that follows the entrance runs in a task of its own, and the request waits for it, or for a timer that starts when the body is in hand. Without the header it is 30 s, a bound that the same waits could pass. A plain time-out would not do: an interrupted claim ends the incarnation.
 
 **Test.** `tests/simulation/test_slow_storage.py::test_a_phone_hears_in_time_while_its_claim_hangs`.
 

@@ -10,7 +10,7 @@ import pytest
 sys.path.insert(0, ".")
 from layerfold.aggregator.counting.speed import CommitSpeed
 from layerfold.support.clock import now_s
-from tests.simulation.test_capacity import NEEDED_PER_S, ROUND, Crowd, delay_commits
+from tests.kit.pressure import NEEDED_PER_S, ROUND, Crowd, delay_commits
 from tests.simulation.world import simulate
 
 case, first, last = sys.argv[1], *map(int, sys.argv[2:4])

@@ -6,12 +6,14 @@ from unittest import mock
 import pytest
 
 from layerfold.aggregator import reach
+from layerfold.aggregator.uploads.attempt import Attempt
 from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
 from tests.kit import senders
 from tests.kit.scenes import close_round, lose_a_folded_body
+from tests.kit.senders import Sender
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
@@ -390,3 +392,10 @@ async def test_a_phone_that_asks_while_no_ticket_can_be_checked_is_still_awaited
                 await core.uploads.look_up(text, update.digest)
             await asyncio.sleep(5)
     await counted(server, update)
+
+
+def test_a_starved_server_does_not_take_its_own_absence_for_time_spent_reading():
+    attempt = Attempt("", "", None, Sender(b"body", is_unread=True), 0)
+    attempt.note_reading(True, 0)
+    assert [attempt.is_late(0.5, at_s) for at_s in (0.1, 3.6, 3.7)] == [False] * 3
+    assert [attempt.is_late(0.5, at_s) for at_s in (3.8, 3.9, 4.0)] == [False, False, True]

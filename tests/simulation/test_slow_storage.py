@@ -102,3 +102,10 @@ async def test_a_phone_hears_in_time_while_its_claim_hangs(world, has_ledger):
     await claim.release()
     assert isinstance(await server.deliver(update), Receipt)
     await world.until(lambda: not server.core.entrance.open)
+
+
+@simulated
+async def test_a_phone_that_names_no_wait_is_answered_within_30_s(world):
+    [server] = await world.start(servers=1, aggregator={"give_up_s": 100})
+    server.link.trap("claim")
+    assert await server.upload(world.update("a"), patience_s=30) == "in_progress"

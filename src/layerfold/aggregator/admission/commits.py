@@ -92,6 +92,8 @@ class Commits:
         aim_s = max(aim_s, _OF_INTERVAL * self._interval_s)
         turn_s = max(aim_s, min(promising.seconds + _RATION_S, _NEARLY_LONGEST_S) if promising else 0.0)
         has_stalled = self._longest_wait_s(now_s) > max(turn_s, self._interval_s) + _STALLED * turn_s
+        # The next commit fills while this one is under way, so its duration would tell too late.
+        has_stalled |= len(self.waiting) * self.speed.update_s > _NEARLY_LONGEST_S
         is_slow = last_s > (_LONGEST_S / 2 if promising else aim_s)
         # A line must not come in all at once, even when its cause has gone.
         is_rationed = is_slow or (last_s and now_s < self._kept_out_s + _LINE_S)

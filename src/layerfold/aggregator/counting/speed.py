@@ -31,7 +31,8 @@ class CommitSpeed:
         """The recent commits took the same time, though some had twice the updates of others."""
         self.is_linear = False
         """Time grows with updates though bytes do not, as on a busy processor, so size gains nothing."""
-        self._least_update_s, self._fewest_so_cheap = math.inf, 0
+        self._cheap: dict[int, float] = {}
+        """The seconds for one update, by the size of each full commit that was nearly the cheapest."""
         self.last_stored = 0.0, 0
         """How many seconds the last commit took to store, and how many bytes."""
         self._stored_s = self._stored_bytes = 0.0
@@ -39,6 +40,12 @@ class CommitSpeed:
     @property
     def last(self) -> Commit:
         return self.recent[-1] if self.recent else Commit(0, 0.0, 0.0, -math.inf)
+
+    @property
+    def update_s(self) -> float:
+        """What one more adds to a full commit. It is 0 until two of unlike sizes were as cheap for each."""
+        sizes = self._cheap
+        return min(sizes.values()) if sizes and max(sizes) > _CHEAPER * min(sizes) else 0.0
 
     @property
     def bytes_per_s(self) -> int:
@@ -60,14 +67,14 @@ class CommitSpeed:
         are_alike = len(seconds) == _RECENT_COMMITS and max(seconds) < _ALIKE * min(seconds)
         self.is_flat = min(seconds) > _LEAST_FLAT_S and are_alike and max(counts) >= 2 * min(counts)
         if fullness < 1 or self.is_flat:
-            self._least_update_s, self.is_linear = math.inf, False
+            self._cheap, self.is_linear = {}, False
         else:
             self._compare_full(updates, self.last.seconds / updates)
 
     def _compare_full(self, updates: int, update_s: float) -> None:
         """With the cheapest, since any other may have queued behind another server's."""
-        if _CHEAPER * update_s < self._least_update_s:
-            self._least_update_s, self._fewest_so_cheap, self.is_linear = update_s, updates, False
-        elif update_s < _CHEAPER * self._least_update_s:
-            self._fewest_so_cheap = min(updates, self._fewest_so_cheap)
-        self.is_linear |= updates >= _MUCH_LARGER * self._fewest_so_cheap
+        self.is_linear &= _CHEAPER * update_s >= min(self._cheap.values(), default=math.inf)
+        known = self._cheap | {updates: min(update_s, self._cheap.get(updates, math.inf))}
+        dearest_s = _CHEAPER * min(known.values())
+        self._cheap = {size: each_s for size, each_s in known.items() if each_s < dearest_s}
+        self.is_linear |= updates >= _MUCH_LARGER * min(self._cheap)

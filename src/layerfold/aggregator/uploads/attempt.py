@@ -27,6 +27,8 @@ from layerfold.support.wire.connection import Connection
 
 _LEAST_READING_S = 0.1
 """A thread may have taken the last byte, and not told the loop yet."""
+_LEAST_LOOKS = 4
+"""Before a body's time is over. A long gap between two is a starved server's, which has read nothing."""
 
 
 class Stage(enum.IntEnum):
@@ -86,7 +88,7 @@ class Attempt:
     """For a later request by its phone that waits for its body to end."""
     settled: asyncio.Event | None = None
     """Set when the commit of its fold has landed, or cannot."""
-    lost_s = _closing_s = math.inf
+    lost_s = _closing_s = _longest_gap_s = math.inf
     _owed_s = _read_in_close_s = 0.0
     """How long the server has held it up, less the time that it has had since to catch up."""
     _is_reading = False
@@ -116,13 +118,14 @@ class Attempt:
         """Whether the server is ready for its bytes, from now on."""
         passed_s, self._since_s = now_s - self._since_s, now_s
         if self.is_in_close:
-            self._read_in_close_s += passed_s * self._is_reading
+            self._read_in_close_s += min(passed_s, self._longest_gap_s) * self._is_reading
         else:
             self._owed_s = max(0.0, self._owed_s + (-passed_s if self._is_reading else passed_s))
         self._is_reading = is_reading
 
     def is_late(self, longest_s: float, now_s: float) -> bool:
         """Call this only before it is whole, while its round is closing."""
+        self._longest_gap_s = longest_s / _LEAST_LOOKS
         self.note_reading(self._is_reading, now_s)
         self._closing_s = min(self._closing_s, now_s)
         if self._read_in_close_s >= longest_s:

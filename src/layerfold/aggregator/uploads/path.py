@@ -200,9 +200,8 @@ class Uploads:
         with contextlib.ExitStack() as timers:
 
             def on_in_hand() -> None:
-                if (wait_s := attempt.patience_s) < RECEIPT_WAIT_S:
-                    loop = asyncio.get_running_loop()
-                    timers.callback(loop.call_later(wait_s - _ANSWER_EARLY_S, on_overdue).cancel)
+                wait_s = min(attempt.patience_s, RECEIPT_WAIT_S) - _ANSWER_EARLY_S
+                timers.callback(asyncio.get_running_loop().call_later(wait_s, on_overdue).cancel)
 
             try:
                 await self._receive_and_fold(attempt, on_in_hand)

@@ -1,0 +1,24 @@
+"""The door of commits, when each update adds to a commit's time."""
+
+from layerfold.aggregator.admission.commits import Commits
+
+
+def after(*commits):
+    door, now_s = Commits(1.5), 0.0
+    for updates, seconds in commits:
+        door.speed.counted(updates, 1.0, now_s, now_s := now_s + seconds)
+    return door, now_s
+
+
+def test_a_small_commit_is_not_forgotten_for_one_that_was_a_little_cheaper():
+    door, _ = after((1, 0.29), (3, 0.63), (8, 1.6), (13, 3.6))
+    assert door.speed.is_linear
+
+
+def test_no_more_wait_for_a_commit_than_it_can_take_in_time():
+    for commits, has_room in (((4, 0.8), (8, 1.6)), False), (((4, 1.6), (8, 1.6)), True):
+        door, now_s = after(*commits)
+        door.waiting = dict.fromkeys(range(20), now_s)
+        assert door.admits(0, now_s)
+        door.waiting = dict.fromkeys(range(30), now_s)
+        assert door.admits(0, now_s) == has_room
