@@ -9,7 +9,7 @@ With one node of three or four dead, [a restart of another stopped the ledger](b
 
 This one shows that the disk is *not* old. Raft already survives a restart that forgets nothing, whatever the members are.
 
-A node that stops its own etcd then tells the other voters, who note that in memory. On its disk it notes how many did, and a hash of its log. It may later start with no barrier if its log has that hash, and most of those witnesses, who with it are a majority, still have the note.
+A node that stops its own etcd then tells the other voters, who note that in memory. On its disk it notes which did, and a hash of its log. It may later start with no barrier if its log has that hash, and most of those witnesses, who with it are a majority, still have the note.
 A copy of the disk from that stop would pass too. So the notes must be gone before anything makes that disk old, or relies on its being stopped:
 
 | Guard | The model's shortest loss without it |
@@ -29,6 +29,7 @@ Two more guards are outside the model, and have tests on real nodes. A witness t
 | Option | Verdict |
 |---|---|
 | Those that ran on remember how far this log had come | They may have been cut off while it went further. That is [`start_without_silent_s`](start-without-silent.md), which can lose a write. |
+| Note only how many witnesses there are | As first written. One whose answer was lost then vouched for a second start. The model loses no answers, so only reading found it. |
 | A mark of a clean stop on the disk alone | A copy has it too. Copies are often taken during a stop. |
 | The witnesses keep the note on their disks | It would outlast a full stop, and so would an old copy of it. Not built. |
 | Only a witness that serves counts, until its own member stops | The first draft. Nothing needs it, and [a new authority](bugs/a-new-authority-beside-a-dead-node-stopped-rounds.md) stops every member at once. |
@@ -45,4 +46,4 @@ Among four we have no such proof, only the two failed rules.
 
 ## The cost
 
-A stop in good order reads the log's last file and calls each voter, for at most 2 s. A start reads that file once more, and one among the best logs asks every node once more. Times were not measured.
+A stop in good order reads the log's last file and calls each voter, for at most 5 s. A start reads that file once more, and one among the best logs asks every node once more. Times were not measured.

@@ -5,5 +5,5 @@
 - **Cause.** Nothing could show that the restarted disk was not an old copy.
 - **Fix.** [The others vouch for a stop in good order](../farewell.md).
 - **Test.** `tests/storage/test_farewell.py`, and the farewell's cases in `tests/storage/test_model.py`.
-- **Cost.** Up to 2 s more for a stop beside a silent node. Not measured.
+- **Cost.** Up to 5 s more for a stop beside a silent node. Not measured.
 - **Tries, and what remains.** [Two rules failed](../one-of-four.md) before this one. After a crash the wait stays.

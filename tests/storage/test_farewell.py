@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from layerfold.protocol import records
-from layerfold.storage import membership
+from layerfold.storage import membership, messages
 from layerfold.storage.node.datadir import read_memory
 from layerfold.support import files
 from layerfold.trust.authority import Authority
@@ -111,6 +111,19 @@ async def test_a_witness_that_was_passed_over_forgets_the_farewell(tmp_path):
             return not (await witness.info()).farewells
 
         await until(has_forgotten)
+
+
+async def test_a_node_whose_answer_was_lost_is_no_witness(tmp_path):
+    """A start by the real witness would have left its note standing."""
+    async with Rig(tmp_path, 3) as rig:
+        node, witness, late = rig.nodes
+        late.kill()
+        await stop(node)
+        witness.kill()
+        late.start()
+        said = messages.Farewell(node.url, read_memory(node.data).last_stop.life)
+        await until(lambda: rig.peers.call(late.url + messages.FAREWELL, said, bool, 60))
+        await waits_for(node, witness)
 
 
 @pytest.mark.parametrize("is_put_back_first", [True, False])

@@ -30,8 +30,8 @@ class LastStop(Struct, frozen=True):
 
     life: str
     log_hash: str
-    told: int
-    """How many nodes noted it."""
+    witnesses: frozenset[str] = frozenset()
+    """The URLs of those that said that they had noted it. Another may have, unheard."""
 
 
 class Memory(Struct, frozen=True, kw_only=True):

@@ -6,6 +6,7 @@ node takes it for stopped and starts by the second way. Each first takes the not
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import AsyncIterator
 
@@ -21,7 +22,7 @@ from layerfold.support import logs
 
 log = logging.getLogger(__name__)
 
-PATIENCE_S = 2.0
+PATIENCE_S = 5.0
 
 
 def is_vouched_for(size: int, told: int, holding: int) -> bool:
@@ -53,7 +54,8 @@ async def _say(state: NodeState, peers: Peers) -> None:
         return False
 
     own, log_hash = state.settings.url, await asyncio.to_thread(folder.log_hash, state.data)
-    if told := sum(await asyncio.gather(*map(tell, set(state.map.voters.values()) - {own}))):
+    others = [url for url in state.map.voters.values() if url != own]
+    if told := frozenset(itertools.compress(others, await asyncio.gather(*map(tell, others)))):
         state.data.remember(last_stop=LastStop(state.life, log_hash, told))
 
 

@@ -1,6 +1,7 @@
 """From a stopped member to the arguments that start it, by `startup.py`'s rule. Part of `step.py`."""
 
 import contextlib
+from collections.abc import Mapping
 from dataclasses import replace
 
 from msgspec import structs
@@ -294,23 +295,25 @@ class _Start:
         is_whole = self._wait.log.is_as_it_stopped and self._is_trusted and self._own_position
         if not ((stop := memory.last_stop) and is_whole and self._awaited(others)):
             return None
-        holding = [info for info in others.values() if info.farewells.get(me.settings.url) == stop.life]
-        is_current = me.listing.newness[:2] == memory.listing.newness[:2]
-        if not (is_current and farewell.is_vouched_for(len(me.voters), stop.told, len(holding))):
+
+        def are_enough(lives: Mapping[str, str | None]) -> bool:
+            holding = sum(lives.get(url) == stop.life for url in stop.witnesses)
+            return farewell.is_vouched_for(len(me.voters), len(stop.witnesses), holding)
+
+        noted = {info.url: info.farewells.get(me.settings.url) for info in others.values()}
+        if me.listing.newness[:2] != memory.listing.newness[:2] or not are_enough(noted):
             return None
         self._require_own_url(others)
         self._require_one_history(others)
         self._announce("starting")  # First, so that whoever finds the farewell gone also finds this.
-        if not farewell.is_vouched_for(
-            len(me.voters), stop.told, self._take_back_farewell(others).count(stop.life)
-        ):
+        if not are_enough(self._take_back_farewell(others)):
             raise Blocked("another node has begun to start without this one")
         return self._launch(Launch({self._name: self._peer_url}))
 
-    def _take_back_farewell(self, others: Survey) -> list[str]:
+    def _take_back_farewell(self, others: Survey) -> dict[str, str]:
         own = self._me.settings.url
         holding = (info.url for info in others.values() if own in info.farewells)
-        return [self._turn.do(Hands.call, url, messages.TAKE_BACK, own, str) for url in holding]
+        return {url: self._turn.do(Hands.call, url, messages.TAKE_BACK, own, str) for url in holding}
 
     def _survey_with_no_farewells(self) -> Survey:
         """A node that waits in this survey cannot start by its farewell, beside the bare majority."""
