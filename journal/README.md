@@ -58,6 +58,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A phone that keeps asking](nagging.md)
 - [A rate at the door of commits](door-of-commits.md)
 - [Longer commits before a smaller round](longer-commits-first.md)
+- [Does admission always find its way back?](way-back.md)
 - [Downloads give way to commits](headroom.md)
 
 ## Moving bytes

@@ -11,3 +11,5 @@
 **Test.** `tests/client/test_balancer.py::test_no_phone_is_kept_on_an_aggregator_that_answers_and_cannot_serve`.
 
 **Cost.** One more request and TLS handshake for each upload and look-up, not measured. An upload still waits at a ready aggregator that is overloaded.
+
+**The first fix hid refusals.** nginx gives its last try's result, so a dead aggregator turned the live one's 503 into a bare 502, as a model testing the fix found. Such a request is now sent once more, and takes any answer.

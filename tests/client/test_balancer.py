@@ -221,3 +221,18 @@ async def test_no_phone_is_kept_on_an_aggregator_that_answers_and_cannot_serve(c
         url, trust = f"https://127.0.0.1:{port}/v1/updates/0", ssl.create_default_context(cafile=ca)
         async with aiohttp.ClientSession() as session, session.put(url, data=b"0", ssl=trust) as answer:
             assert (await answer.json())["reason"], "with none ready, an aggregator still answers"
+
+
+async def test_a_dead_aggregator_does_not_hide_the_others_refusal(cluster, tmp_path):
+    async with balancing(cluster, tmp_path) as (port, ca), aiohttp.ClientSession() as session:
+        await cluster.aggregators[1].kill()
+        url, trust = f"https://127.0.0.1:{port}", ssl.create_default_context(cafile=ca)
+        await until(OperatorClient([url], "", trust).is_alive)
+        for name in "abcdefghijkl":
+            token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=name)
+            headers, asked = (
+                {"Authorization": f"Bearer {token}"},
+                {"profile": {"budget": 1}, "seen_version": 5},
+            )
+            async with session.post(f"{url}/v1/check-in", json=asked, headers=headers, ssl=trust) as answer:
+                assert answer.status == 503 and (await answer.json())["reason"]

@@ -8,7 +8,6 @@ from collections import Counter
 
 from layerfold.aggregator.counting.commit import Committer
 from layerfold.aggregator.uploads.attempt import Attempt
-from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -83,9 +82,9 @@ class Bodiless(Sender):
         yield
 
 
-async def nag(server, updates, holding_s=0.0):
+async def nag(server, updates, holding_s=0.0, expected=(Refusal,)):
     for update in itertools.cycle(updates):
-        with contextlib.suppress(Refusal, Unavailable):
+        with contextlib.suppress(*expected):
             sender = Bodiless(update.body, sending_s=holding_s, awaits_continue=True)
             await server.core.uploads.take(Attempt(update.ticket, update.digest, "0", sender, now_s()))
         await asyncio.sleep(0.02)

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.reasons import Refusal
+from tests.kit import senders
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
@@ -109,3 +111,19 @@ async def test_a_phone_that_names_no_wait_is_answered_within_30_s(world):
     [server] = await world.start(servers=1, aggregator={"give_up_s": 100})
     server.link.trap("claim")
     assert await server.upload(world.update("a"), patience_s=30) == "in_progress"
+
+
+@simulated
+async def test_a_hasty_phone_hears_its_refusal_and_is_not_sent_away_from_a_sound_server(world, monkeypatch):
+    async def slowly(work, *arguments):
+        await asyncio.sleep(5)
+        return work(*arguments)
+
+    [server] = await world.start(servers=1)
+    update = world.update("a")
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio, "to_thread", slowly)
+        with pytest.raises(Refusal, match="hash is not the digest"):
+            await senders.upload(server.core, update.ticket, update.digest, b"spoiled", says_it_waits_s=0)
+    server.link.trap("commit")
+    assert await server.upload(update, patience_s=1, says_it_waits_s=0) == "in_progress"

@@ -8,7 +8,9 @@ import os
 import pytest
 
 from layerfold.aggregator.counting.commit import Committer
+from layerfold.errors import Unavailable
 from layerfold.protocol.messages import Invitation, Receipt
+from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import invited_update
 from tests.kit.pressure import nag
@@ -122,7 +124,8 @@ class Scene:
                 await asyncio.gather(server.check_in("nagger"), asyncio.sleep(0.05))
 
         for server in self.world.servers:
-            server.process.start(nag(server, [self.world.update("nagger")], self.rng.choice([0, 1])))
+            updates, holding_s = [self.world.update("nagger")], self.rng.choice([0, 1])
+            server.process.start(nag(server, updates, holding_s, (Refusal, Unavailable)))
             watched(ask_for_ever(server))
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import logging
 import re
 from collections.abc import Callable, Coroutine
 
@@ -19,6 +20,7 @@ from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Awaited, Key, Unsaved
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.verdicts import OF_THE_PHONE, Verdicts, being_saved, waiting_for_storage
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
@@ -27,10 +29,14 @@ from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import SealKey
 
+logger = logging.getLogger(__name__)
+
 RECEIPT_WAIT_S = 30.0
 """From a body's last byte."""
 _ANSWER_EARLY_S = 0.5
 """Before a phone's patience ends, since its body may have waited to be heard."""
+_LEAST_FOR_A_CLAIM_S = 4.0
+"""A sound ledger gives or refuses a seat and a claim sooner."""
 _DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
 _WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING, Reason.KEY_REVOKED)
 """Seats, the body's reader and its voucher give these, and know nothing of the phone's other attempts."""
@@ -56,6 +62,12 @@ def _check(book: Book, ticket: Ticket, digest: str, body: names.Bytes) -> Checke
     if not names.matches(digest, body):
         raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
     return Checked(*book.check(ticket, digest, body), body)
+
+
+def _log_a_failure(work: asyncio.Task[Receipt]) -> None:
+    """Its request has been answered, so nobody else would see it."""
+    if not work.cancelled() and (error := work.exception()) and not isinstance(error, LayerfoldError):
+        logger.error("upload_failed", exc_info=error)
 
 
 class Uploads:
@@ -186,6 +198,7 @@ class Uploads:
             await is_due.wait()
             if work.done():
                 return work.result()
+            work.add_done_callback(_log_a_failure)
         except asyncio.CancelledError:
             work.cancel()
             raise
@@ -199,27 +212,32 @@ class Uploads:
     async def _count(self, attempt: Attempt, on_overdue: Callable[[], None]) -> Receipt:
         with contextlib.ExitStack() as timers:
 
-            def on_in_hand() -> None:
-                wait_s = min(attempt.patience_s, RECEIPT_WAIT_S) - _ANSWER_EARLY_S
-                timers.callback(asyncio.get_running_loop().call_later(wait_s, on_overdue).cancel)
+            def answer_within(wait_s: float) -> None:
+                left_s = attempt.received_s + min(wait_s, RECEIPT_WAIT_S) - _ANSWER_EARLY_S - now_s()
+                timers.callback(asyncio.get_running_loop().call_later(left_s, on_overdue).cancel)
 
             try:
-                await self._receive_and_fold(attempt, on_in_hand)
+                # A refusal after the answer would be lost, so no phone's haste cuts the check short.
+                wait_s = attempt.patience_s
+                await self._receive_and_fold(
+                    attempt, lambda: answer_within(max(wait_s, _LEAST_FOR_A_CLAIM_S))
+                )
+                if attempt.settled and wait_s < _LEAST_FOR_A_CLAIM_S:
+                    answer_within(wait_s)
                 return await self._outcome(attempt)
             except Refusal as refusal:
                 if receipt := await self._despite(refusal, attempt):
                     return receipt
                 raise
 
-    async def _receive_and_fold(self, attempt: Attempt, on_in_hand: Callable[[], None]) -> None:
+    async def _receive_and_fold(self, attempt: Attempt, on_checked: Callable[[], None]) -> None:
         """The body's memory is free again while the commit is awaited."""
         try:
             async with attempt.sender.receive(attempt, self) as body:
                 self._entrance.note_in_hand(attempt)
                 self._note_whole(attempt, Stage.IN_HAND)
                 attempt.received_s = now_s()
-                on_in_hand()
-                await self._fold(attempt, body)
+                await self._fold(attempt, body, on_checked)
         except Refusal as refusal:
             if refusal.reason in OF_THE_PHONE or refusal.reason.final:
                 self._awaited.decided(attempt.key, None if refusal.reason in OF_THE_PHONE else attempt.digest)
@@ -229,13 +247,14 @@ class Uploads:
         finally:
             self._let_go(attempt)
 
-    async def _fold(self, attempt: Attempt, body: names.Bytes) -> None:
+    async def _fold(self, attempt: Attempt, body: names.Bytes, on_checked: Callable[[], None]) -> None:
         """Check the body, and add it to this server's sums if it may be."""
         ticket, book = attempt.ticket, (await self._tracker.recent()).book
         if book.number != ticket.round:
             return
         check = functools.partial(_check, book, ticket, attempt.digest, body)
         checked = await asyncio.to_thread(check) if len(body) >= self.least_for_a_thread_bytes else check()
+        on_checked()
         state = await self._tracker.recent()
         if (
             state.book is book
