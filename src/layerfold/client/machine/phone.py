@@ -122,7 +122,9 @@ class Phone:
     @property
     def next_check_in_at(self) -> float:
         """The Unix time at which the phone is wanted next, often hours away. Save it too."""
-        self._next_check_in_at = min(self._next_check_in_at, self._world.unix_s() + _LONGEST_WAIT_S)
+        back_s = max(0, self._seen.checked_in_at - (now := self._world.unix_s()))
+        self._seen.checked_in_at -= back_s
+        self._next_check_in_at = min(max(0.0, self._next_check_in_at - back_s), now + _LONGEST_WAIT_S)
         return self._next_check_in_at
 
     @next_check_in_at.setter
@@ -210,7 +212,8 @@ class Phone:
         if isinstance(answer, Invitation):
             own = (offer.profile for offer in offers if model_ids.name_of(offer.model) == answer.model)
             self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
-        self.next_check_in_at = self._world.unix_s() + wait_s(answer, self._world.draw)
+        self._seen.checked_in_at = self._world.unix_s()
+        self.next_check_in_at = self._seen.checked_in_at + wait_s(answer, self._world.draw)
         self._seen.offered = offered or [model_ids.name_of(self._seen.first_id)]
         if isinstance(answer, Invitation):
             try:

@@ -23,6 +23,8 @@ class Seen(msgspec.Struct):
     """The names whose invitations have just failed. Such a model needs phones most, so it gives way."""
     offered: list[str] = []
     """The names in the last check-in that was answered. Its wait says nothing of other models."""
+    checked_in_at: float = 0
+    """The Unix time of that check-in. If the date is earlier, it has been set back."""
     left_under: dict[str, str] = {}
     """By the id of each model that gave a release: the hash of the token under which a namesake then gave
     one, or nothing. A release is signed for its token, so one for a later token is no replay."""
