@@ -26,6 +26,6 @@ Only the rounding was built. The other verdicts are reasoned.
 
 ## Where it stands
 
-The library and `train_and_submit` wait until 1, 2, 4 or more seconds have passed since they began to read. A round of ten minutes then shows ten times or no upload, which is 3.5 bits. That is enough to ask whether a word was typed, so the signal is narrower and not closed. Whether a phone had any text can still show, if training takes it over a second. A job that the system stops shows more, by whether it must train again.
+The library and `train_and_submit` wait until 1, 2, 4 or more seconds have passed since they began to read. Four more steps lie just before the deadline. A round of ten minutes then shows one of 14 times or no upload, which is under 4 bits. That is enough to ask whether a word was typed, so the signal is narrower and not closed. Whether a phone had any text can still show, if training takes it over a second. A job that the system stops shows more, by whether it must train again.
 
-It costs a private turn up to twice its time, spent idle, so a phone that needs over half of a round can now miss it. The test is the last of `tests/phone/test_private_turns.py`. The manual lists what remains among what a budget does not protect. A phone now pays for a turn before it reads, so under masks `max_epsilon` bounds how many sets of terms can ask.
+It costs a private turn up to twice its time, spent idle, so it can miss a round that fills early. The first version had no steps near the deadline, and a model testing it saw a phone that was ready after 17 s of 23 sleep until 32. The tests are the last two of `tests/phone/test_private_turns.py`. The manual lists what remains among what a budget does not protect. A phone now pays for a turn before it reads, so under masks `max_epsilon` bounds how many sets of terms can ask.

@@ -6,7 +6,7 @@
 
 **Cause.** The release before the last was kept until the next was whole. An upload had to write the notes first, though only to name its stage.
 
-**Fix.** When the disk is full, the library gives up the versions and kits that no turn needs, and then, for a release, that model's release before the last. An upload goes on if a save fails once its digest is on the disk. Notes that have not changed are not written.
+**Fix.** When the disk is full, the library gives up the versions and kits that no turn needs, and then, for a release, that model's release before the last. An upload goes on if a save fails once its digest is on the disk. Notes that have not changed are not written. The first version gave up the earlier release even when a rollback asked for it, as a model testing the fix showed. That call is now `DISK` with nothing deleted, since the new number must be saved.
 
 **Test.** `tests/phone/test_saved_state.py::test_a_full_disk_costs_the_earlier_release_and_not_the_next` and `test_a_saved_update_is_sent_from_a_full_disk`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Shelves went by the app's spelling.
 
-**Fix.** The first model keeps the shelf of whichever spelling came first. Moving the files would have broken the paths of a release in use.
+**Fix.** The first model keeps the shelf of whichever spelling first held anything. At first an empty shelf counted too, and a model testing the fix split the model with one `come_back`. Moving the files would have broken the paths of a release in use.
 
 **Test.** `tests/phone/test_saved_state.py::test_the_first_model_is_the_same_with_its_name_and_without`.
 

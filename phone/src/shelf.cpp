@@ -14,10 +14,16 @@ ModelNotes& own_part(Notes& notes, const std::string& name, const Folder& folder
 }
 
 std::string key_of(const std::string& name, const Notes& notes) {
-    if (notes.models.count(name)) return name;
+    auto holds_any = [&](const std::string& key) {
+        if (!notes.models.count(key)) return false;
+        const ModelNotes& own = notes.models.at(key);
+        return !(own.invitation.empty() && own.training_files.empty() && own.coming_release_files.empty() &&
+                 own.release_files.empty());
+    };
+    if (holds_any(name)) return name;
     for (const auto& [first, id] : notes.kept.seen.ids) {
         if (!scope_of(id).empty() || !(name.empty() || name == first)) continue;
-        if (std::string other = name.empty() ? first : ""; notes.models.count(other)) return other;
+        if (std::string other = name.empty() ? first : ""; holds_any(other)) return other;
     }
     return name;
 }

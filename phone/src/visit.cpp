@@ -31,7 +31,13 @@ uint64_t masking_bytes(const Terms& terms) {
 }
 
 /// A kit can run longer on certain words, so a private turn takes 1, 2, 4 or 8 seconds, and so on.
-double padding_s(double taken_s) { return std::exp2(std::ceil(std::log2(std::max(1.0, taken_s)))) - taken_s; }
+/// The steps are shorter near the deadline, which was `left_s` away as it began.
+double padding_s(double taken_s, double left_s) {
+    double end_s = std::exp2(std::ceil(std::log2(std::max(1.0, taken_s))));
+    for (double part : {3 / 4.0, 7 / 8.0, 15 / 16.0, 31 / 32.0})
+        if (part * left_s >= taken_s) end_s = std::min(end_s, part * left_s);
+    return end_s - taken_s;
+}
 
 Profile profile_of(const lf_task* task) { return {task->budget, task->reach, task->device_class}; }
 
@@ -235,7 +241,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     require(bool(body), LF_DAMAGED, "the update was deleted");
     own.update.digest = digest_of(*body, cancellation_);
     enter("upload");
-    if (invited.is_private()) world_.sleep(padding_s(world_.now_s() - began_reading_s_));
+    if (invited.is_private()) world_.sleep(padding_s(world_.now_s() - began_reading_s_, left_to_read_s_));
 }
 
 /// The phone pays first, since whatever it does from here on could tell of its text.
@@ -243,7 +249,7 @@ void Visit::begin_reading(const Invited& invited, const std::optional<Terms>& te
     account_.require_a_turn(invited, terms, true);
     chosen_->notes.broken_readings++;
     enter(READING);
-    began_reading_s_ = world_.now_s();
+    began_reading_s_ = world_.now_s(), left_to_read_s_ = chosen_->notes.deadline_at - world_.unix_s();
 }
 
 /// A comparison must not cost the phone its update, so it gets half of the time that the round has left.
@@ -365,7 +371,9 @@ Visit::Released Visit::release(const std::string& model, const std::string& prec
         } catch (const Failure& failure) {
             if (!is_disk_full(failure)) throw;
             if (give_up_training_files()) continue;
-            if (own.earlier_release_files.empty() || own.release_files.count(release.target.manifest)) throw;
+            const std::string& wanted = release.target.manifest;
+            bool is_held = own.release_files.count(wanted) || own.earlier_release_files.count(wanted);
+            if (is_held || own.earlier_release_files.empty()) throw;
             own.earlier_release_files.clear();
             place.folder.keep_only(place.kept_files());
         }

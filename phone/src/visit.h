@@ -69,7 +69,7 @@ class Visit {
     Phone phone_;
     bool has_failed_ = false;
     std::string hidden_failure_;
-    double began_reading_s_ = 0;
+    double began_reading_s_ = 0, left_to_read_s_ = 0;
 };
 
 }  // namespace layerfold

@@ -101,7 +101,7 @@ def test_a_time_that_was_saved_under_a_later_date_is_saved_again_within_eight_da
     assert phone.next_check_in_at <= time.time() + 8 * 86_400
 
 
-async def test_an_unused_invitation_costs_nothing_until_it_is_used(
+async def test_an_invitation_stays_paid_for_since_another_client_may_use_it(
     start_cluster, tiny_checkpoint, tiny_settings
 ):
     cluster = await start_cluster(private := replace(tiny_settings, privacy=BudgetSettings(epsilon=4)))
@@ -109,12 +109,10 @@ async def test_an_unused_invitation_costs_nothing_until_it_is_used(
     await cluster.operator_of("de").status()
     token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")
     async with Client(cluster.urls, token, max_epsilon=4.5) as phone:
-        unused, phone.next_check_in_at = await phone.invitation(Profile(2), ["de"]), 0
-        await phone.submit(await phone.invitation(Profile(2)), {}, 1)
+        await phone.invitation(Profile(2), ["de"])
         phone.next_check_in_at = 0
-        for call in phone.submit(unused, {}, 1), phone.invitation(Profile(2), ["de"]):
-            with pytest.raises(NotPrivate, match="own count"):
-                await call
+        with pytest.raises(NotPrivate, match="own count"):
+            await phone.invitation(Profile(2))
 
 
 def test_a_turn_spares_a_cut_release_and_no_finished_one(tmp_path):

@@ -23,8 +23,7 @@ def host():
 
 
 async def test_java_goes_on_to_a_hosts_second_address(phone_in, tmp_path):
-    cluster, phone = await phone_in()
-    await cluster.operator.release(0)
+    cluster, phone = await phone_in(tls=True)
     port = int(cluster.urls[0].rpartition(":")[2])
     (tmp_path / "hosts").write_text("127.0.0.9 localhost\n127.0.0.1 localhost\n")
     phone.java_flags = [f"-Djdk.net.hosts.file={tmp_path}/hosts"]
@@ -32,7 +31,7 @@ async def test_java_goes_on_to_a_hosts_second_address(phone_in, tmp_path):
         socket.create_server(("127.0.0.9", port), backlog=0) as dark,
         socket.create_connection(dark.getsockname()),  # A full backlog drops each SYN.
     ):
-        assert (await phone.release(urls=[f"http://localhost:{port}"])).status == "ok"
+        assert (await phone.turn(urls=[f"https://localhost:{port}"])).status == "ok"
 
 
 async def test_java_is_cancelled_in_a_look_up_that_never_ends(phone_in, tmp_path):

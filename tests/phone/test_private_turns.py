@@ -88,7 +88,7 @@ async def test_its_account_is_by_cluster_and_sends_nothing_if_damaged(phone_in, 
 
 
 async def test_a_turn_with_no_text_does_not_upload_sooner_than_a_second(phone_in):
-    (cluster, phone), asked_at_s = await phone_in(SETTINGS), {}
+    (cluster, phone), asked_at_s = await phone_in(SETTINGS | {"deadline_s": 3600}), {}
 
     async def note(request, forward):
         asked_at_s.setdefault("kit" if "-kit." in request.path else request.method, time.monotonic())
@@ -97,4 +97,8 @@ async def test_a_turn_with_no_text_does_not_upload_sooner_than_a_second(phone_in
     async with front_end(cluster.urls[0], note) as url:
         assert (await phone.turn(urls=[url], texts=[])).status == "ok"
     assert asked_at_s["PUT"] - asked_at_s["kit"] >= 1
-    assert [taken_s + padding_s(taken_s) for taken_s in (0, 1.25, 4, 65)] == [1, 2, 4, 128]
+
+
+def test_a_turn_that_is_ready_in_time_does_not_wait_past_the_deadline():
+    ends_s = {0: 1, 1.25: 2, 4: 4, 65: 128, 257: 300, 351: 375, 401: 512}
+    assert {taken_s: taken_s + padding_s(taken_s, 400) for taken_s in ends_s} == ends_s

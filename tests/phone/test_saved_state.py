@@ -87,6 +87,9 @@ async def test_a_full_disk_costs_the_earlier_release_and_not_the_next(phone_in):
     manifest = phone.folder / "files" / Path((await roomy.release()).files["manifest"]).name
     assert (await phone.release(prefix=failing("pwrite64", "ENOSPC", manifest, 1))).version == 2
     assert all(map(Path.exists, releases[1])) and not any(map(Path.exists, releases[0] - releases[1]))
+    await cluster.operator.release(1)
+    done = await phone.release(prefix=failing("pwrite64", "ENOSPC", phone.folder / "notes.partial"))
+    assert done.status == "disk" and all(map(Path.exists, releases[1]))
 
 
 async def test_a_call_with_a_wrong_cluster_id_changes_nothing(phone_in):
@@ -100,6 +103,7 @@ async def test_a_call_with_a_wrong_cluster_id_changes_nothing(phone_in):
 @pytest.mark.parametrize(("before", "after"), [("", "default"), ("default", "")])
 async def test_the_first_model_is_the_same_with_its_name_and_without(phone_in, before, after):
     cluster, phone = await phone_in()
+    assert (await phone.turn(model=after, token="wrong")).status == "refused"
     digest = await saved_update(cluster, phone, model=before)
     done = await phone.turn(model=after, texts=[])
     assert (done.status, done.model) == ("ok", after) and done.receipt["digest"] == digest

@@ -1,7 +1,7 @@
 """Holds a phone to its app's `max_epsilon`, over all models. These calls may wait for a disk."""
 
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 
 from msgspec.structs import replace
@@ -49,14 +49,6 @@ def affords_turn(
         if (is_within := account.is_within(turns, budgets, _rho(most))) and takes_it and turns != saved:
             hashed_file.write(masking.turns_path, turns)
         return is_within
-
-
-def give_back(budgets: dict[str, float], before: Mapping[str, float | None]) -> None:
-    """What was set aside for invitations that the app never used. Using one later sets it aside again."""
-    with _LOCK:
-        for model, rho in before.items():
-            if (now := budgets.pop(model, None)) is not None and rho is not None:
-                budgets[model] = min(now, rho)
 
 
 def reserves_budget(

@@ -64,12 +64,12 @@ async def train_and_submit(
                 return {BASE: base}, trainer.follow(invitation, profile, cut()[1], rng)
 
     downloaded = [await client.download(invitation)]  # In a list, so that it is freed before the training.
-    began_s = time.monotonic()
+    began_s, left_s = time.monotonic(), client.seconds_left(invitation) if is_private else 0
     # A private turn fetches nothing once it has read text.
     compared = await compare(client, invitation, load_and_score) if is_private else {}
     report, deltas = await in_thread(score_and_train)
     if is_private:
-        await asyncio.sleep(unseen.padding_s(time.monotonic() - began_s))
+        await asyncio.sleep(unseen.padding_s(time.monotonic() - began_s, left_s))
     else:
         compared = await compare(client, invitation, load_and_score)
     return await client.submit(invitation, deltas, len(cut()[1]), report | compared)

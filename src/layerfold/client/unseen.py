@@ -9,10 +9,16 @@ from layerfold.support import logs
 
 logger = logging.getLogger(__name__)
 
+_LAST_STEPS = 3 / 4, 7 / 8, 15 / 16, 31 / 32
 
-def padding_s(taken_s: float) -> float:
-    """A model can run longer on certain words, so a private turn takes 1, 2, 4 or 8 seconds, and so on."""
-    return math.exp2(math.ceil(math.log2(max(1, taken_s)))) - taken_s
+
+def padding_s(taken_s: float, left_s: float) -> float:
+    """A model can run longer on certain words, so a private turn takes 1, 2, 4 or 8 seconds, and so on.
+
+    The steps are shorter near the deadline, which was `left_s` away as it began.
+    """
+    late_s = (part * left_s for part in _LAST_STEPS if part * left_s >= taken_s)
+    return min([math.exp2(math.ceil(math.log2(max(1, taken_s)))), *late_s]) - taken_s
 
 
 @contextmanager

@@ -104,8 +104,6 @@ class Phone:
         self._profiles: dict[str, Profile] = {}
         self._deadlines: dict[str, tuple[str, float, float]] = {}
         """The last invitation's ticket, and when its round is due to close, by each of `_clocks`."""
-        self._unused: dict[str, float | None] = {}
-        """For invitations that this client got and has not used: what `Seen.budgets` had before them."""
         self.masking: Masking | None = None
         self._terms: dict[str, terms.Round] = {}
         self._masked: dict[str, dict[str, bytes]] = {}
@@ -287,8 +285,6 @@ class Phone:
             self._compared = dict.fromkeys(invitation.compare.versions, model)
 
     async def _require_privacy(self, given: Invitation | str, is_fresh: bool = False) -> None:
-        if isinstance(given, str):  # A ticket does not name its model.
-            self._unused.clear()
         if self._required and isinstance(given, str) and not _is_private(given):
             raise NotPrivate("the ticket's round has no privacy budget, and this app requires one")
         if not (self._required and isinstance(given, Invitation)):
@@ -302,13 +298,7 @@ class Phone:
                 f"at {most.delta:g}"
             )
         budgets, cluster = self._seen.budgets, await self._anchor.stated_cluster()
-        placed = spending.placed(given.model, cluster)
-        if is_fresh:
-            spending.give_back(budgets, self._unused)
-            self._unused = {placed: budgets.get(placed, budgets.get(given.model))}
-        else:
-            self._unused.pop(placed, None)
-        is_noted = given.model in budgets or placed in budgets
+        is_noted = given.model in budgets or spending.placed(given.model, cluster) in budgets
         if (is_noted or not self._needs_masks(given)) and not await self._world.aside(
             spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh, cluster
         ):
@@ -547,7 +537,6 @@ class Phone:
         scores: Mapping[int, Score | None] | None = None,
     ) -> bytes:
         """The body that `submit` would send, to save before it is uploaded."""
-        self._unused.clear()  # Another client may send it.
         if self._needs_masks(invitation):
             return await self._mask(invitation, deltas, examples, scores or {})
         layout = (await self.manifest(invitation)).layout
