@@ -20,7 +20,7 @@ from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
 from tests.kit.masked import Operator, Parties
 
 
-def dropped_share(masks, goal=1000):
+def counts_of(masks, goal):
     layout, rng, seen = shapes.layout("small"), np.random.default_rng(0), []
     state, zeros, ones = initial_state(layout), np.zeros(goal, int), np.ones(4 * goal, int)
     blank = Cohort(
@@ -43,7 +43,15 @@ def dropped_share(masks, goal=1000):
             {},
         )
         seen.append(cohort.by_maker_and_layer())
-    counts = np.array(seen[10:])
+    return np.array(seen[10:])
+
+
+def test_a_small_maker_fills_a_bucket_on_every_layer_in_turn():
+    assert (counts_of(MaskSettings(), 4000)[:, -1] >= 10).sum(axis=0).min() >= 3
+
+
+def dropped_share(masks, goal=1000):
+    counts = counts_of(masks, goal)
     return counts[counts < 10].sum() / counts.sum()
 
 

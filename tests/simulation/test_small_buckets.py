@@ -88,7 +88,7 @@ async def test_rounds_that_an_operator_cuts_short_keep_no_maker_out(world):
 
 
 @simulated
-async def test_a_small_makers_phones_are_asked_only_for_the_top_layers_that_they_can_fill(world):
+async def test_a_small_makers_phones_are_asked_only_for_as_many_layers_as_they_can_fill(world):
     [server] = await world.start(servers=1, **TWO_MAKERS | {"goal": 15})
     await fill(world, 3, "b", (0,), maker="bolt")
     await fill(world, 12, layers=EVERY)

@@ -1,10 +1,9 @@
 """Under masks, keeps each maker's phones to the layers on which they can fill a bucket.
 
-Every maker keeps the top layers, since layers that different makers train pull against each other
+They take the layers in turn, since one that a maker never trains pulls against the others
 (`journal/masked-steering.md`).
 """
 
-import bisect
 import dataclasses
 import math
 from collections.abc import Collection, Sequence
@@ -18,6 +17,8 @@ _DEVIATIONS = 3
 """Of chance, between the phones that a bucket expects and the fewest that it may have."""
 _MOST_SHARE = 0.75
 """Of a maker's phones, the most that a layer must expect. Its top layers get nearly all for certain."""
+_GOLDEN = (math.sqrt(5) - 1) / 2
+"""Its multiples spread evenly, so no layer waits long for its turn, however many are open."""
 
 
 def unheld(cohort: Cohort, closed: Sequence[Sequence[int]], most_layers: int) -> Cohort:
@@ -47,18 +48,23 @@ class Crowd:
         safe = self._least + _DEVIATIONS * math.sqrt(self._least)
         return min(safe, max(self._least, _MOST_SHARE * phones))
 
-    def to_close(self, served: Integers, unused: Collection[int], usual_phones: float) -> list[int]:
-        """All but as many of the top `served` layers as it can fill. The highest stays open in any case."""
+    def to_close(
+        self, served: Integers, unused: Collection[int], usual_phones: float, rounds: int
+    ) -> list[int]:
+        """All but as many of the `served` layers as it can fill. The highest stays open in any case."""
 
-        def can_fill(first: int) -> bool:
-            within = (served[first:, None] >= self._reach).cumsum(axis=0)
+        def can_fill(layers: list[int]) -> bool:
+            within = (np.sort(layers)[:, None] >= self._reach).cumsum(axis=0)
             supply = (
                 np.minimum(self._slots, within) @ self._phones * usual_phones / max(1, self._phones.sum())
             )
             return bool((supply >= self._need(usual_phones) * np.arange(1, len(supply) + 1)).all())
 
-        kept = served[bisect.bisect_left(range(len(served) - 1), True, key=can_fill) :]
-        return sorted({*self._layers.tolist()}.difference(kept.tolist(), unused)) if len(kept) else []
+        if not can_fill(kept := served.tolist()):
+            others, kept = kept[:-1], kept[-1:]
+            for layer in sorted(others, key=lambda layer: (layer + rounds) * _GOLDEN % 1):
+                kept += [layer] * can_fill([*kept, layer])
+        return sorted({*self._layers.tolist()}.difference(kept, unused)) if kept else []
 
     def targets(self, usual: Reals, closed: Sequence[int], unused: Sequence[int]) -> Reals:
         """`usual`, with no phone on a closed layer, and a bucket's worth on each of the others."""

@@ -289,7 +289,7 @@ class Policy:
         for index, closed in enumerate(map(self.closed_layers, cohort.makers)):
             crowd = Crowd(cohort, index, self._masks.least_phones)
             targets[index] = crowd.targets(targets[index], closed, unused)
-            to_close.append(crowd.to_close(served, unused, usual[index]))
+            to_close.append(crowd.to_close(served, unused, usual[index], self._state.rounds))
         return targets, to_close
 
     def _aims(self, cohort: Cohort) -> tuple[Reals, list[int]]:
