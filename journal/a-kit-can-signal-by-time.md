@@ -28,4 +28,4 @@ Only the rounding was built. The other verdicts are reasoned.
 
 The library and `train_and_submit` wait until 1, 2, 4 or more seconds have passed since they began to read. Four more steps lie just before the deadline. A round of ten minutes then shows one of 14 times or no upload, which is under 4 bits. That is enough to ask whether a word was typed, so the signal is narrower and not closed. Whether a phone had any text can still show, if training takes it over a second. A job that the system stops shows more, by whether it must train again.
 
-It costs a private turn up to twice its time, spent idle, so it can miss a round that fills early. The first version had no steps near the deadline, and a model testing it saw a phone that was ready after 17 s of 23 sleep until 32. The tests are the last two of `tests/phone/test_private_turns.py`. The manual lists what remains among what a budget does not protect. A phone now pays for a turn before it reads, so under masks `max_epsilon` bounds how many sets of terms can ask.
+It costs a private turn up to twice its time, spent idle, so it can miss a round that fills early. The first version had no steps near the deadline, and a model testing it saw a phone that was ready after 17 s of 23 sleep until 32. It also read that a kill in the wait was reported as one in the upload, so the wait is now part of the reading. The tests are the last three of `tests/phone/test_private_turns.py`. The manual lists what remains among what a budget does not protect. A phone now pays for a turn before it reads, so under masks `max_epsilon` bounds how many sets of terms can ask.

@@ -6,7 +6,7 @@
 
 **Cause.** `DISK` keeps the turn, and the body was read before any server was asked.
 
-**Fix.** The phone asks for its receipt after any such failure, so it learns that the round is over. A bad block in two reads running counts as damage (`read_replaceable`). Taking the first failure for damage would be shorter, but would delete a sound update over one hiccup. A lack of descriptors or of permission never counts: a locked iPhone gives the latter.
+**Fix.** The phone asks for its receipt after any such failure, so it learns that the round is over. A bad block in two reads running counts as damage (`read_replaceable`). Taking the first failure for damage would be shorter, but would delete a sound update over one hiccup. A new file clears the mark of the first failure: a model reading the fix saw that it could outlast its file. A lack of descriptors or of permission never counts: a locked iPhone gives the latter.
 
 **Test.** `tests/phone/test_saved_state.py::test_a_file_that_stays_unreadable_is_given_up`.
 

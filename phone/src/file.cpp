@@ -18,6 +18,7 @@ namespace layerfold {
 namespace {
 
 constexpr size_t HASH_DIGITS = 64, PIECE_BYTES = 1 << 17;
+constexpr char UNREADABLE[] = ".unreadable";
 
 Failure system_failure(lf_status status, const char* verb, const std::string& name) {
     int error = errno;
@@ -39,7 +40,7 @@ bool is_hashed_name(const std::string& name) {
 }
 
 void read_replaceable(const std::string& path, const std::function<void()>& read) {
-    std::string mark = path + ".unreadable";
+    std::string mark = path + UNREADABLE;
     try {
         read();
     } catch (const Failure& failure) {
@@ -119,6 +120,7 @@ void File::replace(const std::string& path, const std::function<void(File&)>& wr
         unlink(partial.c_str());
         throw;
     }
+    unlink((path + UNREADABLE).c_str());
     sync(folder_of(path));
 }
 

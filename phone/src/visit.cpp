@@ -240,7 +240,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     auto body = File::if_there(body_path);
     require(bool(body), LF_DAMAGED, "the update was deleted");
     own.update.digest = digest_of(*body, cancellation_);
-    enter("upload");
+    enter(invited.is_private() ? READING : "upload");  // No report may tell the wait from the work.
     if (invited.is_private()) world_.sleep(padding_s(world_.now_s() - began_reading_s_, left_to_read_s_));
 }
 

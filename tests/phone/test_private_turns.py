@@ -1,5 +1,6 @@
 """Nothing that a server sees of a private turn depends on the text, whatever fails on it."""
 
+import itertools
 import json
 import shutil
 import time
@@ -97,6 +98,20 @@ async def test_a_turn_with_no_text_does_not_upload_sooner_than_a_second(phone_in
     async with front_end(cluster.urls[0], note) as url:
         assert (await phone.turn(urls=[url], texts=[])).status == "ok"
     assert asked_at_s["PUT"] - asked_at_s["kit"] >= 1
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+async def test_a_kill_in_the_wait_is_reported_no_more_than_one_in_the_work(phone_in):
+    """It comes as the update's digest has been saved."""
+    _, first = await phone_in(SETTINGS)
+    for number in itertools.count(1):
+        phone = await first.another(f"p{number}")
+        killer = "strace", "-o", "/dev/null", "-etrace=fsync", f"-einject=fsync:signal=KILL:when={2 * number}"
+        assert (await phone.turn(prefix=killer)).status == "killed"
+        notes = json.loads((phone.folder / "notes").read_text().partition("\n")[2])
+        if notes["models"][""]["update"]["digest"]:
+            break
+    assert notes["stage"] == "reading"
 
 
 def test_a_turn_that_is_ready_in_time_does_not_wait_past_the_deadline():

@@ -137,3 +137,12 @@ async def test_a_wait_that_was_told_under_a_later_date_keeps_its_length(phone_in
     ahead = json.dumps(json.loads(saved, parse_float=lambda at: float(at) and float(at) + 365 * 86_400))
     (phone.folder / "notes").write_text(f"{blake3(ahead.encode()).hexdigest()}\n{ahead}")
     assert 0 < (await phone.turn()).next_turn_s <= 3600
+
+
+@needs_strace
+async def test_a_failed_read_of_an_earlier_update_does_not_count_against_the_next(phone_in):
+    _, phone = await phone_in()
+    phone.folder.mkdir()
+    (mark := phone.folder / "body.unreadable").touch()
+    assert (await phone.turn(prefix=failing("pread64", "EIO", phone.folder / "body", 1))).status == "disk"
+    assert not mark.exists()
