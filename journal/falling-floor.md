@@ -25,4 +25,19 @@ We kept the falling floor, but it stops at 0.7 anchors. That is the floor of wid
 | No phone recomputing, 1,500 rounds | 0.716 | 0.718 | 0.044 | 0.019 |
 | Every maker's text changes at round 1,400 | 0.705 | 0.710 | | |
 
+## Did it end the drift?
+
+We later ran whole runs of 2,000 rounds, before and after [the levelling](levelling.md) and [the wider trimming of votes](bugs/two-makers-of-nine-swayed-the-rates.md).
+
+| The rise | Before those | After |
+|---|---|---|
+| 5,000 phones | 0.008 | 0.011 |
+| With none recomputing | 0.014 | 0.011 |
+| 1,280 phones | | 0.020 |
+| 256 phones | 0.049, and 0.029 for a second maker | 0.042, and 0.013 |
+| That, with half the floors | | 0.057, and 0.009 |
+
+It did at 5,000 phones, and not at 256. In every run the worst maker is the smallest, whose text the model was pre-trained on. With 256 phones its loss climbs steadily, to about the 4.82 that it reaches far sooner with 5,000.
+So we take this for slow forgetting, and not for wander. Another run, with its own samples, had 0.048. A lower floor made it worse, and cost 0.018 of the gain.
+
 `test_a_full_floor_falls_in_a_long_run_but_no_lower_than_a_thin_one`, in `tests/learning/test_policy.py`, holds the rule.

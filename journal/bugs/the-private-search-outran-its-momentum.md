@@ -23,3 +23,16 @@
 The loss still rebounds, by up to 0.055, so a steeper model or another seed could pass its start.
 
 **Tries and wrong guesses.** A constant gain of 0.35 did as well on one seed. It was dropped because the rate would wander through the long search of a long period. With the search still a third of the period, the period of 60 rounds gained only 0.116.
+
+We later tried again to end the rebounds, and kept none of these. A rebound is the most that the test's quadratic loss stood above its best, as a share of its start. The gain is the narrow model's in 300 rounds, with 500 phones standing for 5,000. One run each.
+
+| | Rebound at a scale of 1e-6 | 1e-5 | 1e-3 | Gain |
+|---|---|---|---|---|
+| As it is | 1.03 | 0.25 | 0.31 | 0.480 |
+| The rate rises half as fast | 1.03 | 0.24 | 0.11 | 0.370 |
+| A boost of 2 for blocks | 1.03 | 0.25 | 0.31 | 0.460 |
+| Momentum of 0.7 | 25.5 | 0.01 | 0.11 | 0.481 |
+| That, from a third of the first rate | 1.03 | 0.09 | 0.18 | 0.456 |
+
+The first column is the first step itself, which no feedback can foresee. The shorter momentum is the best lead, but it triples that step or costs 5% of the gain, and it changes the formula that auditors follow. It was not run on pythia-70m.
+`tests/known_issues/test_learning.py` shows what is left.

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from layerfold.privacy import steps
+from tests.kit.private_steps import LAYER, train
 from tests.kit.quadratic import ANY, Crowd
 
 
@@ -34,9 +36,39 @@ def test_a_maker_that_pushes_to_and_fro_is_named():
     assert [concern.maker for concern in server.policy.concerns()] == ["m0"]
 
 
-@pytest.mark.xfail(run=False, reason="one maker's rose by 0.022. It takes 40 minutes: use --runxfail")
-def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run_with_no_recomputing():
+@pytest.mark.xfail(reason="training follows the mixture of all makers' text", strict=True)
+def test_a_small_maker_whose_text_the_model_knew_ends_no_worse():
+    (crowd := Crowd()).play(30)
+    known = crowd.server.weights[0].copy()
+    bests = known + np.repeat([0, 0.05], [4, 176])[:, None]
+    server, rng = crowd.server, np.random.default_rng(0)
+    for _ in range(30):
+        deltas = (bests - server.weights[0] + rng.standard_normal(bests.shape)).astype(np.float32)
+        server.close([server.count(f"m{(i + 18) // 22}", ANY, 1, {0: one}) for i, one in enumerate(deltas)])
+    assert (server.weights[0] - known).mean() < 0.005
+
+
+@pytest.mark.xfail(reason="feedback sees an overshoot only after it", strict=True)
+@pytest.mark.parametrize("scale", [1e-6, 1e-3])
+def test_a_private_search_gives_back_under_a_tenth_of_the_loss_that_it_began_with(scale):
+    best, losses = np.random.default_rng(1).normal(0, scale, LAYER.size).astype(np.float32), []
+
+    def pull(weights):
+        losses.append(np.square(best - weights).sum())
+        return (best - weights) / scale
+
+    train(pull)
+    assert (losses - np.minimum.accumulate(losses)).max() < losses[0] / 10
+
+
+@pytest.mark.xfail(reason="under masks the first steps raise the rate with no evidence", strict=True)
+def test_the_makers_noise_alone_does_not_raise_a_private_rate():
+    assert train(np.zeros_like, is_faint=True)[1].rate < 20 * steps.FIRST_RATE
+
+
+@pytest.mark.xfail(run=False, reason="the smallest maker's rose by 0.048. It takes 3 minutes: use --runxfail")
+def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run_of_thin_rounds():
     from benchmarks.study import rounds, run, suite  # They need PyTorch.
 
-    curves = {"unreached": rounds.Training(run.Run(**suite.NARROW | suite.RUNS["unreached"])).train()}
-    assert suite.summary(curves)["unreached_worst_rise"] <= 0.02
+    thin = run.Run(**suite.NARROW | {"phones": 256, "rounds": suite.LONG, "score_every": 100})
+    assert rounds.Training(thin).train().rises(suite.SHORT).max() <= 0.02
