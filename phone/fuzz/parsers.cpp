@@ -46,7 +46,7 @@ void read_tensors(const std::string& bytes) {
 void read_notes(const std::string& saved) {
     int descriptor = memfd_create("notes", 0);
     auto file = file_of(blake3_hex(saved) + "\n" + saved, descriptor);
-    Notes::read("/proc/self/fd/" + std::to_string(descriptor));
+    Notes::read("/proc/self/fd/" + std::to_string(descriptor)).save(getenv("LAYERFOLD_FUZZ_NOTES"));
 }
 
 void read_turns(const Invited& invited, const std::string& saved) {

@@ -133,7 +133,7 @@ ANSWERS = answers()
 
 @pytest.mark.skipif(not (BUILD / "fuzz-parsers").exists(), reason="only the sanitized build has the fuzzer")
 @pytest.mark.parametrize("parser", ["invitation", "manifest", "plan", "onnx", "tensors", *ANSWERS])
-def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
+def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path, tmp_path_factory):
     kinds = {"F64": "f8", "F32": "f4", "F16": "f2", "U8": "u1", "I32": "i4"}
     first = {
         "invitation": msgspec.json.encode(version.invitation(usual_norms=[1] * LAYERS, private_layers=(1,))),
@@ -157,6 +157,7 @@ def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path):
         tmp_path,
     ]
     environment = os.environ | {"LAYERFOLD_FUZZ_MANIFEST": str(version.folder / version.base.manifest)}
+    environment["LAYERFOLD_FUZZ_NOTES"] = str(tmp_path_factory.mktemp("saved") / "notes")
     done = subprocess.run(command, env=environment, capture_output=True)
     assert done.returncode == 0, done.stderr.decode(errors="replace")[-4000:]
     assert len([*tmp_path.iterdir()]) > 10
