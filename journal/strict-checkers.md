@@ -2,7 +2,7 @@
 
 **Problem.** Release 0.5.0 passed every check, and then testers found masked sums that wrapped, honest buckets that were dropped and rounds that changed nothing. A model that read the history of the checkers found why: several had been taught to excuse what the product did, and none looked at a masked step under the default settings.
 
-Each check below was seen to catch a planted bug. [A second reading](second-reading.md) has the verdicts on tests that others changed.
+Each check below was seen to catch a planted bug, or in `masks` and `busy-upgrade` a corrupted record. [A second reading](second-reading.md) has the verdicts on tests that others changed.
 
 ## A masked step, under any optimiser
 
@@ -14,7 +14,7 @@ The chaos checker fitted a step to a blend of the buckets' means, and only under
 | Write the credits and the clearing out again | Not tried. Credits follow from most of `learning/votes.py`. A row near the threshold would be cleared in float32 and kept in float64, and Muon turns that into a whole step: a failure by chance. |
 | Have the aggregator's wrapper note its credits and its mean | Chosen. Holders' shares are noted in the same way. |
 
-The checker trusts only the credits. It holds the noted mean to 1e-4 of its own, and accepts a cleared row or column only if its energy is within the threshold. It then holds the step to that mean, to the bit under `mean` and to 0.1% otherwise. One masked seed in twelve has the default buckets, with a goal of 400.
+The checker trusts only the credits. It holds the noted mean to 1e-4 of its own, and accepts a cleared row or column only if its energy is within the threshold. It then holds the step to that mean, to the bit under `mean` and to 0.1% otherwise. One masked seed in twelve has the default buckets, with a goal of 400. Seed 1 under faults had 28 steps recomputed and none left out, with buckets of up to 48. The earlier checker recomputed 0 of 14 in a shorter run.
 
 | Plant | What it does | Finding |
 |---|---|---|
@@ -35,11 +35,13 @@ A private fleet that is out of turns still closes rounds with nothing in them, b
 
 The audit sees no secrets, and has no masked body of its own. So its `masks` drill uses the Python client and judges only the published weights. Each delta is random, and a layer has at least 1,640 values for some 40 phones, so least squares gives each phone's share of a step to about 1%. A phone that is counted twice, left out or leaked from another model stands out. The drill must notice four corrupted records.
 
+Its second run failed, and the check was wrong. It wanted `too_small` named on a layer with six phones in all, in a round that the drill had ended. Such a layer is below Q and carries over whole, so no bucket is judged. The check now wants none named there, and the same record passes.
+
 It took 224 s on three crowded cores, so it is in `make test-faults` and not in CI.
 
 ## The audit: an upgrade under load
 
-`busy-upgrade` is back, for an upgrade that stops every server. Its first form stopped them at the next receipt, and the open round then held exactly one. It now waits for 15.
+`busy-upgrade` is back, for an upgrade that stops every server. Its first form stopped them at the next receipt, and the open round then held exactly one. It now waits for 15. From 0.5.0 it kept all of 373 receipts when stopped, and all of 374 in private rounds with the aggregators killed.
 
 The quiet `upgrade` drill took every old release to have no grid, which is wrong for 0.5.0.
 
@@ -49,7 +51,11 @@ Not done: an upgrade under load from 0.4.0 or earlier, since the audit cannot te
 
 The bound of 1e-4 leaves out the grid's rounding, and takes the grid as the servers state it. That is sound arithmetic, but a grid eight times too coarse would have passed.
 
-A bound on the grid from the clip and the largest weight was worked out and dropped: it is about three bits loose, so it adds nothing to the bound of a quarter of a typical value. The `precision` drill measures the whole error instead. It was 0.5% to 1.1% on a grid, against a limit of 2%, and 1.1e-5 for a plain mean, against the original 1e-4.
+A bound on the grid from the clip and the largest weight was worked out and dropped: it is about three bits loose, so it adds nothing to the bound of a quarter of a typical value. The `precision` drill measures the whole error instead. It was 0.5% to 1.1% on a grid, against a limit of 2%, and 1.1e-5 for a plain mean, against the original 1e-4. With `GRID_BITS` cut from 5 to 2 it was 4% to 8%, and no other check of that run objected.
+
+## What no run under faults covers
+
+An app's `max_epsilon`, a flooded model, and the values of native phones' masked rounds have only tests without faults: `tests/client/test_models.py`, `tests/aggregator/test_several_models.py` and `tests/phone/test_masks.py`. Full disks have the audit's `full`. Chaos and the audit call their phones simulated, so only the simulation's storms meet the guard against thin rounds. No check was added for the values of native phones' private rounds.
 
 ## A seed that failed a test of noised scores
 

@@ -249,7 +249,8 @@ def check_round(before, after, sent, data, report):
         counts = Counter(phone["maker"] for phone in phones)
         small = {maker: count for maker, count in counts.items() if MODELS[name] and count < LEAST_PHONES}
         dropped = sorted((each["maker"], each["why"], each["phones"]) for each in stated.get("dropped", []))
-        due = [(maker, "too_small", count) for maker, count in sorted(small.items())]
+        # A layer with fewer than Q phones in all carries over whole, and none of its buckets is judged.
+        due = [(maker, "too_small", count) for maker, count in sorted(small.items()) if len(phones) >= QUORUM]
         report.require(dropped == due, "buckets", where, "dropped", dropped, "of", counts)
         report.seen["buckets too small"] += len(due)
         kept = [phone for phone in phones if phone["maker"] not in small]
