@@ -22,7 +22,9 @@ Two more guards are outside the model, and have tests on real nodes. A witness t
 
 | `Model(farewell=True)`, one lost or old disk, one node may join anew | States | Result |
 |---|---|---|
-| Three nodes, two entries, as the tests run it | Over 20,000 | Safe |
+| Three nodes, two entries, as the tests run it | 58,742 | Safe |
+| Four nodes, one entry | 222,532 | Safe |
+| A fourth is added, two entries | | Stopped unfinished |
 
 ## The options
 
@@ -43,6 +45,14 @@ After a crash or a power cut there is no farewell. Among three nodes that wait i
 
 A and B hold the same bytes in both. In the second only C has the write, and it will have it when it returns. `status` names `nodes declare-lost`, which is the operator's word that it was the first.
 Among four we have no such proof, only the two failed rules.
+
+A node that is stopped again before it is ready gives no farewell either.
+
+## A witness that was passed over
+
+A model testing this published a version twice. It froze the only witness, had the other two start without it, put back a copy from the stop, and thawed the witness. No start can take a note from a node that it cannot reach, and the model's dead nodes lose theirs.
+The log's hash now includes the time at which its inode last changed, which no copy of files keeps. A change of owner therefore ends a farewell too.
+A snapshot of the file system would still pass. That takes a witness that was declared lost or passed over, an old disk, and a third node that is silent. Notes that lapse, and a start that outwaits them, would close it. That was not built.
 
 ## The cost
 

@@ -29,7 +29,7 @@ The model broke our first draft too: a learner that began to join again forgot t
 | 4 | One is added | 3 | 1 | 351,047 | safe, before the changes below |
 | 4 | One joins anew | 3 | 1 | 238,533 | safe, in an earlier draft of the model |
 | 3 | Two are added to one | 4 | 1 | 67,019 | safe |
-| 5 | Two are added to three | 4 | 1 | | The run had not ended after 20 minutes. See below. |
+| 5 | Two are added to three | 4 | 1 | | Stopped unfinished after 37 minutes of a core, with no loss found. See below. |
 
 The tests run smaller bounds, a third node being added, and one growing to three.
 
@@ -76,6 +76,11 @@ With a fifth entry, growing to three loses nothing in 253,518 states, but has on
 ## What remains
 
 A copy that was taken after its node had asked for a vote is like any voter's old copy: nothing shows that it is old. Within the losses allowed that is harmless. Beyond them the ledger can go back unmarked.
+
+## On real nodes
+
+Thirty seeds of a storm ran on three to five nodes with TLS, for about two minutes each: 194 kills, freezes, cut links and hung, old and empty disks, and 62 changes of nodes. Eighteen ran before the changes above.
+None of 3,356 receipts was lost, and no version went back. Four seeds waited for `declare-lost` beside a dead node. In two, a second of four had crashed. In two, a second of three had been cut off and killed.
 
 ## The cost
 

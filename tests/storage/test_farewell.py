@@ -6,10 +6,13 @@ import signal
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from layerfold.protocol import records
 from layerfold.storage import membership, messages
-from layerfold.storage.node.datadir import read_memory
+from layerfold.storage.node.datadir import DataDir, read_memory
+from layerfold.storage.node.etcd import folder
+from layerfold.storage.settings import StorageSettings
 from layerfold.support import files
 from layerfold.trust.authority import Authority
 from tests.kit.node_faults import value_at
@@ -31,6 +34,12 @@ def copy_of(node, part=""):
         shutil.move(copy, node.data / part)
 
     return put_back
+
+
+async def pass_for_a_snapshot(node):
+    """Which would have kept its log's inode."""
+    async with DataDir(StorageSettings(name=node.name, data_dir=str(node.data), nodes={})) as data:
+        data.remember(last_stop=replace(data.memory.last_stop, log_hash=folder.log_hash(data)))
 
 
 async def waits_for(node, dead):
@@ -91,6 +100,7 @@ async def test_a_copy_from_that_stop_is_not_vouched_for_after_any_start(tmp_path
         dead.kill()
         node.kill()
         put_back()
+        await pass_for_a_snapshot(node)
         await waits_for(node, dead)
 
 
@@ -124,6 +134,15 @@ async def test_a_node_whose_answer_was_lost_is_no_witness(tmp_path):
         said = messages.Farewell(node.url, read_memory(node.data).last_stop.life)
         await until(lambda: rig.peers.call(late.url + messages.FAREWELL, said, bool, 60))
         await waits_for(node, witness)
+
+
+async def test_copied_files_are_not_vouched_for_by_a_witness_that_may_have_missed_a_start(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        node, _, dead = rig.nodes
+        dead.kill()
+        await stop(node)
+        copy_of(node)()
+        await waits_for(node, dead)
 
 
 @pytest.mark.parametrize("is_put_back_first", [True, False])

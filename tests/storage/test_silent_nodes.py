@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+from unittest.mock import Mock
 
 import pytest
 
@@ -90,6 +91,15 @@ async def test_copied_files_wait_though_no_note_shows_that_they_are_old(tmp_path
             return not (await forgets.info()).is_copy
 
         await until(is_its_own_again)
+
+
+async def test_a_change_of_owner_is_no_copy(tmp_path):
+    async with Rig(tmp_path, 1, start_without_silent_s=1) as rig:
+        await write_until_noted(rig, b"1", node := rig.nodes[0], node)
+    for path in node.data.iterdir():
+        shutil.chown(path, path.stat().st_uid)
+    progress.recall(state := Mock(data=Mock(path=node.data, memory=Mock(follows=frozenset()))))
+    assert state.is_copy is False
 
 
 async def advises(rig, words):

@@ -64,8 +64,9 @@ def read_roll(data: DataDir) -> Roll | None:
 
 
 def log_hash(data: DataDir) -> str:
-    """Of the log's last file, where each entry and each vote is written."""
-    return digest(b"".join(map(Path.read_bytes, sorted(data.etcd.glob("member/wal/*.wal"))[-1:])))
+    """Of the log's last file, where each entry and each vote is written. No copy keeps its inode's time."""
+    last = sorted(data.etcd.glob("member/wal/*.wal"))[-1:]
+    return "".join(f"{digest(path.read_bytes())} {path.stat().st_ctime_ns}" for path in last)
 
 
 def sync_renames(data: DataDir) -> None:

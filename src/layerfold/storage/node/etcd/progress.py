@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 
 import msgspec
 
@@ -15,7 +16,8 @@ from layerfold.support.sharing import tick
 
 FILE_NAME = "reached.json"
 ORIGIN_FILE = "origin"
-"""Empty, and never written again. No copy of a file can keep the time at which its inode last changed."""
+"""Empty, and never written again. A copy of it is another inode."""
+_FS_IOC_GETVERSION = 0x80087601
 EVERY_S = 1.0
 
 
@@ -23,7 +25,7 @@ class _Note(msgspec.Struct):
     follows: frozenset[str]
     """Entries are numbered anew after a rescue."""
     reached: Reached
-    origin_ns: int = 0
+    origin: str = ""
     """Releases up to 0.5.0 did not note it."""
 
 
@@ -34,18 +36,22 @@ def recall(state: NodeState) -> None:
         if not state.settings.start_without_silent_s:
             return path.unlink()  # It would be stale by the time that the setting came back.
         if (note := msgspec.json.decode(path.read_bytes(), type=_Note)).follows == state.data.memory.follows:
-            state.is_copy = bool(note.origin_ns) and note.origin_ns != _origin_ns(state)
+            state.is_copy = bool(note.origin) and note.origin != _origin(state)
             state.reached = note.reached
 
 
-def _origin_ns(state: NodeState) -> int:
+def _origin(state: NodeState) -> str:
+    """The inode's number, and its generation where the file system has those: it uses numbers again."""
     if not (path := state.data.path / ORIGIN_FILE).exists():
         files.write(path, b"")
-    return path.stat().st_ctime_ns
+    generation = b""
+    with path.open("rb") as file, contextlib.suppress(OSError):
+        generation = fcntl.ioctl(file, _FS_IOC_GETVERSION, bytes(8))
+    return f"{path.stat().st_ino} {generation.hex()}"
 
 
 def _write(state: NodeState, follows: frozenset[str], reached: Reached) -> None:
-    files.write(state.data.path / FILE_NAME, msgspec.json.encode(_Note(follows, reached, _origin_ns(state))))
+    files.write(state.data.path / FILE_NAME, msgspec.json.encode(_Note(follows, reached, _origin(state))))
 
 
 async def keep_noted(state: NodeState, peers: Peers) -> None:
