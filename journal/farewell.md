@@ -1,5 +1,7 @@
 # A restart in good order is a pause
 
+**This was built and taken out again,** since [a snapshot could still lose a write](#a-witness-that-was-passed-over) that the plain rule keeps. `experiments/farewell.patch` has its code, its model and its tests.
+
 ## The problem
 
 With one node of three or four dead, [a restart of another stopped the ledger](bugs/a-restart-beside-a-dead-node-stopped-rounds.md). [The start-up rule](start-up-rule.md) takes every disk for an old one, so without a quorum it waits for every node.

@@ -1,7 +1,7 @@
 # One of four starts beside two that ran on
 
 **This rule was built and taken out again**, since [it lost a published version](bugs/one-of-four-published-a-version-twice.md). Its code is in `experiments/one_of_four.py`.
-With one of three or four voters silent, another that crashed waits for it, for `declare-lost`, or for `start_without_silent_s`. [One that stopped in good order does not](farewell.md).
+With one of three or four voters silent, a restart of another waits for it, for `declare-lost`, or for `start_without_silent_s`. [A third try](farewell.md) failed too.
 
 ## The problem
 

@@ -16,7 +16,7 @@ from collections import defaultdict, deque
 from typing import NamedTuple
 
 from layerfold.storage.messages import Position, Report, Roll, majority
-from layerfold.storage.node.etcd import farewell, startup
+from layerfold.storage.node.etcd import startup
 from layerfold.storage.node.etcd import votes as voting
 from tests.storage.model_plants import PLANTS
 
@@ -31,8 +31,6 @@ class Disk(NamedTuple):
     """With the node's number, its member's id."""
     learner: bool = False
     may_vote: bool = False
-    told: int = 0
-    """How many nodes noted its farewell, if its log is as it was then."""
 
     @property
     def is_spared(self):
@@ -45,8 +43,6 @@ class Node(NamedTuple):
     """Also "starting", while it joins anew, "running", "serving" and "dead"."""
     has_no_vote: bool = False
     copy: tuple = ()
-    witnesses: bool = False
-    said_farewell: bool = False
 
     @property
     def runs(self):
@@ -76,14 +72,6 @@ def stopped(state, i, **changes):
     return changed(state, i, phase="waiting", has_no_vote=False, **changes)
 
 
-def taken_back(state, nodes):
-    return functools.reduce(lambda after, j: changed(after, j, witnesses=False), nodes, state)
-
-
-def subsets(things):
-    return (some for count in range(1, len(things) + 1) for some in itertools.combinations(things, count))
-
-
 class Model(NamedTuple):
     size: int = 3
     added: int = 0
@@ -92,8 +80,6 @@ class Model(NamedTuple):
     losses: int = 1
     """Beyond a minority, only those that leave a sign."""
     rule: str = "ours"
-    farewell: bool = False
-    """Once, a member stops in good order."""
 
     @property
     def founders(self):
@@ -161,7 +147,6 @@ class Model(NamedTuple):
         if node.phase == "waiting":
             yield from self.first_way(state, i, leaders)
             yield from self.second_way(state, i)  # A quorum may be out of its reach.
-            yield from self.by_farewell(state, i) if disk.told else ()
         elif node.phase == "dead":
             yield "come back empty", stopped(state, i)
         elif node.phase == "starting":
@@ -174,10 +159,7 @@ class Model(NamedTuple):
         elif node.runs and any(self.commits(state, leaders)):
             caught_up = changed(changed(state, leaders[0], applied=end), i, length=end, applied=end)
             if members[me]:
-                yield (
-                    "serve",
-                    changed(caught_up, i, phase="serving", learner=False, may_vote=False),
-                )
+                yield ("serve", changed(caught_up, i, phase="serving", learner=False, may_vote=False))
             elif disk.applied < end:
                 yield "catch up", caught_up
             elif not disk.may_vote:
@@ -194,41 +176,12 @@ class Model(NamedTuple):
         is_queued = any(not votes and state.nodes[who[0]].runs for who, votes in members.items()) or (
             members.get(me) and sum(members.values()) < len(self.listed(state))
         )
-        for after in (one for asked in self.surveyed(state, i) for one in self.commits(asked, leaders)):
+        for after in self.commits(state, leaders):
             if keeps_log:
-                yield "barrier", changed(after, i, phase="running", told=0, learner=not members[me])
+                yield "barrier", changed(after, i, phase="running", learner=not members[me])
             if i >= min(self.founders, self.size - 1) and not is_queued:
                 noted = {"learner": True, "may_vote": bool(me) and (members[me] or disk.may_vote)}
-                yield (
-                    "note that it joins anew",
-                    changed(after, i, phase="starting", told=0, **noted),
-                )
-
-    def surveyed(self, state, i):
-        """It takes its farewell back from as few as it must hear for the first way."""
-        if not state.nodes[i].said_farewell or self.rule == "a farewell outlasts a barrier":
-            return [state]
-        running = [j for j, one in enumerate(state.nodes) if one.runs]
-        fewest = itertools.combinations(running, majority(len(self.listed(state)) - 1))
-        return dict.fromkeys(taken_back(state, heard) for heard in fewest)
-
-    def by_farewell(self, state, i):
-        for heard in subsets([j for j, one in enumerate(state.nodes) if one.witnesses]):
-            if farewell.is_vouched_for(len(self.listed(state)), state.nodes[i].disk.told, len(heard)):
-                yield "start by its farewell", changed(taken_back(state, heard), i, phase="running", told=0)
-
-    def farewells(self, state, i):
-        alive = [j for j in self.listed(state) if j != i and state.nodes[j].phase != "dead"]
-        if (
-            self.farewell
-            and state.nodes[i].phase == "serving"
-            and not any(one.said_farewell for one in state.nodes)
-        ):
-            for told in subsets(alive):
-                after = stopped(state, i, told=len(told), said_farewell=True)
-                for j in told:
-                    after = changed(after, j, witnesses=True)
-                yield "stop in good order", after
+                yield ("note that it joins anew", changed(after, i, phase="starting", **noted))
 
     def join_anew(self, state, i, leaders):
         if going := [who for who, votes in self.members(state.history).items() if who[0] == i or not votes]:
@@ -260,10 +213,8 @@ class Model(NamedTuple):
             for j in (j for j, one in nodes.items() if one.runs and action == "stop others"):
                 yield "stop when asked", stopped(state, j)
             if action == "start":
-                keeps = self.rule == "a farewell outlasts another's start" and not nodes[i].said_farewell
-                asked = state if keeps or not self.farewell else taken_back(state, nodes)
                 words = "start on the operator's word" if word else "start"
-                yield from ((words, after) for after in self.starts(asked, i))
+                yield from ((words, after) for after in self.starts(state, i))
         if "one of four" in self.rule and nodes[i].disk.length != NO_LOG and self.has_two_witnesses(state, i):
             yield "start beside two that ran on", changed(state, i, phase="running")
 
@@ -281,19 +232,11 @@ class Model(NamedTuple):
             for part in (log, log[: disk.applied])
         )
         roll = position and Roll(position, last, last | applied, applied)
-        return Report(
-            phase,
-            True,
-            position,
-            is_learner,
-            is_spared=disk.is_spared,
-            peer_url=str(i),
-            roll=roll,
-        )
+        return Report(phase, True, position, is_learner, is_spared=disk.is_spared, peer_url=str(i), roll=roll)
 
     def starts(self, state, i):
         if state.nodes[i].disk.length != NO_LOG:
-            yield changed(state, i, phase="running", told=0)
+            yield changed(state, i, phase="running")
             return
         for guide in (one.disk for one in state.nodes if one.runs and one.disk.length != NO_LOG):
             members = self.members(state.history[: guide.applied])
@@ -320,16 +263,13 @@ class Model(NamedTuple):
         if node.phase == "dead":
             return
         yield "stop", stopped(state, i)
-        yield from self.farewells(state, i)
         if state.losses == self.losses:
             return
         if not any(one.copy for one in state.nodes):
             yield "copy the disk", changed(state, i, copy=node.disk)
         losses = {
             "empty the disk": stopped(lossy, i, disk=Disk(NO_LOG), copy=()),
-            "die": changed(
-                lossy, i, **Node(Disk(NO_LOG), "dead", said_farewell=node.said_farewell)._asdict()
-            ),
+            "die": changed(lossy, i, **Node(Disk(NO_LOG), "dead")._asdict()),
         }
         if node.copy and node.copy != node.disk:
             lossy = lossy._replace(has_hidden_loss=state.has_hidden_loss or not node.copy.is_spared)

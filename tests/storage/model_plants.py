@@ -5,7 +5,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from layerfold.storage.listing import Listing
-from layerfold.storage.node.etcd import farewell, hearing, joining, outgrown, running, silence, startup, votes
+from layerfold.storage.node.etcd import hearing, joining, outgrown, running, silence, startup, votes
 from layerfold.storage.node.etcd.hands import Hands
 
 
@@ -57,9 +57,8 @@ PLANTS = {
     "any learner's word": [patch.object(votes, "believed", dict)],
     "every listed node votes": [patch.object(votes, "still_counted", lambda voters, *_: voters)],
     "a learner may run on": [patch.object(startup, "_may_outvote", lambda *_: [])],
-    # No release did these. They show that the fence, and most of the witnesses, are needed.
+    # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
-    "any witness": [patch.object(farewell, "is_vouched_for", lambda size, _, holding: holding >= size // 2)],
     # Nor these, which are weaker forms of `start_without_silent_s`.
     "no notes": noting_only(lambda *_: False),
     "no notes of the silent": noting_only(lambda name, survivors: name in survivors),

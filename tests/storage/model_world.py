@@ -375,4 +375,4 @@ class World:
         return None
 
     require_usable_machine = remove = move_leader = become_guest = has_new_database = _nothing
-    last_change_ns = glance = delete_set_aside = log_stop = forget_farewells = _nothing
+    last_change_ns = glance = delete_set_aside = log_stop = _nothing

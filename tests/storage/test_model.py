@@ -104,12 +104,6 @@ def test_no_old_disk_loses_a_write_while_one_node_grows_to_three():
     assert model_members.Model(added=2).check()[1] is None
 
 
-def test_no_start_by_a_farewell_loses_a_write():
-    states, counter_example = model_members.Model(entries=2, farewell=True).check()
-    assert counter_example is None
-    assert states > 20_000
-
-
 @pytest.mark.parametrize(
     "model",
     [
@@ -117,14 +111,6 @@ def test_no_start_by_a_farewell_loses_a_write():
         A_THIRD._replace(rule="a learner may run on"),
         A_FOURTH._replace(rule="every listed node votes"),
         model_members.Model(4, entries=3, rule="one of four"),
-        *(
-            model_members.Model(entries=1, farewell=True, rule=rule)
-            for rule in (
-                "any witness",
-                "a farewell outlasts a barrier",
-                "a farewell outlasts another's start",
-            )
-        ),
     ],
     ids=lambda model: model.rule,
 )

@@ -18,8 +18,6 @@ DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it
 LEAD = "/v1/lead"  # POST: the caller has no leader, so take the lead if that reaches more members
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
-FAREWELL = "/v1/farewell"  # POST a Farewell: whether the node will vouch for it
-TAKE_BACK = "/v1/take-back"  # POST a node's URL, or "" for all: the life of the Farewell that it now forgets
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
@@ -139,13 +137,6 @@ class Word(Struct, frozen=True):
     lost: frozenset[str] = frozenset()
 
 
-class Farewell(Struct, frozen=True):
-    """This node's member has stopped in good order, at the end of this life."""
-
-    url: str
-    life: str
-
-
 class NodeInfo(Struct, frozen=True, kw_only=True):
     name: str
     url: str
@@ -201,8 +192,6 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     """Its disk or its loop has stopped, so all else that it says may be long out of date."""
     former_voters: frozenset[str] = frozenset()
     """Their URLs, which newcomers take over. See `node/herald.py`."""
-    farewells: dict[str, str] = {}
-    """By URL, the lives whose end it vouches for."""
     has_served: bool = False
     """This process has served the history that it follows. So it took part in no rescue since."""
 

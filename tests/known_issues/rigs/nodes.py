@@ -141,6 +141,12 @@ async def start(*nodes):
         await node.start(wait=False)
 
 
+async def restart(*nodes):
+    """In good order: SIGTERM, and then a start on the same disk."""
+    await asyncio.gather(*(node.stop(20) for node in nodes))
+    await start(*nodes)
+
+
 async def wipe(node):
     await node.kill()
     shutil.rmtree(node.data_dir, ignore_errors=True)

@@ -25,15 +25,6 @@ MEMORY_FILE = "node.json"
 BLOB_FOLDER = "blobs"
 
 
-class LastStop(Struct, frozen=True):
-    """See `etcd/farewell.py`."""
-
-    life: str
-    log_hash: str
-    witnesses: frozenset[str] = frozenset()
-    """The URLs of those that said that they had noted it. Another may have, unheard."""
-
-
 class Memory(Struct, frozen=True, kw_only=True):
     """It may be as old as the rest of the disk, so it is only ever a lower bound."""
 
@@ -67,7 +58,6 @@ class Memory(Struct, frozen=True, kw_only=True):
     """The rescues that its ledger has marked."""
     etcd_line: tuple[int, int] | None = None
     """That which last started on its ledger. The database has such a note too, but with no checksum."""
-    last_stop: LastStop | None = None
     database_id: int = 0
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
 

@@ -25,7 +25,6 @@ from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
-from layerfold.storage.node.farewells import Farewells
 from layerfold.storage.node.turns import Turns
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
@@ -95,7 +94,6 @@ class NodeState:
         """Clients may use its own share of the ledger."""
         self.served_history: frozenset[str] | None = None
         """What it followed when it last served, if it still has that log."""
-        self.farewells = Farewells()
         self.is_attached = False
         """It has no share of the ledger, and has found its cluster's."""
         self.is_guest = False
@@ -181,14 +179,6 @@ class NodeState:
         self.serving, self.is_guest = serving, self.is_guest and not serving
         if serving:
             self.served_history = self.data.memory.follows
-
-    def witnesses(self, farewell: messages.Farewell) -> bool:
-        if does := farewell.url in self.map.voters.values():
-            self.farewells.note(farewell)
-        return does
-
-    def forget_farewells(self) -> None:
-        self.farewells.take_back("")
 
     def attach(self, is_attached: bool) -> None:
         self.report, self.is_attached = None, is_attached
@@ -404,6 +394,5 @@ class NodeState:
             is_copy=self.is_copy,
             is_hung=time.monotonic() - self.probe_due_s > HUNG_S,
             former_voters=memory.former_voters,
-            farewells=self.farewells.lives,
             has_served=self.served_history == memory.follows,
         )

@@ -174,12 +174,9 @@ class EtcdAdmin:
     async def status(self) -> Status:
         return await self._call(_STATUS, {}, Status)
 
-    async def own_status(self) -> Status:
-        """Every other call fails without a leader."""
-        return await self._peers.call(self.url + _STATUS, {}, Status, TIMEOUT_S)
-
     async def has_leader(self) -> bool:
-        return bool((await self.own_status()).leader)
+        """Every other call fails without one."""
+        return bool((await self._peers.call(self.url + _STATUS, {}, Status, TIMEOUT_S)).leader)
 
     async def last_commit(self) -> Position:
         status = await self.status()

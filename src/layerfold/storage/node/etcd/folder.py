@@ -10,7 +10,6 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
-from layerfold.protocol.names import digest
 from layerfold.storage.etcd_releases import Release
 from layerfold.storage.messages import Position, Roll
 from layerfold.storage.node import page_cache
@@ -61,12 +60,6 @@ def read_roll(data: DataDir) -> Roll | None:
     except (OSError, LookupError, ValueError) as error:
         logs.event(log, "voters_unread", logging.WARNING, reason=repr(error))
         return None
-
-
-def log_hash(data: DataDir) -> str:
-    """Of the log's last file, where each entry and each vote is written. No copy keeps its inode's time."""
-    last = sorted(data.etcd.glob("member/wal/*.wal"))[-1:]
-    return "".join(f"{digest(path.read_bytes())} {path.stat().st_ctime_ns}" for path in last)
 
 
 def sync_renames(data: DataDir) -> None:

@@ -12,7 +12,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import messages
 from layerfold.storage.client.peers import Down, Peers
 from layerfold.storage.messages import NodeInfo, Roll
-from layerfold.storage.node.etcd import certificates, child, database, farewell, folder, space, upkeep
+from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
@@ -180,12 +180,10 @@ class Hands:
             return False
         return True
 
-    async def halt(self, same_life: bool = False, is_in_good_order: bool = False) -> None:
+    async def halt(self, same_life: bool = False) -> None:
         state, self.ending = self._state, None
         state.serving = False
-        async with contextlib.AsyncExitStack() as afterwards, self._running:
-            if is_in_good_order and len(state.map.voters) > 2:
-                await afterwards.enter_async_context(farewell.around_the_stop(state, self._peers))
+        await self._running.aclose()
         state.report, state.life = None, state.life if same_life else secrets.token_hex(8)
 
     async def log_stop(self, cause: str) -> None:

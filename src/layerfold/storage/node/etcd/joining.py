@@ -1,7 +1,6 @@
 """From a stopped member to the arguments that start it, by `startup.py`'s rule. Part of `step.py`."""
 
 import contextlib
-from collections.abc import Mapping
 from dataclasses import replace
 
 from msgspec import structs
@@ -11,7 +10,7 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import farewell, folder, hearing, history, outgrown, silence, startup, votes
+from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup, votes
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -45,14 +44,12 @@ GLANCE_S = 1.0
 def read_log(turn: Turn) -> Log:
     try:
         position = turn.disk(folder.read)
-        stop = turn.me.memory.last_stop
-        is_as_it_stopped = bool(stop and position and stop.log_hash == turn.disk(folder.log_hash))
     except OSError as error:
         return Log(unreadable=str(error))
     if not position:
         return Log()
     turn.do(Hands.walk)  # etcd may run on a damaged tree for a while, and fail only when this copy is needed.
-    return Log(position, roll=turn.disk(folder.read_roll), is_as_it_stopped=is_as_it_stopped)
+    return Log(position, roll=turn.disk(folder.read_roll))
 
 
 def step(turn: Turn, state: Starting) -> Next:
@@ -98,7 +95,7 @@ class _Start:
         self._require_vote()
         self._wait = replace(self._wait, misses_a_node=bool(self._awaited(others)))
         self._leave_a_lost_history(others)
-        return self._by_barrier(others) or self._by_farewell(others) or self._by_best_logs(others)
+        return self._by_barrier(others) or self._by_best_logs(others)
 
     def wait_for(self, obstacle: Obstacle) -> Next:
         self._announce("waiting")
@@ -140,7 +137,6 @@ class _Start:
         self._require_own_url(others)
         self._require_one_history({info.name: info for info in running})
         self._give_way(others)
-        self._take_back_farewell(others)
         # Said first, or nodes that take the second way in would leave this one out of their count.
         self._announce("starting")
         return Next(Passing(self._wait, others, guide, is_rescue))
@@ -288,44 +284,6 @@ class _Start:
     def _since_barrier_s(self) -> float:
         return self._me.now_s - (self._wait.first_barrier_s or 0.0)
 
-    # After a stop in good order, which needs neither way.
-
-    def _by_farewell(self, others: Survey) -> Next | None:
-        me, memory = self._me, self._me.memory
-        is_whole = self._wait.log.is_as_it_stopped and self._is_trusted and self._own_position
-        if not ((stop := memory.last_stop) and is_whole and self._awaited(others)):
-            return None
-
-        def are_enough(lives: Mapping[str, str | None]) -> bool:
-            holding = sum(lives.get(url) == stop.life for url in stop.witnesses)
-            return farewell.is_vouched_for(len(me.voters), len(stop.witnesses), holding)
-
-        noted = {info.url: info.farewells.get(me.settings.url) for info in others.values()}
-        if me.listing.newness[:2] != memory.listing.newness[:2] or not are_enough(noted):
-            return None
-        self._require_own_url(others)
-        self._require_one_history(others)
-        self._announce("starting")  # First, so that whoever finds the farewell gone also finds this.
-        if not are_enough(self._take_back_farewell(others)):
-            raise Blocked("another node has begun to start without this one")
-        return self._launch(Launch({self._name: self._peer_url}))
-
-    def _take_back_farewell(self, others: Survey) -> dict[str, str]:
-        own = self._me.settings.url
-        holding = (info.url for info in others.values() if own in info.farewells)
-        return {url: self._turn.do(Hands.call, url, messages.TAKE_BACK, own, str) for url in holding}
-
-    def _survey_with_no_farewells(self) -> Survey:
-        """A node that waits in this survey cannot start by its farewell, beside the bare majority."""
-        turn, first = self._turn, hearing.survey(self._turn)
-        turn.node(NodeState.forget_farewells)
-        for info in first.values():
-            turn.do(Hands.call, info.url, messages.TAKE_BACK, "", str)
-        others = hearing.survey(turn)
-        if hearing.generation(self._me, others) != hearing.generation(self._me, first):
-            raise Blocked("another node has just stopped or come back")
-        return others
-
     # The second way in, and the founding of a new cluster.
 
     def _by_best_logs(self, others: Survey) -> Next:
@@ -344,7 +302,7 @@ class _Start:
         return Next(Confirming(self._wait))
 
     def confirm(self) -> Next:
-        turn, others = self._turn, self._survey_with_no_farewells()
+        turn, others = self._turn, hearing.survey(self._turn)
         if self._decide(others) == "rescue":
             return self._begin_rescue()
         if silent := self._me.voters.keys() - {self._name, *others}:

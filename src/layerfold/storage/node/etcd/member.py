@@ -35,7 +35,7 @@ class Member:
                 else:
                     await asyncio.sleep(pause_s)
         finally:
-            await self._hands.halt(is_in_good_order=self._node.serving)
+            await self._hands.halt()
 
     async def _turn_or_ending(self, state: State) -> Next:
         """No call to a member is waited for once that has ended."""

@@ -9,8 +9,6 @@ as a start from an old disk, and takes one of two ways in:
 2. If the others have no quorum, hear from every node, and start just enough of the best logs to make a bare
    majority. An election then needs every one of them, the best log included. The rest take the first way.
 
-Only a member that can show that it has forgotten nothing needs neither: see `farewell.py`.
-
 This module decides the second. A node that is told to start says "starting", asks everyone again, and starts
 only if it is told so again. Of two nodes that race for the last place, one then sees the other.
 

@@ -2,7 +2,6 @@
 
     Stopped -> Waiting -> Passing (-> Queueing) -> Launching -> Joining -> Voting -> Stopping -> Stopped
                        -> Confirming            ->
-                       -> (after a farewell)    ->
 
 A node that is Passing, Queueing or Confirming says "starting", and goes back to Waiting if it must not start.
 """
@@ -50,8 +49,6 @@ class Log(NamedTuple):
     """It lacks the lists of `judged_by`. It ranks last, since its term may come from running on alone."""
     judged_by: Newness | None = None
     roll: Roll | None = None
-    is_as_it_stopped: bool = False
-    """By `Memory.last_stop`, which may be as old."""
 
 
 class Launch(NamedTuple):

@@ -95,7 +95,7 @@ def _stop(turn: Turn, state: Stopping) -> Next:
     record, ending = state.record, turn.me.ending
     stop = state.stop or Stop(Obstacle(ending.words if ending else ""))
     turn.say(*stop.why)
-    turn.do(Hands.halt, stop.same_life, bool(state.was_judged and ending and not ending.blame))
+    turn.do(Hands.halt, stop.same_life)
     if ending and ending.blame and not state.was_judged:
         blame = ending.blame if turn.do(Hands.has_usable_disk) else "machine"
         record = record._replace(

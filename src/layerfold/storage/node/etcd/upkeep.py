@@ -35,9 +35,6 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
                     space_due_s = await space.make_room(state, own) + time.monotonic()
             if time.monotonic() >= reach_due_s:
                 reach_due_s = await _look_at_peer_ports(state, peers) + time.monotonic()
-        if stopped := state.farewells.lives.keys() & state.map.voters.values():
-            for info in filter(None, await peers.ask(stopped, 1.0)):
-                state.farewells.saw(info)
         await tick(SETTLED_POLL_S if state.is_settled else POLL_S)
 
 

@@ -1,10 +1,10 @@
-"""One node of four is dead. Another is killed, and starts again on its own sound disk. Three of four run, and
+"""One node of four is dead. Another is restarted in good order, on its own sound disk. Three of four run, and
 no round closes. The control restarts the same node with none dead.
 
 Needs `unshare --net --mount`.
 """
 
-from tests.known_issues.rigs.nodes import CONTROL, Bug, Rig, all_ready, run, say, start, states
+from tests.known_issues.rigs.nodes import CONTROL, Bug, Rig, all_ready, restart, run, say, states
 
 
 async def case(folder):
@@ -13,8 +13,7 @@ async def case(folder):
         if not CONTROL:
             await dead.kill()
         assert await rig.round(), "no round closed before the restart"
-        await alive[0].kill()
-        await start(alive[0])
+        await restart(alive[0])
         say(f"{alive[0].name} was restarted")
         if not await rig.round(90):
             raise Bug(f"3 of 4 nodes run on sound disks, and no round closed in 90 s: {await states(alive)}")
