@@ -13,7 +13,7 @@ from layerfold.masks import opening
 from layerfold.masks.figures import Scores
 from layerfold.masks.terms import COMPARED, SCORES
 from layerfold.protocol.masking import MaskSettings
-from layerfold.protocol.scores import MAX_LOSS
+from layerfold.protocol.scores import MAX_LOSS, verdict_of
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
@@ -83,11 +83,12 @@ def test_holders_give_a_sum_of_squares_only_if_it_takes_nine_phones_to_solve_it(
     assert (loss.mean, loss.margin) == (2, 0 if phones == 11 else MAX_LOSS)
 
 
-def test_a_bucket_without_squares_takes_the_widest_spread_of_the_round():
-    ten = Scores(10, (20, 0, 0), ())
-    others = [Scores(11, (0, 0, 0), (10 * variance, 0, 0)) for variance in (0.01, 0.1)]
-    loss = lessons.figures(lessons.with_spreads([ten], [ten, *others]), [], 10).loss
-    assert (loss.mean, loss.margin) == pytest.approx((2, 0.2262), rel=1e-3)
+@pytest.mark.parametrize(
+    ("sums", "due"),
+    [([20], "worse"), ([-20], "unclear"), ([0], "unclear"), ([-5, -5.1], "better"), ([-1, -5], "unclear")],
+)
+def test_buckets_without_squares_vote_for_a_version_only_if_two_agree(sums, due):
+    assert verdict_of(lessons.figures([Scores(10, (one, 0, 0), ()) for one in sums], [], 10)) == due
 
 
 @pytest.mark.parametrize(("phones", "first_most", "due"), [(24, 8, 5), (30, 1, 7)])

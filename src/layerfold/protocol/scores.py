@@ -262,6 +262,8 @@ class Judged(Struct, frozen=True):
 
 def verdict_of(difference: Figures) -> Verdict:
     loss = difference.loss
+    if loss.margin == MAX_LOSS and loss.mean > 0:  # Masks hide its spread, so harm cannot be ruled out.
+        return "worse"
     return "unclear" if abs(loss.mean) <= loss.margin else "better" if loss.mean < 0 else "worse"
 
 

@@ -43,21 +43,6 @@ def opened(cohort: Cohort, layer: int, opening: Opening) -> Cohort:
     return dataclasses.replace(cohort, weight=np.rint(cohort.weight * kept).astype(np.int64))
 
 
-def with_spreads(own: Sequence[Scores], everyone: Sequence[Scores]) -> list[Scores]:
-    """A bucket whose squares were withheld is taken to scatter as much as the round's widest."""
-    known = [
-        (one.squares - np.square(one.sums) / one.phones) / (one.phones - 1) for one in everyone if one.squares
-    ]
-    if not known:
-        return list(own)
-
-    def filled(one: Scores) -> Scores:
-        squares = np.square(one.sums) / one.phones + (one.phones - 1) * np.max(known, axis=0)
-        return one._replace(squares=tuple(squares.tolist()))
-
-    return [one if one.squares else filled(one) for one in own]
-
-
 def figures(tokens: Sequence[Scores], words: Sequence[Scores], quorum: int) -> Figures | None:
     """As `scoring.figures`, from the sums of one maker's buckets."""
     phones, worded = (sum(one.phones for one in buckets) for buckets in (tokens, words))

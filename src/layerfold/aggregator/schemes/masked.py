@@ -382,16 +382,10 @@ class MaskedScheme(Scheme[CellTotals]):
     def figures(
         self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
     ) -> dict[str, list[Figures | None]]:
-        everyone = [one for buckets in self._scores.values() for one in buckets]
-
-        def part_of(maker: str, part: int) -> list[Scores]:
-            sent = [(name, found[part]) for name, found in everyone if part in found]
-            return lessons.with_spreads(
-                [one for name, one in sent if name == maker], [one for _, one in sent]
-            )
-
-        def of(maker: str, tokens: int, words: int) -> Figures | None:
-            return lessons.figures(part_of(maker, tokens), part_of(maker, words), self.settings.quorum)
+        def of(maker: str, *parts: int) -> Figures | None:
+            own = [found for buckets in self._scores.values() for name, found in buckets if name == maker]
+            tokens, words = ([one[part] for one in own if part in one] for part in parts)
+            return lessons.figures(tokens, words, self.settings.quorum)
 
         pairs = (terms.TOKENS, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
         return {maker: [of(maker, *parts) for parts in pairs] for maker in self._cohort.makers}
