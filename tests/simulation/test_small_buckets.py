@@ -2,11 +2,14 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
+from layerfold.learning import rests
 from layerfold.learning.steering import CLOSED_PRICE
 from layerfold.protocol.messages import ComeBack, Invitation
 from tests.kit import noised_world
 from tests.kit.masked_scenes import check_in, fates, fill
-from tests.kit.masked_world import simulated
+from tests.kit.masked_world import MASKS, simulated
 from tests.simulation.world import why_late
 
 TWO_MAKERS = {"makers": ("acme", "bolt"), "goal": 6, "max_maker_share": 1, "quorum_wait_s": 60}
@@ -64,6 +67,21 @@ async def test_a_maker_that_fills_no_bucket_twice_running_sits_out_and_then_gets
     assert "Phones of bolt sit out until round 26" in " ".join(
         first.core.tracker.state.book.scheme.warnings()
     )
+
+
+@simulated
+async def test_a_rest_ends_when_buckets_get_another_size(world):
+    world.check_version = lambda *_, **__: None  # It knows only the usual size of codes.
+    await world.start(servers=1, **TWO_MAKERS, masks=replace(MASKS, least_phones=4, most_phones=12))
+    await play(world, 2)
+    world.configure(settings=replace(world.config.settings, masks=MASKS))
+    await play(world, 2)
+    assert await is_invited(world)
+
+
+def test_a_rest_does_not_come_back_with_an_older_versions_state():
+    found = rests.after({"bolt": rests.Rest(1)}, {"bolt": 2}, version=7, least_phones=3, has_waited=True)
+    assert rests.in_force(found, 7, 3)["bolt"].rounds_left and not rests.in_force(found, 12, 3)
 
 
 @simulated

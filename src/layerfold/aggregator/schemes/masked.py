@@ -73,6 +73,7 @@ class MaskedScheme(Scheme[CellTotals]):
         super().__init__(start)
         self._start, self._masks, self._view, self._services = start, masks, view, services
         self._makers = max(1, len(view.config.makers))
+        self._rests = rests.in_force(self.learning.rests, self.base.version, masks.least_phones)
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
@@ -182,7 +183,7 @@ class MaskedScheme(Scheme[CellTotals]):
     def rounds_out(self, maker: str) -> int:
         """A round that cannot close without it takes its phones, or it might never be let back."""
         is_stuck = self._view.round_age_s > 2 * (self.settings.deadline_s + self.settings.quorum_wait_s)
-        return 0 if is_stuck else self.learning.rests.get(maker, rests.Rest()).rounds_left
+        return 0 if is_stuck else self._rests.get(maker, rests.Rest()).rounds_left
 
     def end(self, leads: bool) -> None:
         if self._drawn:
@@ -406,7 +407,7 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def _with_rests(self, state: LearningState) -> LearningState:
         phones = Counter(self._cohort.makers[at] for at in self._cohort.maker.tolist())
-        given = self.learning.rests, phones, self._masks.least_phones
+        given = self._rests, phones, self.number, self._masks.least_phones
         return replace(state, rests=rests.after(*given, has_waited=not self._view.is_ended))
 
     def outcome(
