@@ -39,7 +39,7 @@ Gathering only the smallest makers cut the drops of a full round to a seventh, a
 ## Closing layers to small makers
 
 Those drops are acknowledged updates, so "it gained nothing" was the wrong test. Prices alone cannot end them: a phone with a budget of six trains six layers at any price, and a maker of twenty phones can fill two.
-So a layer is now *closed* to a maker that cannot expect 19.5 phones on it, which is ten and three deviations. Its price is 10,000, and the invitation's `max_layers` is cut to what is open. Each maker keeps the top layers, and its targets are raised to a bucket's worth on each of them.
+So a layer is now *closed* to a maker that cannot expect 19.5 phones on it, which is ten and three deviations. Its price is 10,000, and the invitation's `max_layers` is cut to what is open. Its targets are raised to a bucket's worth on each open layer. At first each maker kept the top layers.
 
 | Dropped before any wait, with phones that recompute | 300 phones | 1,000 | 5,000 |
 |---|---|---|---|
@@ -59,3 +59,20 @@ With phones that do not recompute, 0.02% are left at 5,000. What is left at 300 
 
 **My wrong guess,** again, was that fewer drops mean better learning. The first version dropped almost nothing, and one maker's loss rose above where it began. The number of layers had always followed the second smallest maker's count in one round, and jumped between 8 and 12.
 Prices had damped that. Closing did not, so every few rounds four layers were trained without that maker. Going by recent shares ended it. The last row gained nothing, and was left out.
+
+## Taking the layers in turn
+
+Three hundred rounds hid a slow harm. At 5,000 phones the smallest maker can fill 15 layers of 25, and never trained the other ten. These are 2,000 rounds at 12 bits, one run of one seed each, before phones were spread more evenly over the blocks.
+
+| | Loss | Of the gain | The worst maker's rise after round 600 |
+|---|---|---|---|
+| No masks | 4.0841 | | 0.0076 |
+| The prices of a round without masks | 4.1077 | 97.4% | 0.0091 |
+| Those, with no importance | 4.1337 | 94.6% | 0.0104 |
+| Fewer layers, by prices alone | 4.1146 | 96.7% | 0.0128 |
+| The top layers only | 4.1183 | 96.3% | **0.0284** |
+| That at 16 bits | 4.1116 | 97.0% | 0.0061 |
+| **The layers in turn** | 4.1090 | 97.3% | 0.0103 |
+
+So a maker that cannot fill all layers keeps the highest, and takes the others in an order that turns with each round. At 1,000 phones that ended at 4.4112 and 4.4088, the best of all rows above, and dropped 0.09%.
+The run at 16 bits shows how much of one rise may be chance. The third row refutes an earlier guess, that uncorrected importance caused the drift under masks.

@@ -57,7 +57,7 @@ At round 250 it had 4.3014 at 11 bits, and this design 4.3091. At 12 bits both h
 The aim is 97%, so servers give at least four steps, which is 12 bits for buckets of 74. The gap at 12 bits was still growing at the end.
 
 **The aim for drift is missed.** No maker's loss should rise more than without masks. From round 600 on, the most that one stood above its best was 0.0126 at 12 bits and 0.0125 at 11, against 0.0087. Six makers of nine rose more at 12 bits, though all ended below their loss at round 600.
-Importance is uncorrected under masks, which may be the cause. Runs without it, or with lengths in a range of two to one, have not been made for so long.
+Importance is uncorrected under masks, which may be the cause. [A later run without it](masked-steering.md#taking-the-layers-in-turn) rose as much.
 
 On real servers, distilgpt2 went from 5.2616 to 4.7279 in 20 masked rounds, and to 4.7304 in the paired run without. A fresh LoRA adapter at 16 bits went from 4.02 to 2.77 in six rounds, where an unpaired run without masks had reached 2.74.
 

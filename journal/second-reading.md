@@ -28,3 +28,5 @@ A fault test may be replaced only by one as strict, and not on its author's word
 | They wait for a condition, not a time (`d9318a76`) | As strict. With the collector off, waiting longer cannot free a cycle. |
 | The start-up model leaves silent nodes out of a generation (`4a63c5ac`) | Sound. It applies only where silent nodes are passed over, and gives `hearing.generation` only those that answer. |
 | Plants stay on until they do harm (`e00fe2aa`) | Sound. The witnesses use none of the checker's rules, and a plant that does no harm in 20 tries fails its test. |
+
+A model testing the commands read the audit's new estimate of the scores' noise. On synthetic runs it caught noise that was a fifth too small 93 times in 100 or more, where the old one caught at most 12. But it never caught one draw for all columns. So the audit now applies both.

@@ -70,7 +70,8 @@ async def test_an_older_backup_keeps_the_holds_and_the_spending_that_the_newest_
             await asyncio.sleep(0.1)
     assert answer[1].get("reason") == "not_found", answer
     if newest_has_one:
-        assert (await overview(cli))["privacy"]["epsilon_known"] == pytest.approx(8)
+        spent = (await overview(cli))["privacy"]
+        assert spent["epsilon"] >= spent["epsilon_known"] == pytest.approx(8)
 
 
 @pytest.mark.parametrize(

@@ -232,6 +232,7 @@ async def test_a_restore_keeps_ids_receipts_and_what_deleted_models_spent(
     await new.ready()
     after = await overview(cli)
     assert [one["id"] for one in after["models"]] == ["", de.model]
+    assert after["privacy"]["epsilon"] >= after["privacy"]["epsilon_known"]
     assert after["privacy"]["epsilon_known"] == before["privacy"]["epsilon"] > after["models"][1]["epsilon"]
     await cli.text("keys", "replace", "root.pem")
     said = await cli.error("resume", "--last-version=3", "--yes")

@@ -21,6 +21,10 @@ SCORE = {"loss": 3.0, "top1": 0.5, "top3": 0.5}
 LOSS_REACH = 3.0
 # Sound noise reads 0.98 +/- 0.08, from 170 points.
 SAMPLING_SLACK = 1.25
+# The most that one more phone can send.
+OUTLIER = {"loss": 5.5, "top1": 1.0, "top3": 1.0}
+# Over four standard errors of a variance from 170 points.
+JOINT_SLACK = 1.5
 
 
 class Budgets(Drill):
@@ -170,6 +174,16 @@ def cost_of_one_phone(points):
     return sum(1 / np.mean(np.square(own)) for own in noises.values()) / 2
 
 
+def joint_cost_of_one_phone(points):
+    """Rougher, but it sees noise that the columns or the rounds share."""
+    seen = np.array([[p["phones"], *(p[name]["mean"] for name in SCORE)] for p in points.values()])
+    shift = np.array([1, *((OUTLIER[name] - SCORE[name]) / (SCORERS + 1) for name in SCORE)])
+    cost = shift @ np.linalg.solve(np.cov(seen.T), shift) / 2
+    # The words' noise is drawn apart, so their cost adds. Their shares move as the tokens' do.
+    words = [[p["words"][name]["mean"] for name in ("top1", "top3")] for p in points.values() if "words" in p]
+    return cost + shift[2:] @ np.linalg.solve(np.cov(np.transpose(words)), shift[2:]) / 2
+
+
 def check_score_noise(history, report):
     """A Gaussian that one phone can move by d of its deviations costs d² / 2, which a turn must pay for."""
     scored = {e["manifest"]["version"]: e["manifest"] for e in history.ops["spent"] if e["stage"] == "scored"}
@@ -188,4 +202,6 @@ def check_score_noise(history, report):
     cost = cost_of_one_phone(points)
     paid = max(manifest["privacy"]["period"]["score_rho"] for manifest in scored.values())
     report.require(cost <= SAMPLING_SLACK * paid, "score_noise", "one phone costs", cost, "and pays", paid)
+    joint = joint_cost_of_one_phone(points)
+    report.require(joint <= JOINT_SLACK * paid, "score_noise", "jointly it costs", joint, "and pays", paid)
     report.seen["percent of a turn's scores' budget that a phone can use"] = round(100 * cost / paid)
