@@ -14,7 +14,7 @@ quick) # Under three minutes on two cores: the promises on real processes, and t
 servers) # These need no PyTorch, and reach the C, the event loop, TLS, the processes and the stored data.
   echo tests/{aggregator,holder,support} tests/test_{promises,config,stored_clusters}.py \
     tests/trust/test_{access,certs,check_tls,keys,receipts,renewal,seal,tls,tokens}.py \
-    tests/storage/test_{bare,blobs,calls,coding,connections,disk,etcd,grpc,ledger,node}.py \
+    tests/storage/test_{wire_secrecy,blobs,calls,coding,connections,disk,etcd,grpc,ledger,node}.py \
     tests/simulation/test_{masked,races,rulings}.py
   ;;
 *) exit 2 ;;
