@@ -199,6 +199,13 @@ NATIVE(jobjectArray, Phone_release)
     return out_of_memory<jobjectArray>(env);
 }
 
+NATIVE(jobjectArray, Phone_drop)(JNIEnv* env, jobject self, jlong handle, jobject model, jlong version) try {
+    Copies copy(env);
+    return parts_of(env, lf_drop_releases_before(phone_for(env, self, handle), copy.text(model), version));
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jobjectArray>(env);
+}
+
 NATIVE(jstring, Phone_publicKey)(JNIEnv* env, jclass, jobject phone_key) try {
     char key[65];
     return lf_public_key(Copies(env).text(phone_key), key) == LF_OK ? env->NewStringUTF(key) : nullptr;

@@ -239,6 +239,12 @@ const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const c
     return phone ? phone->visit(token, check, work) : &NO_PHONE;
 }
 
+const lf_result* lf_drop_releases_before(lf_phone* phone, const char* model, uint64_t version) {
+    auto check = [&] { phone->model = model_in(model).c_str(); };
+    auto work = [&](Visit& visit) { visit.drop_releases_before(phone->model.text, version); };
+    return phone ? phone->visit("unsent", check, work) : &NO_PHONE;
+}
+
 void lf_phone_cancel(lf_phone* phone) {
     if (phone) phone->cancellation.ask();
 }

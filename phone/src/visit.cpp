@@ -371,12 +371,23 @@ Visit::Released Visit::release(const std::string& model, const std::string& prec
         } catch (const Failure& failure) {
             if (!is_disk_full(failure)) throw;
             if (give_up_training_files()) continue;
-            const std::string& wanted = release.target.manifest;
-            bool is_held = own.release_files.count(wanted) || own.earlier_release_files.count(wanted);
-            if (is_held || own.earlier_release_files.empty()) throw;
-            own.earlier_release_files.clear();
-            place.folder.keep_only(place.kept_files());
+            if (own.earlier_release_files.empty()) throw;
+            throw Failure(LF_DISK,
+                          "the disk has no room for a release beside the two that the app may be using. Once "
+                          "it uses the later one, it should call lf_drop_releases_before");
         }
+}
+
+void Visit::drop_releases_before(const std::string& model, uint64_t version) {
+    require(!is_anothers_folder(), LF_BAD_ARGUMENT, "the folder is another cluster's");
+    Shelf& place = shelf(model);
+    const Names& last = place.notes.release_files;
+    std::string start = "v" + std::to_string(version) + "-manifest.";
+    auto manifest = last.lower_bound(start);
+    if (manifest == last.end() || manifest->rfind(start, 0)) return;
+    place.notes.earlier_release_files.clear();
+    place.folder.keep_only(place.kept_files());  // First, since the notes may need the room.
+    save();
 }
 
 Visit::Released Visit::fetch_release(Shelf& place, Release& release, const std::string& precision) {

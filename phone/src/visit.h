@@ -27,6 +27,7 @@ class Visit {
     /// Why a private turn sent zeros or blank scores. No server learns of it.
     const std::string& hidden_failure() const { return hidden_failure_; }
     Released release(const std::string& model, const std::string& precision);
+    void drop_releases_before(const std::string& model, uint64_t version);
 
   private:
     Notes loaded(const std::string& cluster);

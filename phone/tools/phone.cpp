@@ -1,8 +1,8 @@
-// layerfold-phone turn|release SETTINGS: a phone on Linux, which makes one call.
+// layerfold-phone turn|release|drop SETTINGS: a phone on Linux, which makes one call.
 //
 // SETTINGS is a JSON file with a `token` and the fields of lf_config and lf_task, where `runtime` is the path
 // of libonnxruntime. It prints the result and what Linux counted. SIGTERM cancels it.
-// For several models, `models` lists each task's own fields.
+// For several models, `models` lists each task's own fields. `drop` needs the `version` that is in use.
 #include <layerfold/phone.h>
 
 #include <csignal>
@@ -41,8 +41,8 @@ static lf_phone* phone_of(const Json& given) {
 
 int main(int count, char** arguments) try {
     std::string call = count == 3 ? arguments[1] : "";
-    if (call != "turn" && call != "release")
-        throw std::runtime_error("usage: layerfold-phone turn|release SETTINGS");
+    if (call != "turn" && call != "release" && call != "drop")
+        throw std::runtime_error("usage: layerfold-phone turn|release|drop SETTINGS");
     Json given = Json::parse(std::ifstream(arguments[2])), files = Json::object();
     std::vector<lf_task> tasks;
     for (Json own : given.value("models", Json::array({Json::object()}))) {
@@ -54,8 +54,9 @@ int main(int count, char** arguments) try {
     std::signal(SIGTERM, [](int) { lf_phone_cancel(phone); });
     std::signal(SIGXFSZ, SIG_IGN);
     const char* model = string_of(given.value("model", ""));
-    const lf_result& result = *(call == "turn" ? lf_turn_among(phone, token, tasks.data(), tasks.size())
-                                               : lf_fetch_release_of(phone, token, model, nullptr));
+    const lf_result& result = *(call == "turn"   ? lf_turn_among(phone, token, tasks.data(), tasks.size())
+                                : call == "drop" ? lf_drop_releases_before(phone, model, given.at("version"))
+                                                 : lf_fetch_release_of(phone, token, model, nullptr));
     for (size_t i = 0; i < result.file_count; i++) files[result.files[i].name] = result.files[i].path;
     print_with_costs({{"status", lf_status_name(result.status)},
                       {"message", result.message},

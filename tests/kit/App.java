@@ -37,6 +37,7 @@ public final class App {
             sun.misc.Signal.handle(new sun.misc.Signal("TERM"), signal -> phone.cancel());
             String token = given.getProperty("token");
             Phone.Result result = arguments[0].equals("turn") ? phone.turn(token, tasks)
+                    : arguments[0].equals("drop") ? phone.dropReleasesBefore(null, Long.parseLong(given.getProperty("version")))
                     : given.containsKey("model") ? phone.fetchReleaseOf(token, given.getProperty("model"), null)
                     : phone.fetchRelease(token, null);
             print("model", result.model);

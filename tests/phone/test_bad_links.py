@@ -5,6 +5,7 @@ import json
 import re
 import ssl
 import time
+from collections import defaultdict
 from contextlib import closing, suppress
 from urllib.parse import urlsplit
 
@@ -325,3 +326,36 @@ async def test_both_clients_leave_a_slow_sealed_place(phone_in):
         target = (await client.release()).target
         done, _ = await asyncio.gather(phone.release(urls=[url]), client.download(target))
     assert done.status == "ok" and len(plain) > len(set(plain))
+
+
+@pytest.mark.parametrize("servers_have_files", [True, False])
+async def test_both_clients_leave_a_slow_cdn_unless_the_servers_do_no_better(phone_in, servers_have_files):
+    """The CDN takes a second for every 16 KiB, until that phone has asked the servers."""
+    (cluster, phone), asked = await phone_in(), defaultdict(list)
+    await cluster.operator.release(0)
+
+    async def slow(request, forward):
+        whole, ranges = await forward(), asked[request.host]
+        if request.path == "/v1/release":
+            cdn = {"files_url": f"http://{request.host}/v1/files/", "files_suffix": ".bin"}
+            whole.body = json.dumps(json.loads(whole.body) | cdn).encode()
+        elif "/files/" in request.path and not request.path.endswith(".bin"):
+            ranges.append(request.headers.get("Range"))
+            return whole if servers_have_files else web.Response(status=404)
+        if ranges or len(whole.body) < 100_000:
+            return whole
+        await (answer := web.StreamResponse(status=whole.status, headers=whole.headers)).prepare(request)
+        for start in range(0, len(whole.body), 16 << 10):
+            await answer.write(whole.body[start : start + (16 << 10)])
+            await asyncio.sleep(not ranges)
+        return answer
+
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="python")
+    async with (
+        front_end(cluster.urls[0], slow) as url,
+        front_end(cluster.urls[0], slow) as other,
+        Client(other, token) as client,
+    ):
+        target = (await client.release()).target
+        done, _ = await asyncio.gather(phone.release(urls=[url]), client.download(target))
+    assert done.status == "ok" and [any(ranges) for ranges in asked.values()] == [True, True]

@@ -75,7 +75,7 @@ async def test_a_release_that_cannot_be_read_stays_until_a_new_copy_is_whole(pho
 
 
 @needs_strace
-async def test_a_full_disk_costs_the_earlier_release_and_not_the_next(phone_in):
+async def test_a_full_disk_costs_the_earlier_release_only_once_the_app_drops_it(phone_in):
     cluster, trainer = await phone_in()
     phone, roomy, releases = await trainer.another("tight"), await trainer.another("roomy"), []
     for version in range(3):
@@ -85,8 +85,15 @@ async def test_a_full_disk_costs_the_earlier_release_and_not_the_next(phone_in):
             assert (await (await trainer.another(f"p{version}")).turn()).status == "ok"
             await published(cluster.operator, version + 1)
     manifest = phone.folder / "files" / Path((await roomy.release()).files["manifest"]).name
-    assert (await phone.release(prefix=failing("pwrite64", "ENOSPC", manifest, 1))).version == 2
+    done = await phone.release(prefix=failing("pwrite64", "ENOSPC", manifest, 1))
+    assert done.status == "disk" and "lf_drop_releases_before" in done.message
+    for version in 0, 2, 11:
+        assert (await phone.call("drop", version=version)).status == "ok"
+    assert (await phone.call("drop", version=1, cluster="ab" * 8)).status == "bad_argument"
+    assert all(map(Path.exists, releases[0] | releases[1]))
+    assert (await phone.call("drop", version=1)).status == "ok"
     assert all(map(Path.exists, releases[1])) and not any(map(Path.exists, releases[0] - releases[1]))
+    assert (await phone.release()).version == 2
     await cluster.operator.release(1)
     done = await phone.release(prefix=failing("pwrite64", "ENOSPC", phone.folder / "notes.partial"))
     assert done.status == "disk" and all(map(Path.exists, releases[1]))

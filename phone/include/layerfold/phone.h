@@ -77,10 +77,14 @@ const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task
 
 /* The version that the operator wants this phone to use. `precision` is NULL for the operator's choice of
  * "int8" or "average", or else one of those, "float32", "bfloat16" or "int6". The files stay until two other
- * releases have been fetched, or one if the disk has no room for the second beside them. */
+ * releases have been fetched, or until lf_drop_releases_before. With no room, the call is LF_DISK. */
 const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision);
 const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const char* model,
                                      const char* precision);
+/* Says that the app now uses `version`, and no file that was fetched before it. Those are deleted, so that
+ * the next release fits where there is room for only two. It deletes nothing unless that version is the last
+ * that was fetched. `model` may be NULL. */
+const lf_result* lf_drop_releases_before(lf_phone* phone, const char* model, uint64_t version);
 
 /* From any thread, or a signal handler. The running call, and every later one, ends with LF_CANCELLED. */
 void lf_phone_cancel(lf_phone* phone);

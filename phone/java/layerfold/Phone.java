@@ -132,6 +132,12 @@ public final class Phone implements Closeable {
         return new Result(release(handle, bytes(token), bytes(model), bytes(precision)));
     }
 
+    /** Call it once the app uses that version and no earlier release. {@code model} may be null. */
+    public synchronized Result dropReleasesBefore(String model, long version) {
+        if (isClosed) return Result.ofAClosedPhone();
+        return new Result(drop(handle, bytes(model), version));
+    }
+
     /** From any thread. The running call, and every later one, ends as CANCELLED. */
     public void cancel() {
         synchronized (cancelling) {
@@ -174,6 +180,8 @@ public final class Phone implements Closeable {
     private native byte[][] turn(long handle, byte[] token, Object[] tasks);
 
     private native byte[][] release(long handle, byte[] token, byte[] model, byte[] precision);
+
+    private native byte[][] drop(long handle, byte[] model, long version);
 
     private static native void stop(long handle);
 

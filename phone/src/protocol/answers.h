@@ -14,10 +14,14 @@ struct FileSource {
     std::string url, suffix;
     std::string sealed_url;  ///< Tried first, and forgotten after one failure.
     uint64_t part_bytes = 0;
+    /// A slow CDN is left for the servers. If they do no better, the phone goes back to it for good.
+    enum class Detour { untried, taken, over } detour = Detour::untried;
+    size_t detour_failures = 0;
 
     /// The servers themselves.
     FileSource own() const;
-    FileSource unsealed() const { return {model, url, suffix, "", part_bytes}; }
+    FileSource unsealed() const { return {model, url, suffix, "", part_bytes, detour, detour_failures}; }
+    bool is_cdn() const { return url != own().url; }
     bool splits(uint64_t size_bytes) const { return 1024 <= part_bytes && part_bytes < size_bytes; }
 };
 

@@ -6,8 +6,10 @@ namespace layerfold {
 namespace {
 
 constexpr size_t FRESH_STARTS = 3, LONGEST_PROBLEM_BYTES = 1 << 16;
-/// In place of `PROGRESS_BYTES`. Anyone on the way can slow a sealed place, and there is another to go to.
-constexpr uint64_t SEALED_PROGRESS_BYTES = 128 << 10;
+/// In place of `PROGRESS_BYTES`, while there is another place to go to.
+constexpr uint64_t BRISK_BYTES = 128 << 10;
+
+using Detour = FileSource::Detour;
 
 /// Gives the address of a file, or of the part of it that is named.
 using Place = std::function<std::string(const std::string& part)>;
@@ -45,7 +47,7 @@ bool try_sealed(FileSource& source, const std::string& name, const std::function
 
 /// `reader` gets an answer of 200 or 206. Any other is returned, unless it is a sealed place's.
 std::optional<Answer> get(Aggregators& servers, const std::string& address, uint64_t from, bool is_sealed,
-                          const Reader& reader) {
+                          bool is_brisk, const Reader& reader) {
     Request request{"GET", address};
     Limits& limits = request.limits;
     if (from) request.headers["Range"] = "bytes=" + std::to_string(from) + "-";
@@ -55,8 +57,9 @@ std::optional<Answer> get(Aggregators& servers, const std::string& address, uint
     request.follows_redirects = !is_sealed;
 
     std::optional<Answer> refusal;
-    double since_s = 0, step_s = is_sealed ? limits.idle_s : servers.timeouts.idle_s;
-    uint64_t count = 0, step_bytes = is_sealed ? SEALED_PROGRESS_BYTES : PROGRESS_BYTES;
+    is_brisk |= is_sealed;
+    double since_s = 0, step_s = is_brisk ? limits.idle_s : servers.timeouts.idle_s;
+    uint64_t count = 0, step_bytes = is_brisk ? BRISK_BYTES : PROGRESS_BYTES;
     bool is_late = false;
     auto on_head = [&](const AnswerHead& head) {
         since_s = servers.world.now_s();
@@ -156,6 +159,26 @@ class Download {
         }
     }
 
+    /// Each place goes on from the byte that the last has reached.
+    void attempt_with_detour(FileSource& source, const Place& of_cdn, const Place& own) {
+        uint64_t had_bytes = held_bytes_;
+        is_brisk_ = true;
+        if (source.detour == Detour::untried) try {
+                return attempt(of_cdn);
+            } catch (const Setback& setback) {
+                if (!setback.is(Setback::silent) || held_bytes_ <= had_bytes) throw;
+                source.detour = Detour::taken, had_bytes = held_bytes_;
+            }
+        if (source.detour == Detour::taken) try {
+                return attempt(own);
+            } catch (const Setback&) {
+                if (++source.detour_failures < servers_.urls.size() && held_bytes_ <= had_bytes) throw;
+            } catch (const Verdict&) {  // A front end may pass no files.
+            }
+        source.detour = Detour::over, is_brisk_ = false;
+        attempt(of_cdn);
+    }
+
     void attempt(const Place& place) {
         spared_bytes_ = 0;
         if (folder_.lacks(file_.name)) held_bytes_ = 0;
@@ -225,7 +248,7 @@ class Download {
             saver->add(chunk);
             return held_bytes_ = saver->end, true;
         };
-        if (auto refusal = get(servers_, address, offset, is_sealed, {on_head, on_chunk})) {
+        if (auto refusal = get(servers_, address, offset, is_sealed, is_brisk_, {on_head, on_chunk})) {
             if (refusal->status == 416) start_afresh("is shorter than the part already held");
             judge(refusal->status, problem_in(refusal->body));
         }
@@ -235,14 +258,14 @@ class Download {
     Aggregators& servers_;
     Folder& folder_;
     const FileRef& file_;
-    bool is_size_known_;
+    bool is_size_known_, is_brisk_ = false;
     uint64_t spared_bytes_ = 0;  ///< The start that a sealed place cannot take away.
     uint64_t part_bytes_, held_bytes_, furthest_bytes_ = 0;
     size_t fresh_starts_ = 0;
 };
 
 void read_bundle(Aggregators& servers, Folder& folder, const std::string& address, bool is_sealed,
-                 const std::vector<FileRef>& parts, uint64_t size_bytes) {
+                 bool is_brisk, const std::vector<FileRef>& parts, uint64_t size_bytes) {
     auto part = parts.begin();
     std::optional<Saver> saver;
     bool has_begun = false;
@@ -261,7 +284,7 @@ void read_bundle(Aggregators& servers, Folder& folder, const std::string& addres
     };
     std::optional<Answer> refusal;
     try {
-        refusal = get(servers, address, 0, is_sealed, {on_head, on_chunk});
+        refusal = get(servers, address, 0, is_sealed, is_brisk, {on_head, on_chunk});
     } catch (const Setback& setback) {
         if (!has_begun || !setback.is(Setback::broken)) throw;
     }
@@ -282,9 +305,9 @@ void fetch(Aggregators& servers, Folder& folder, FileSource& source, const FileR
         return;
     auto attempt = [&](const std::string& server) {
         Place place = place_at(source, server, file.name);
-        if (may_fall_back && source.url != source.own().url)
-            return download.attempt_either(place, place_at(source.own(), server, file.name));
-        download.attempt(place);
+        if (!source.is_cdn()) return download.attempt(place);
+        Place own = place_at(source.own(), server, file.name);
+        may_fall_back ? download.attempt_either(place, own) : download.attempt_with_detour(source, place, own);
     };
     servers.persist(attempt, servers.timeouts.transfer_patience_s);
 }
@@ -293,9 +316,10 @@ void begin_all(Aggregators& servers, Folder& folder, FileSource& source, const s
                const std::vector<FileRef>& parts) {
     uint64_t size_bytes = 0;
     for (const FileRef& part : parts) size_bytes += part.size_bytes;
-    if (source.splits(size_bytes)) return;
+    if (source.splits(size_bytes) || source.detour == Detour::taken) return;
+    bool is_brisk = source.is_cdn() && source.detour == Detour::untried;
     auto read = [&](const Place& place, bool is_sealed) {
-        read_bundle(servers, folder, place(""), is_sealed, parts, size_bytes);
+        read_bundle(servers, folder, place(""), is_sealed, is_brisk, parts, size_bytes);
     };
     if (try_sealed(source, bundle, [&](const Place& place) { read(place, true); })) return;
     size_t failures = 0;

@@ -5,7 +5,7 @@ import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from functools import partial
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 from urllib.parse import urljoin
 
 from cryptography.hazmat.primitives.ciphers import CipherContext
@@ -22,8 +22,8 @@ logger = logging.getLogger(__name__)
 
 _STEP_BYTES = 256 << 10
 """The most of each file that a killed app fetches again."""
-_SEALED_PROGRESS_BYTES = 128 << 10
-"""In place of `PROGRESS_BYTES`. Anyone on the way can slow a sealed place, and there is another to go to."""
+_BRISK_BYTES = 128 << 10
+"""In place of `PROGRESS_BYTES`, while there is another place to go to."""
 _LEAST_PART_BYTES = 1024
 _OWN_URL = "v1/files/"
 _FRESH_STARTS = 3
@@ -48,6 +48,14 @@ class SealedPlace:
             self.has_failed = True
 
 
+class Detour:
+    """A slow CDN is left for the servers. If they do no better, the phone goes back to it for good."""
+
+    def __init__(self) -> None:
+        self.stage: Literal["untried", "taken", "over"] = "untried"
+        self.failures = 0
+
+
 class Source(NamedTuple):
     """Where files come from: a CDN, or a path on whichever server answers."""
 
@@ -58,6 +66,8 @@ class Source(NamedTuple):
     part_bytes: int = 0
     own_url: str = _OWN_URL
     """Where the servers themselves have this model's files."""
+    detour: Detour | None = None
+    """Only a CDN has one."""
 
     @classmethod
     def own(cls, model_id: str) -> "Source":
@@ -70,7 +80,12 @@ class Source(NamedTuple):
         # A server does not know the path under which a front end shows it.
         url = own_url if url == "/" + own_url else url
         sealed = SealedPlace(answer.sealed_url) if answer.sealed_url else None
-        return cls(url, answer.files_suffix, sealed, answer.part_bytes, own_url)
+        detour = None if url == own_url else Detour()
+        return cls(url, answer.files_suffix, sealed, answer.part_bytes, own_url, detour)
+
+    @property
+    def at_the_servers(self) -> "Source":
+        return Source(self.own_url, "", own_url=self.own_url)
 
     def address(self, name: str, part: range | None = None) -> str:
         return self.url + names.part_of(name, part) + self.suffix
@@ -121,7 +136,7 @@ class _Saver:
 
 @asynccontextmanager
 async def _ask(
-    servers: Aggregators, address: str, headers: dict[str, str], is_sealed: bool
+    servers: Aggregators, address: str, headers: dict[str, str], is_sealed: bool, is_brisk: bool
 ) -> AsyncIterator[Answer]:
     """A sealed place must answer promptly and with the file. Nothing else that it says is read."""
     answer_s, idle_s = servers.limit_s(servers.timeouts.answer_s), servers.limit_s(servers.timeouts.idle_s)
@@ -130,7 +145,7 @@ async def _ask(
     async with servers.exchange(request) as answer:
         if is_sealed and answer.status not in (200, 206):
             raise Setback(f"HTTP status {answer.status}")
-        step = (_SEALED_PROGRESS_BYTES, idle_s) if is_sealed else (PROGRESS_BYTES, servers.timeouts.idle_s)
+        step = (_BRISK_BYTES, idle_s) if is_sealed or is_brisk else (PROGRESS_BYTES, servers.timeouts.idle_s)
         yield answer._replace(chunks=_brisk(servers.world, answer.chunks, *step))
 
 
@@ -163,7 +178,7 @@ class _Download:
         self.buffer, self.held_bytes = begun
         self.saver = _Saver(servers.world, cache, name, self.held_bytes)
         self._furthest_bytes, self._fresh_starts = 0, 0
-        self._is_size_known = is_size_known
+        self._is_size_known, self._is_brisk = is_size_known, False
 
     @property
     def held(self) -> memoryview:
@@ -185,6 +200,31 @@ class _Download:
             self.buffer, self.held_bytes = other.buffer, other.held_bytes
             self.saver.rewind(0)
 
+    async def attempt_with(self, detour: Detour, url: str) -> None:
+        """Each place goes on from the byte that the last has reached."""
+        self._is_brisk, had_bytes = True, self.held_bytes
+        if detour.stage == "untried":
+            try:
+                return await self.attempt(url)
+            except Setback as setback:
+                if not (setback.silent and self.held_bytes > had_bytes):
+                    raise
+            if detour.stage == "untried":  # Another file may have got further meanwhile.
+                detour.stage = "taken"
+        if detour.stage == "taken":
+            had_bytes = self.held_bytes
+            try:
+                return await self.attempt(url, self._source.at_the_servers)
+            except (Setback, LayerfoldError) as error:
+                detour.failures += 1
+                is_untested = isinstance(error, Setback) and self.held_bytes <= had_bytes
+                if is_untested and detour.failures < len(self._servers.urls):
+                    raise
+                logger.info("going back to the slow CDN: %s", error)
+                detour.stage = "over"
+        self._is_brisk = False
+        await self.attempt(url)
+
     async def try_sealed(self, place: SealedPlace, patience_s: float | None) -> bool:
         """What a cut attempt brought is kept. If it was forged, `attempt` sees that and starts afresh."""
         if self.held_bytes == len(self.buffer):
@@ -200,7 +240,7 @@ class _Download:
         self.held_bytes = max(self.held_bytes, spared_bytes)
         return False
 
-    async def attempt(self, url: str) -> None:
+    async def attempt(self, url: str, elsewhere: Source | None = None) -> None:
         if self.held_bytes == len(self.buffer):
             self.held_bytes = 0
         if self.held_bytes < self._furthest_bytes and self._fresh_starts < _FRESH_STARTS:
@@ -209,7 +249,7 @@ class _Download:
         has_ended_a_pass = False
         try:
             is_to_the_end = await self._get_the_rest(
-                lambda part: urljoin(url + "/", self._source.address(self._name, part))
+                lambda part: urljoin(url + "/", (elsewhere or self._source).address(self._name, part))
             )
             if await self.is_whole():
                 return
@@ -238,7 +278,7 @@ class _Download:
     async def _get(self, address: str, span: range, is_sealed: bool) -> bool:
         offset = self.held_bytes - span.start
         headers = {"Range": f"bytes={offset}-"} if offset else {}
-        async with _ask(self._servers, address, headers, is_sealed) as answer:
+        async with _ask(self._servers, address, headers, is_sealed, self._is_brisk) as answer:
             if answer.status == 416:
                 self.held_bytes = 0
                 raise Setback("the part already held is longer than the file")
@@ -320,10 +360,10 @@ async def fetch(
         if not is_whole:
             attempt: Callable[[str], Awaitable[None]] = download.attempt
             if may_fall_back and source.url != source.own_url:
-                own = _Download(
-                    servers, Source(source.own_url, ""), name, Begun(uncleared_buffer(most_bytes), 0)
-                )
+                own = _Download(servers, source.at_the_servers, name, Begun(uncleared_buffer(most_bytes), 0))
                 attempt = partial(download.attempt_either, own)
+            elif source.detour:
+                attempt = partial(download.attempt_with, source.detour)
             await servers.persist(attempt, servers.timeouts.transfer_patience_s)
     finally:
         await download.saver.save(download.held)
@@ -340,6 +380,7 @@ async def begin_all(
 ) -> None:
     """Read a bundle for as long as all goes well. `fetch` checks each part, and gets whatever is missing."""
     failures, size_bytes = 0, sum(part.size_bytes for part in parts)
+    stage = source.detour.stage if source.detour else "over"
 
     async def attempt(url: str) -> None:
         nonlocal failures
@@ -351,7 +392,7 @@ async def begin_all(
                 raise
 
     async def read(address: str, is_sealed: bool) -> None:
-        async with _ask(servers, address, {}, is_sealed) as answer:
+        async with _ask(servers, address, {}, is_sealed, stage == "untried") as answer:
             if answer.status != 200:
                 problem = await read_problem(answer.chunks)
                 if problem and problem.retry_after_s is not None:
@@ -383,7 +424,7 @@ async def begin_all(
                 if held_bytes < len(buffer):
                     return
 
-    if source.splits(size_bytes):
+    if source.splits(size_bytes) or stage == "taken":
         return
     if sealed := source.usable_sealed:
         with sealed.trying():
