@@ -7,6 +7,8 @@ The manual told apps not to train twice on a text, while its own Android job han
 
 ## The design
 
+Marks [have since grown to 24 tokens](bugs/used-marks-cut-words-out-of-new-text.md).
+
 The phone notes *marks* of what it has trained on or scored, before the body exists. A mark is 48 bits of a hash of eight tokens in a row. For a text's first seven tokens it is of the name and the tokens so far.
 Later turns test the mark that ends at every token, and leave out whatever is under a known one. With nothing left, the phone sends nothing, since zeros would count as another phone's cover.
 

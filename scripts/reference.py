@@ -58,6 +58,7 @@ FILES = {
     "A certificate": Identity,
 }
 MESSAGES = (
+    wire.DeletedModel,
     *(wire.ServerInfo, keyring.Keyring, wire.CheckIn, wire.ComeBack, wire.Invitation, wire.Manifest),
     *(wire.Receipt, wire.Release, reasons.Problem, receipts.Proof, wire.Unhonoured, makers.MakerFigures),
     *(channels.Order, Marks),

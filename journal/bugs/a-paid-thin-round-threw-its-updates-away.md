@@ -8,8 +8,9 @@
 
 **Fix.** It releases every layer that has its quorum, which is the same as in a full round.
 
-**What remains.** If no layer has that, the round still passes idle, and its phones' updates are counted and not applied. It cannot stay open, since nobody gets a turn until the period moves.
-Inviting nobody would spare those phones. But a fleet that has outgrown its `fleet` setting would then idle, and pay, through rounds that it could fill.
+**The second fix.** If no layer had that, the round still passed idle, with its phones' updates counted and not applied. Now only a round with no receipt passes idle. One with a receipt stays open until a layer has Q, as any round does, and `status` says why.
+Since nobody gets a turn until the period moves, such a round must seldom begin. So an aggregator invites nobody until Q phones for each layer, all with a turn, have asked it. Inviting nobody at all would make a fleet that has outgrown its `fleet` setting idle, and pay, through rounds that it could fill.
+If those phones then vanish, the round waits for `end-round`. `test_a_round_below_q_stays_open_and_invites_though_the_fleet_is_out_of_turns` tests it.
 
 **Test.** `tests/simulation/test_thin_rounds.py::test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_goes_on_with_any_layer_at_q`.
 

@@ -1,4 +1,4 @@
-# A reinstall forgets the phone's own account (open)
+# A reinstall forgets the phone's own account (partly open)
 
 **Found by.** It was known from the design. A model testing the phones showed it.
 
@@ -6,14 +6,19 @@
 
 **Cause.** A missing file is an empty account.
 
-**Why it is open.** A phone that has lost everything has the same inputs as a new one, so it must act as one does. The count has to be somewhere else. None of these was built.
+**Fix, in part.** An app with a bound and no account says `lacks_account` in its check-in. The invitation then lists the other private models in whose open round the phone is counted, or from which it rests, and both clients charge those budgets. A new phone is told of none. With the default 1,000 rounds and three turns, that covers 334 rounds after each turn.
+
+**A try that failed.** The server also listed every model of which it could not tell. That is the third row below: a phone that had never trained was refused too.
+
+**Why the rest is open.** A phone that has lost everything has the same inputs as a new one, so it must act as one does. The count has to be somewhere else.
 
 | Where | Why not |
 |---|---|
 | The cluster | The count is there to guard against the operator, who would say "nothing". An honest one does not know either: `privacy/turns.py` answers only for phones that are still resting, and a deleted model's record goes with it. |
 | Use only text that was typed since the account began | No text would then pass the bound. But a new phone looks the same, so every phone's first private turn would be zeros, and in a large fleet few get a second. |
 | Charge a new phone for every model's whole budget | A bound of 4.5 would then afford neither model. |
+| A record of every phone that was ever counted | 400 MB for each model of 50 million phones, on every aggregator, and kept after the model is deleted. |
 | A file that the app backs up | An old backup gives budget back, and the app must opt in. |
 | The maker's server, which signs tokens and is trusted anyway | This would work. It is a new call that every maker must serve. |
 
-**Test.** `tests/known_issues/test_privacy.py::test_max_epsilon_outlasts_a_reinstall` is expected to fail.
+**Test.** `test_a_reinstalled_app_learns_where_it_was_counted` in `tests/client/test_own_account.py` and `tests/phone/test_private_turns.py`. `tests/known_issues/test_privacy.py::test_max_epsilon_outlasts_a_reinstall` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/phone/test_bad_links.py::test_both_clients_leave_a_slow_sealed_place`.
 
-**Cost.** Phones whose own link is that slow use `files_url`, with its TLS. Just above the floor, 37 MB take 19 minutes. `files_url` keeps the low floor, since it is the operator's own and the last place to go.
+**Cost.** Phones whose own link is that slow use `files_url`, with its TLS. Just above the floor, 37 MB take 19 minutes. `files_url` [got the same floor later](a-slow-cdn-held-a-phone.md).

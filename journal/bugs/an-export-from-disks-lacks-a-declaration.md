@@ -1,4 +1,4 @@
-# An export from disks lacks a declaration (open)
+# An export from disks lacked a declaration
 
 **Found by.** A model testing privacy accounts through restores and upgrades.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Only the ledger has a declaration until the next version states it, and this export reads no ledger.
 
-**Fix.** None. The command and the manual now say what to give `init`.
+**Fix.** A declaration is stored as a small blob of a new kind, `declared`, before the ledger has it. `init` and `restore` store theirs too. Nodes list them, and never sweep one while its model exists. An export from the disks takes the highest.
 
-**Test.** `test_an_export_from_the_disks_carries_what_was_just_declared` in `tests/known_issues/test_privacy.py`, an expected failure.
+**Test.** `tests/operator/test_one_account.py::test_an_export_without_the_ledger_has_what_was_declared`.
 
-**Cost.** None.
+**Cost.** One blob a declaration. If the command fails after that write, such an export counts more than the ledger does. An emptied node is not refilled with it, but every later version states it.
 
-**Tries and wrong guesses.** Two ways were weighed and not built. Publishing a version at each declaration would end a round with receipts. A blob for each declaration is a new kind of file, which nodes, backups and rescues must all know.
+**Tries and wrong guesses.** At first the command only warned. Publishing a version at each declaration was weighed, and would end a round with receipts.

@@ -18,7 +18,7 @@ class UsedText {
     /// For any other kind of round: all text is new, and none is noted.
     UsedText() = default;
     /// What an earlier try at the same `turn` noted may be used again.
-    UsedText(std::string path, std::string turn);
+    UsedText(std::string path, const std::string& model, std::string turn);
 
     /// By token.
     std::vector<bool> of(const lf_text&);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <filesystem>
 
 #include "masked_body.h"
 
@@ -11,8 +12,6 @@ namespace {
 /// Until a turn that was cut short goes on, and until a check-in that failed is tried again. Up to as much is
 /// added.
 constexpr double RESUME_S = 30, AFTER_FAILURE_S = 900;
-/// A comparison's time in a round that invites past its deadline.
-constexpr double OVERDUE_S = 10;
 /// The stage in which a private turn works on the text. No report tells how it ended.
 constexpr char READING[] = "reading";
 /// Phones kill apps for many reasons. A second time, it may be the text that does it.
@@ -100,6 +99,32 @@ bool Visit::give_up_training_files() {
     return had_any;
 }
 
+/// The start of a release that does not fit would take the room of every turn.
+void Visit::give_up_coming_releases() {
+    for (auto& [name, own] : notes_.models) {
+        if (std::exchange(own.coming_release_files, {}).empty()) continue;
+        Shelf place(folder_, name, notes_, cancellation_);
+        place.folder.keep_only(place.kept_files());
+    }
+}
+
+/// Even in place of all that turns have fetched. A disk that cannot tell may have room.
+bool Visit::lacks_room(const Shelf& place, const Manifest& release) {
+    std::error_code unknown;
+    uint64_t room_bytes = std::filesystem::space(folder_, unknown).available, wanted_bytes = 0;
+    if (unknown) return false;
+    Names counted;
+    for (const auto& [role, file] : release.files())
+        if (counted.insert(file.name).second)
+            wanted_bytes += file.size_bytes - std::min(file.size_bytes, place.folder.held_bytes(file.name));
+    for (const auto& [name, own] : notes_.models) {
+        if (own.training_files.empty()) continue;
+        Shelf other(folder_, name, notes_, cancellation_);
+        for (const std::string& file : own.training_files) room_bytes += other.folder.held_bytes(file);
+    }
+    return wanted_bytes > room_bytes;
+}
+
 std::string Visit::model_in_turn() const { return chosen_ ? name_of(chosen_->name) : ""; }
 
 void Visit::enter(const char* stage) {
@@ -130,7 +155,7 @@ Receipt Visit::turn(const Tasks& tasks, const OrtApiBase* runtime) try {
 } catch (const std::exception& cause) {
     auto* verdict = dynamic_cast<const Verdict*>(&cause);
     end(status_of(cause), verdict ? verdict->reason : "");
-    if (is_disk_full(cause)) give_up_training_files();
+    if (is_disk_full(cause)) give_up_coming_releases(), give_up_training_files();
     throw;
 }
 
@@ -186,6 +211,7 @@ void Visit::check_in(const Tasks& tasks) {
     for (const auto& [name, task] : tasks)
         if (!name.empty()) offers.push_back({name, profile_of(task)});
     std::variant<ComeBack, Invited> answer;
+    phone_.has_account = account_.exists();
     try {
         answer = phone_.check_in(profile_of(tasks.begin()->second), offers);
     } catch (const std::exception&) {
@@ -197,6 +223,7 @@ void Visit::check_in(const Tasks& tasks) {
         throw Verdict(LF_NOT_NOW, "the phone is to come back later", told->reason);
     const Invited& invited = std::get<Invited>(answer);
     chosen_ = &shelf_of(invited.base.model);
+    account_.recall(invited);
     ModelNotes& own = chosen_->notes;
     own.invitation = invited.text, own.deadline_at = world_.unix_s() + invited.deadline_s;
     own.profile = profile_of(tasks.at(chosen_->name)), own.update = {invited.ticket, "", ""};
@@ -226,7 +253,8 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
 
     enter("training");
     if (invited.is_private()) hooks.before_reading = [&] { begin_reading(invited, terms); };
-    if (terms && !invited.is_private()) hooks.used = UsedText(folder_ + "/used", body_key(invited, *terms));
+    if (terms && !invited.is_private())
+        hooks.used = UsedText(folder_ + "/used", name_of(invited.base.model), body_key(invited, *terms));
     if (terms)
         hooks.write = [&](auto&... trained) {
             write_masked_body(trained..., *terms, {*masking_, invited.compared});
@@ -257,7 +285,7 @@ void Visit::in_spare_time(const Invited& invited, const std::function<void(const
     Cancellation in_time([&] { cancellation_.check(), world_.check_deadline(); });
     double left_s = std::min(chosen_->notes.deadline_at - world_.unix_s(), invited.deadline_s);
     try {
-        world_.within(invited.deadline_s ? left_s / 2 : OVERDUE_S, [&] { work(in_time); });
+        world_.within(invited.deadline_s ? left_s / 2 : invited.overdue_s, [&] { work(in_time); });
     } catch (const std::exception& cause) {
         if (status_of(cause) == LF_CANCELLED) throw;
     }
@@ -370,12 +398,16 @@ Visit::Released Visit::release(const std::string& model, const std::string& prec
             return fetch_release(place, release, precision.empty() ? release.precision() : precision);
         } catch (const Failure& failure) {
             if (!is_disk_full(failure)) throw;
-            if (give_up_training_files()) continue;
-            if (own.earlier_release_files.empty()) throw;
-            throw Failure(LF_DISK,
-                          "the disk has no room for a release beside the two that the app may be using. Once "
-                          "it uses the later one, it should call lf_drop_releases_before");
+            if (!give_up_training_files()) fail_for_room(own);
         }
+}
+
+void Visit::fail_for_room(const ModelNotes& own) {
+    give_up_coming_releases(), save_if_possible();
+    require(!own.earlier_release_files.empty(), LF_DISK, "the disk has no room for the release");
+    throw Failure(LF_DISK,
+                  "the disk has no room for a release beside the two that the app may be using. Once it uses "
+                  "the later one, it should call lf_drop_releases_before");
 }
 
 void Visit::drop_releases_before(const std::string& model, uint64_t version) {
@@ -396,6 +428,8 @@ Visit::Released Visit::fetch_release(Shelf& place, Release& release, const std::
     Manifest manifest = phone_.manifest(release.target, release.source, precision);
     Names names = files_of(release.target, manifest);
     if (std::exchange(own.coming_release_files, names) != names) save();
+    place.folder.keep_only(place.kept_files());
+    if (lacks_room(place, manifest)) fail_for_room(own);
     phone_.download(release.target, manifest, release.source, place.kept_files());
     for (const std::string& name : names) File::sync(place.folder.path_of(name));
     for (std::string path = place.path + "/files"; path != folder_; path.erase(path.rfind('/')))

@@ -35,6 +35,9 @@ class Visit {
     void save();
     void save_if_possible();
     bool give_up_training_files();
+    void give_up_coming_releases();
+    bool lacks_room(const Shelf&, const Manifest& release);
+    [[noreturn]] void fail_for_room(const ModelNotes&);
     double due_at(const Shelf&) const;
     bool is_due(const Tasks&);
     void note_the_wait(const Tasks& offered);

@@ -203,3 +203,21 @@ def test_damaged_marks_cost_the_text_so_far_and_no_later_text(own, tmp_path):
     own.turns_path.with_suffix(".used").write_text("damaged")
     assert not taken(own, 2, old) and not taken(own, 2, old)
     assert taken(own, 3, text_of(tmp_path, a=range(1, 2000), b=[3000, 3001])) == {3000, 3001}
+
+
+def test_damaged_marks_cost_each_models_text_in_every_call_of_its_turn(own, tmp_path):
+    taken(own, 1, text_of(tmp_path, a=range(1, 40)))
+    own.turns_path.with_suffix(".used").write_text("damaged")
+    other = replace(invitation(3), base=replace(invitation(3).base, model="de." + "0" * 16))
+    for start, invited in enumerate([invitation(2), invitation(2), other]):
+        assert not used_text.unused(own, invited, [[[*range(100 * start, 100 * start + 40)]]])
+
+
+def test_no_token_is_used_twice_though_texts_get_new_names_in_every_turn(own, tmp_path):
+    seen = set()
+    for turn in range(20):
+        text = text_of(tmp_path, **{f"{turn}-{n}": range(100 * n, 101 * n) for n in range(7, 50)})
+        new = taken(own, turn, text)
+        assert not new & seen
+        seen |= new
+    assert len(seen) > 0.7 * len(text.tokens)

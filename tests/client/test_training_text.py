@@ -111,3 +111,19 @@ def test_no_trained_token_is_held_out_once_a_file_with_an_end_of_text_token_has_
         leaked |= trained.intersection(tokens[marks].tolist()) - {Letters.eos_token_id}
         trained.update(tokens[~marks].tolist())
     assert not leaked
+
+
+def test_a_short_file_that_was_trained_on_is_not_held_out_under_a_new_name(tmp_path):
+    module = SimpleNamespace(config=SimpleNamespace(get_text_config=object), named_modules=list)
+
+    def letters(cut):
+        text = Text(text_files(tmp_path), Letters())
+        batches = cut(text, Recipe(steps=100), module, np.random.default_rng(0))
+        return {token for batch in batches for token in batch[0].tolist()} - {0}
+
+    for number in range(100):
+        (tmp_path / f"{number}.txt").write_text(chr(0x4E00 + number) * 5, "utf-8")
+    trained = letters(Text.batches)
+    for path in text_files(tmp_path):
+        path.rename(path.with_stem(f"old-{path.stem}"))
+    assert len(trained) > 80 and not trained & letters(Text.held_out)

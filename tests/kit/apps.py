@@ -29,7 +29,7 @@ from layerfold.protocol.recipe import RecipeSettings
 from layerfold.sim.standin import model as standin
 from layerfold.storage import connect, scopes
 from tests.kit.native import BUILD
-from tests.trust.callers import model_of, until
+from tests.trust.callers import model_of, published, until
 
 ROOT = Ed25519PrivateKey.from_private_bytes(b"r" * 32)
 SHAPE = standin.Shape(width=92, blocks=3, words=1100, context=12, heads=2)
@@ -94,6 +94,16 @@ async def endorse(cluster, new_keys=False):
 async def publish_kit(cluster, data, model_id=""):
     async with _storage(cluster) as nodes:
         return await kits.publish(*scopes.of(nodes.ledger, nodes.blobs, scope_of(model_id)), data, 128)
+
+
+async def add_de(cluster):
+    """A second model, like the first. A masked round's terms name its kit, so that needs the next round."""
+    added = await cluster.add_model("de", model().checkpoint, (await cluster.status()).next_settings)
+    await publish_kit(cluster, model().kit, added.model)
+    await (operator := cluster.operator_of("de")).status()
+    if cluster.seats:
+        await operator.end_round(1)
+        await published(operator, 1)
 
 
 class App:

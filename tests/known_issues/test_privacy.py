@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from layerfold.client import Client, NotPrivate
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
-from tests.kit.several import phone, play, private
+from tests.kit.several import phone, private
 from tests.trust.callers import model_of
 
 
-@pytest.mark.xfail(reason="the count is on the phone, and is lost with its files")
+@pytest.mark.xfail(reason="servers know of a phone's turn only until it has rested")
 async def test_max_epsilon_outlasts_a_reinstall(start_cluster, tiny_checkpoint, tiny_settings):
     cluster = await start_cluster(private(tiny_settings, 4))
     await cluster.add_model("de", tiny_checkpoint, private(tiny_settings, 4))
@@ -22,6 +22,8 @@ async def test_max_epsilon_outlasts_a_reinstall(start_cluster, tiny_checkpoint, 
             await client.submit(await client.invitation(Profile(2), [model]), {}, 1)
 
     await take_part("default")
+    await cluster.operator.end_round(1)
+    await model_of(cluster, 1)
     with pytest.raises(NotPrivate):
         await take_part("de")
 
@@ -33,10 +35,3 @@ async def test_no_manifest_can_confirm_a_guess_at_one_phones_update(start_cluste
         async with phone(cluster) as client:
             await client.submit(await client.invitation(Profile(2)), {layer: np.ones(72, np.float32)}, 1)
     assert (await model_of(cluster, 1)).manifest.round.layers[0].total_hash is None
-
-
-@pytest.mark.xfail(reason="only the ledger has a declaration, until the next version states it")
-async def test_an_export_from_the_disks_carries_what_was_just_declared(start_cluster, tiny_settings):
-    await play(cluster := await start_cluster(private(tiny_settings)), "default")
-    await cluster.operator.change_settings({"privacy": {"spent_at_least": 6}})
-    assert (await cluster.operator.manifest()).privacy.epsilon >= 6

@@ -8,6 +8,7 @@ import pytest
 from layerfold.privacy.accounting import epsilon_of, rho_of
 from layerfold.sim.chaos.checker.privacy import worst_rho
 from tests.kit.rescues import forgotten
+from tests.kit.seeds import SHIFT
 from tests.kit.several import overview, play, private
 
 STEPS, DELTA, SLACK = 25, 1e-7, 1 + 1e-6
@@ -126,13 +127,13 @@ async def test_the_account_covers_the_tally_never_falls_and_stays_within_each_bu
     cli, start_cluster, tiny_settings, seed
 ):
     cli.use(cluster := await start_cluster(private(tiny_settings)))
-    await History(cli, cluster, random.Random(seed)).play(STEPS)
+    await History(cli, cluster, random.Random(seed + SHIFT)).play(STEPS)
 
 
 @pytest.mark.parametrize("seed", range(4))
 async def test_it_does_so_through_restores_and_rescues(cli, start_cluster, tiny_settings, seed):
     cli.use(cluster := await start_cluster(private(tiny_settings)))
-    history = History(cli, cluster, random.Random(seed))
+    history = History(cli, cluster, random.Random(seed + SHIFT))
     for kind in divmod(seed % 4, 2):
         await history.play(5)
         await history.take((history.restore, history.rescue)[kind], start_cluster)

@@ -1,9 +1,12 @@
 """What a model has spent is one fact for every command, from the moment that it is declared."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from layerfold.models import tensor_files
 from layerfold.operator.coming_back import Shown
 from layerfold.privacy import across_models
 from layerfold.privacy.accounting import epsilon_of, rho_of
@@ -226,3 +229,19 @@ async def test_resume_judges_the_budget_that_is_left_after_the_lost_rounds(cli, 
     assert "drowns" in await cli.error("resume", "--name=default", "--spent=10")
     await cli.text("settings", "--name=default", "--set=goal=5000")
     await cli.text("resume", "--name=default", "--spent=10")
+
+
+@pytest.mark.parametrize("is_at_init", [False, True])
+async def test_an_export_without_the_ledger_has_what_was_declared(
+    cli, start_cluster, tiny_settings, is_at_init
+):
+    cli.use(cluster := await start_cluster(having_spent(6 * is_at_init, private(tiny_settings))))
+    if not is_at_init:
+        await cli.text("settings", "--set=privacy.spent_at_least=6")
+    await until(lambda: any(cluster.storage[0].data_dir.glob("blobs/v0/*published*")))
+    await cli.text("export", "served", "--without-ledger")
+    await play(cluster, "default")
+    await cli.text("export", "bare", "--version=0", f"--disk={cluster.storage[0].data_dir}")
+    for folder in "served", "bare":
+        notes, _ = tensor_files.with_notes(Path(folder, "model.safetensors").read_bytes())
+        assert float(notes.get(tensor_files.RHO_NOTE, 0)) == pytest.approx(rho_of(6, 1e-7))

@@ -6,11 +6,15 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 from msgspec import json
 from safetensors.numpy import save_file
 
+from layerfold.client import Client
 from layerfold.operator import settings
-from layerfold.trust.keys import trusted
+from layerfold.protocol import tokens
+from layerfold.protocol.reasons import Refusal
+from layerfold.trust.keys import load_key, trusted
 from tests.aggregator.phones import until
 
 
@@ -67,3 +71,27 @@ async def test_a_key_that_is_written_straight_to_the_ledger_is_logged(cli, start
         )
 
     await until(is_logged)
+
+
+async def test_a_public_cluster_takes_a_new_keys_tokens_only_if_they_name_it(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
+):
+    cli.use(cluster := await start_cluster(aggregator_settings={"proxy_ends_tls": True}))
+    await cluster.add_model("before", tiny_checkpoint, tiny_settings)
+    await cli.text("keys", "generate", "acme.pem")
+    await cli.text("makers", "add", "acme", "acme.pem.pub")
+    await cluster.add_model("after", tiny_checkpoint, tiny_settings)
+    await cluster.operator.rotate_key("maker-0", tokens.public_hex(old := cluster.maker_keys["maker-0"]))
+
+    async def ask(key, maker, model, named=""):
+        async with Client(
+            cluster.urls, tokens.sign(key, "phone", maker=maker, subject="p", cluster=named)
+        ) as phone:
+            return (await phone.latest(model)).version
+
+    for model in "default", "before", "after":
+        with pytest.raises(Refusal, match='needs the claim "cluster"'):
+            await ask(new := load_key(Path("acme.pem")), "acme", model)
+        assert await ask(new, "acme", model, await cluster.operator.cluster_id()) == 0
+        assert await ask(old, "maker-0", model) == 0
+    await cli.text("channel", "hold", "--maker=acme", "--key=acme.pem", "--name=default")

@@ -23,7 +23,7 @@ from layerfold.client import Client
 from layerfold.protocol import model_ids, names, tokens
 from layerfold.protocol.messages import Profile
 from tests.client.front_end import front_end
-from tests.kit.apps import model, publish_kit
+from tests.kit.apps import add_de
 from tests.kit.native import needs_library
 from tests.kit.seeds import SHIFT
 from tests.trust.callers import published
@@ -44,9 +44,7 @@ async def field(phone_in):
     await cluster.operator.end_round(1)
     await published(cluster.operator, 1)
     await cluster.operator.release(1)
-    added = await cluster.add_model("de", model().checkpoint, (await cluster.status()).next_settings)
-    await publish_kit(cluster, model().kit, added.model)
-    await cluster.operator_of("de").status()
+    await add_de(cluster)
     receipts = defaultdict(set)
 
     async def note(request, forward):

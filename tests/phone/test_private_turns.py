@@ -88,6 +88,16 @@ async def test_its_account_is_by_cluster_and_sends_nothing_if_damaged(phone_in, 
         assert done.status == "not_private" and why in done.message, done
 
 
+async def test_a_reinstalled_app_learns_where_it_was_counted_and_remembers(phone_in):
+    cluster, phone = await phone_in(SETTINGS)
+    await apps.add_de(cluster)
+    assert (await phone.turn(model="de", max_epsilon=8)).status == "ok"
+    account = (phone.folder / "turns").read_bytes()
+    shutil.rmtree(phone.folder)
+    assert (await phone.turn(max_epsilon=8)).status == "not_private"
+    assert (phone.folder / "turns").read_bytes() == account
+
+
 async def test_a_turn_with_no_text_does_not_upload_sooner_than_a_second(phone_in):
     (cluster, phone), asked_at_s = await phone_in(SETTINGS | {"deadline_s": 3600}), {}
 

@@ -153,3 +153,12 @@ async def test_a_failed_read_of_an_earlier_update_does_not_count_against_the_nex
     (mark := phone.folder / "body.unreadable").touch()
     assert (await phone.turn(prefix=failing("pread64", "EIO", phone.folder / "body", 1))).status == "disk"
     assert not mark.exists()
+
+
+@needs_strace
+async def test_a_release_that_does_not_fit_leaves_its_room_to_turns(phone_in):
+    cluster, phone = await phone_in()
+    await cluster.operator.release(0)
+    last = Path((await (await phone.another("roomy")).release()).files["layers/3"]).name
+    done = await phone.release(prefix=failing("pwrite64", "ENOSPC", phone.folder / "files" / last))
+    assert done.status == "disk" and not list((phone.folder / "files").iterdir())

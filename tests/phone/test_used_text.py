@@ -1,7 +1,10 @@
 """No text goes into two masked sums that have no noise."""
 
-from layerfold.client.used_text import UsedText
+import numpy as np
+
+from layerfold.client.used_text import Marks, UsedText
 from layerfold.protocol.masking import MaskSettings
+from tests.kit.apps import add_de
 from tests.kit.native import needs_library
 from tests.trust.callers import model_of
 
@@ -62,3 +65,24 @@ async def test_damaged_marks_cost_the_text_so_far_and_no_later_text(phone_in):
     old, new = message("a", 10, 9), message("b", 30, 9)
     for texts, status in ([old], "no_text"), ([old], "no_text"), ([old, new], "ok"):
         assert await turn_in_a_new_round(cluster, phone, texts=texts) == status
+
+
+async def test_they_cost_each_models_text(phone_in):
+    cluster, phone = await phone_in(SETTINGS, holders=3)
+    await add_de(cluster)
+    phone.folder.mkdir()
+    (phone.folder / "used").write_text("damaged")
+    for model, first in ("de", 10), ("default", 30):
+        done = await phone.turn(model=model, texts=[message("a", first, 9)])
+        assert done.status == "no_text" and "damaged" in done.message, done
+
+
+async def test_a_word_of_many_tokens_that_was_used_is_new_in_another_sentence(phone_in):
+    cluster, phone = await phone_in(SETTINGS, holders=3)
+    one, other, known = [*range(10, 26)], [*range(41, 57)], set()
+    for name, tokens in ("a", one + other), ("b", other + one):
+        assert await turn_in_a_new_round(cluster, phone, texts=[{"name": name, "tokens": tokens}]) == "ok"
+        used, marks = UsedText(known), Marks([(name, tokens)])
+        assert not used.of(marks).any()
+        used.note(marks, np.arange(len(tokens)))
+        known |= used.noted

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.client import spending
+from layerfold.client.machine.seen import Seen
 from layerfold.client.masking import Masking
 from layerfold.errors import LayerfoldError
 from layerfold.holder import noise as holder_noise
@@ -293,13 +294,15 @@ def test_a_phone_refuses_turns_that_come_too_soon_or_too_often_and_remembers_the
 
 
 def test_turns_and_whole_budgets_share_one_bound_and_no_model_is_counted_twice():
-    own = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), ""), {}, Bound(8, 1e-7)
+    own, seen, most = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), ""), Seen(), Bound(8, 1e-7)
 
     def masked(model, place):
-        return spending.affords_turn(*own, account.turn(round_at(place), model, "p", [0]), takes_it=True)
+        return spending.affords_turn(
+            own, seen.budgets, most, account.turn(round_at(place), model, "p", [0]), takes_it=True
+        )
 
     def unmasked(model, epsilon, is_fresh=True):
-        return spending.reserves_budget(*own, model, Bound(epsilon, 1e-7), is_fresh)
+        return spending.reserves_budget(own, seen, most, model, Bound(epsilon, 1e-7), "ticket" * is_fresh)
 
     assert masked("de", 0) and not unmasked("fr", 8) and unmasked("de", 8)
     assert not masked("fr", 10) and masked("de", 10) and not masked("de", 11)

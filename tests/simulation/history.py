@@ -207,8 +207,13 @@ class History:
         is_withheld = after.is_private and not any(one.total_hash for one in after.round.layers)
         if not (self.allows_idling and settings.fleet and is_withheld):
             return False
-        rested = [self.manifests.get(after.version - back) for back in range(1, after.privacy.period.gap)]
-        resting = sum(one.round.phones for one in rested if one and one.round)
+        period, place = after.privacy.period, after.privacy.rounds
+        resting = sum(
+            one.round.phones
+            for one in self.manifests.values()
+            if one.privacy and one.privacy.period == period and place - one.privacy.rounds < period.gap
+            if any(layer.total_hash for layer in one.round.layers)
+        )
         return 2 * resting > settings.fleet and after.privacy.rounds > before.privacy.rounds
 
     def _check_privacy(self, settings, before, after, counted):

@@ -126,7 +126,6 @@ async def test_a_fleet_that_has_used_its_turns_idles_until_they_are_back(world, 
             assert "60 phones rest" in await why_late(server)
             world.configure(settings=replace(world.config.settings, fleet=60), ended_round=3)
             await world.published(3)
-        await send(world, server, "straggler", 1)
         assert "pass idle" in await why_late(server)
         idle = await world.published(world.history.round.number + 1, within_s=90)
         assert idle.privacy.rounds == 4 and idle.layers == world.history.manifests[2].layers
@@ -146,6 +145,10 @@ async def test_a_fleet_that_is_out_of_turns_as_a_later_gap_begins_goes_on_with_a
             await send(world, server, name, count)
             await world.published(number)
         await send(world, server, "a", phones)
+        if phones < QUORUM:
+            await asyncio.sleep(300)
+            assert world.history.round.number == 4 and "No layer has its quorum" in await why_late(server)
+            world.configure(ended_round=4)
         idle = await world.published(4)
         assert idle.privacy.rounds == 4
         assert (idle.layers == world.history.manifests[3].layers) == (phones < QUORUM)
@@ -185,15 +188,29 @@ def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6
 
 
 @simulated
-async def test_a_round_in_which_fewer_than_q_have_a_turn_invites_nobody_unless_more_come(world):
+async def test_a_round_that_may_pass_idle_invites_nobody_until_enough_come_for_q(world):
     [server] = await start(world, 1, goal=30, fleet=62, privacy=replace(BUDGET, rounds=8, turns=2))
     with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, name in enumerate("ab", 1):
             await send(world, server, name, 30)
             await world.published(number)
         scheme = (await server.core.tracker.fresh()).book.scheme
-        waits = [await scheme.rounds_to_wait("acme", phone) for phone in ("x", "a0", "y", "x", "z")]
-    assert waits == [1, 2, 1, 1, 0]
+        waits = [await scheme.rounds_to_wait("acme", phone) for phone in ("x", "a0", *"x123456789")]
+    assert waits == [1, 2, *[1] * (2 * QUORUM - 1), 0]
+
+
+@simulated
+async def test_a_round_below_q_stays_open_and_invites_though_the_fleet_is_out_of_turns(world):
+    server, other = await start(world, goal=30, fleet=60, privacy=replace(BUDGET, rounds=8, turns=2))
+    with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
+        for number, name in enumerate("ab", 1):
+            await send(world, server, name, 30)
+            await world.published(number)
+        await send(world, server, "straggler", 1)
+        await asyncio.sleep(300)
+        assert world.history.round.number == 3 and isinstance(await other.check_in("late"), Invitation)
+        await send(world, server, "more", QUORUM - 1)
+        assert (await world.published(3)).round.layers[2].applied
 
 
 @simulated

@@ -1,6 +1,8 @@
 #include "account.h"
 
+#include <algorithm>
 #include <cmath>
+#include <filesystem>
 #include <set>
 
 #include "answers.h"
@@ -51,6 +53,24 @@ double rho_of_turns(const Json& turns, const Json& left_out) {
     return rho;
 }
 
+/// Only a namesake on the same cluster carries a model's account on. Release 0.5.0 noted no cluster.
+std::string placed(const Account& account, const std::string& name) {
+    return name.find('/') == name.npos ? account.cluster + "/" + name : name;
+}
+
+/// The masked turns, and the whole budgets.
+std::pair<Json, Json> saved_in(const Account& account) {
+    Json turns = Json::object(), budgets = Json::object();
+    read_hashed(account.path, "the phone's saved turns", LF_NOT_PRIVATE, [&](const Json& saved) {
+        turns = saved.at("turns").get<Json::object_t>();
+        for (Json& turn : turns) turn.at(2) = placed(account, turn.at(2).get<std::string>());
+        for (const auto& [name, rho] : saved.at("budgets").get<std::map<std::string, double>>())
+            budgets[placed(account, name)] = rho;
+        rho_of_turns(turns, Json::object());  // It throws if one is malformed.
+    });
+    return std::pair(turns, budgets);
+}
+
 }  // namespace
 
 std::string body_key(const Invited& invited, const Terms& terms) {
@@ -60,21 +80,26 @@ std::string body_key(const Invited& invited, const Terms& terms) {
     return key;
 }
 
+bool Account::exists() const {
+    std::error_code unknown;
+    return std::filesystem::exists(path, unknown);
+}
+
+void Account::recall(const Invited& invited) const {
+    if (!most || invited.counted_in.empty()) return;
+    auto [turns, budgets] = saved_in(*this);
+    for (const auto& [name, budget] : invited.counted_in) {
+        std::string model = placed(*this, name);
+        if (std::none_of(turns.begin(), turns.end(), [&](const Json& turn) { return turn.at(2) == model; }))
+            budgets.emplace(model, rho_of(budget));
+    }
+    write_hashed(path, {{"turns", turns}, {"budgets", budgets}});
+}
+
 void Account::require_a_turn(const Invited& invited, const std::optional<Terms>& terms, bool takes_it) const {
     if (!most) return;
-    // Only a namesake on the same cluster carries a model's account on. Release 0.5.0 noted no cluster.
-    auto placed = [&](const std::string& name) {
-        return name.find('/') == name.npos ? cluster + "/" + name : name;
-    };
-    std::string model = placed(name_of(invited.base.model));
-    Json turns = Json::object(), budgets = Json::object();
-    read_hashed(path, "the phone's saved turns", LF_NOT_PRIVATE, [&](const Json& saved) {
-        turns = saved.at("turns").get<Json::object_t>();
-        for (Json& turn : turns) turn.at(2) = placed(turn.at(2).get<std::string>());
-        for (const auto& [name, rho] : saved.at("budgets").get<std::map<std::string, double>>())
-            budgets[placed(name)] = rho;
-        rho_of_turns(turns, Json::object());  // It throws if one is malformed.
-    });
+    std::string model = placed(*this, name_of(invited.base.model));
+    auto [turns, budgets] = saved_in(*this);
     if (terms) {
         const Terms::Budget& budget = terms->budget.value();
         turns[body_key(invited, *terms)] = {budget.place, budget.schedule.json(), model};

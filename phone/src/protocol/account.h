@@ -15,6 +15,9 @@ struct Account {
     /// Throws LF_NOT_PRIVATE if this turn would take the phone past `most`. If it `takes_it`, the turn is
     /// saved in the file. A round without masks has no `terms`, and costs its model's whole budget.
     void require_a_turn(const Invited&, const std::optional<Terms>& terms, bool takes_it) const;
+    bool exists() const;
+    /// A model that counted the phone, and of which it has no record, costs its whole budget.
+    void recall(const Invited&) const;
 };
 
 }  // namespace layerfold

@@ -60,8 +60,16 @@ Invited::Invited(const std::string& given) : Invitation(given), text(given) {
         expect(terms.empty() || is_hashed_name(terms), "the name of its terms is not plain");
         deadline_s = seconds(json.at("deadline_s")), source = source_in(json, base.model);
         if (json.contains("next_check_in_s")) next_check_in_s = seconds(json.at("next_check_in_s"));
-        if (const Json& told = optional(json, "budget"); !told.is_null())
-            budget = {real(told.at("epsilon"), 0, DBL_MAX), real(told.at("delta"), 0, 1)};
+        if (const Json& told = optional(optional(json, "compare"), "overdue_s"); !told.is_null())
+            overdue_s = seconds(told);
+        auto budget_in = [](const Json& told) {
+            return Budget{real(told.at("epsilon"), 0, DBL_MAX), real(told.at("delta"), 0, 1)};
+        };
+        if (const Json& told = optional(json, "budget"); !told.is_null()) budget = budget_in(told);
+        for (const auto& each : optional(json, "counted_in").items()) {
+            expect(is_model_name(each.key()), "it names no model");
+            counted_in[each.key()] = budget_in(each.value());
+        }
         if (const Json& told = optional(json, "kit"); !told.is_null())
             kit = FileRef::of(told), kit_signature = told.at("signature");
     });

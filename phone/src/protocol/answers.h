@@ -30,11 +30,13 @@ struct Invited : Invitation {
     uint64_t round;
     VersionRef base;
     double deadline_s, next_check_in_s = 0;
+    double overdue_s = 10;  ///< A comparison's time in a round that invites past its deadline.
     FileSource source;
     struct Budget {
         double epsilon, delta;
     };
     std::optional<Budget> budget;
+    std::map<std::string, Budget> counted_in;
     std::optional<FileRef> kit;
     std::string kit_signature;
 

@@ -59,6 +59,7 @@ Json Phone::message_for(const Profile& profile, const std::vector<Offer>& offers
 
 std::variant<ComeBack, Invited> Phone::check_in(const Profile& profile, const std::vector<Offer>& offers) {
     Json message = message_for(profile, offers);
+    if (app_.required && !has_account) message["lacks_account"] = true;
     std::variant<ComeBack, Invited> answer;
     servers.call("/v1/check-in", token_, text_of(message), [&](const std::string& body) {
         answer = check_in_answer(body);
@@ -67,6 +68,7 @@ std::variant<ComeBack, Invited> Phone::check_in(const Profile& profile, const st
     World& world = servers.world;
     if (auto* invited = std::get_if<Invited>(&answer)) {
         kept_.next_check_in_at = world.unix_s() + invited->next_check_in_s, kept_.last_turn = {};
+        has_account |= invited->budget.has_value();
     } else {
         const ComeBack& told = std::get<ComeBack>(answer);
         kept_.next_check_in_at =

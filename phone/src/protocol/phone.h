@@ -62,6 +62,8 @@ class Phone {
     Anchor anchor;
     /// The id of the last offered model that invited the phone, even if the invitation failed its checks.
     std::optional<std::string> inviter;
+    /// Until it has, an app with a bound asks in which other models the phone was counted.
+    bool has_account = false;
 
   private:
     Json message_for(const Profile&, const std::vector<Offer>&) const;

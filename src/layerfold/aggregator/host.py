@@ -117,6 +117,7 @@ class Host:
         )
         aggregator.tracker.on_read = partial(self._notice, scope)
         aggregator.desk.desk_of = self._desk_of
+        aggregator.desk.every_desk = lambda: [one.desk for one in self.served.values()]
         if beside and beside.fitness.of(Ailment.DRAINING):
             aggregator.drain()
         return aggregator

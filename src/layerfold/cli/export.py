@@ -61,6 +61,7 @@ def export(
     from layerfold.privacy.across_models import standing
     from layerfold.protocol import records
     from layerfold.protocol.messages import VersionRef
+    from layerfold.protocol.settings import RoundSettings
     from layerfold.protocol.weights import decode_manifest
     from layerfold.storage import salvage, scopes
 
@@ -75,7 +76,8 @@ def export(
 
     async def save_from(source: salvage.Source) -> Exported:
         if ref := await salvage.published(source, version):
-            return await save(ref, source.get)
+            told = records.Config(settings=RoundSettings(), declared_rho=await salvage.declared_rho(source))
+            return await save(ref, source.get, told)
         raise LayerfoldError(f"these disks hold no {'version' if version is None else f'version {version}'}")
 
     async def work() -> Exported:
@@ -116,10 +118,6 @@ def export(
         )
     elif disks or without_ledger:
         lines.append("Only the ledger knows the release, so this may not be it. `--version` chooses another.")
-        lines.append(
-            "Its privacy account is that version's. Give `init` whatever was spent or declared since, as "
-            "privacy.spent_at_least."
-        )
     else:
         lines.append("No version is released to every phone.")
     if done.widened:

@@ -190,6 +190,7 @@ def init(
         return
     in_folder = [(maker, tokens.public_hex(key)) for maker, key in operator.load_maker_keys().items()]
     wanted = first_config(settings, keys.load_key(operator.key_path), {}, public_keys + in_folder)
+    wanted = replace(wanted, bound_keys=tuple(sorted({tokens.key_id(key) for _, key in public_keys})))
     wanted = replace(wanted, holders=operator.holders, is_public=is_public)
     wanted = replace(wanted, privacy_choice="unjudged" if "privacy" in given else "none")
     client = OperatorClient(

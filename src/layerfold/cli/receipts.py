@@ -243,5 +243,9 @@ def _client(
 
     urls = [server_url(url) for url in server or ()]
     servers = convert({"aggregators": urls, "ca": ca}, Servers, "--server") if urls else load(config)
-    credential = tokens.sign(keys.load_key(key or key_in_settings(config, maker)), role, maker=maker)
+    private = keys.load_key(key or key_in_settings(config, maker))
+
+    def credential(cluster: str) -> str:
+        return tokens.sign(private, role, maker=maker, cluster=cluster)
+
     return OperatorClient(servers.aggregators, credential, servers.ssl_context(), model=name, mark=mark)

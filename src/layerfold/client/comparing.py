@@ -13,9 +13,6 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation
 from layerfold.protocol.scores import Score
 
-_OVERDUE_S = 10.0
-"""For a round that invites past its deadline, and so has no time to halve."""
-
 
 async def compare(
     client: Client, invitation: Invitation, scorer: Callable[[Model], Score | None]
@@ -25,7 +22,7 @@ async def compare(
     There, call it before any text is read: it fetches both first, and a scorer's error gives no score.
 
     A comparison must not cost the phone its update. So it gets half of the time that the round has left now,
-    or 10 s if it is overdue, and a version that is not scored by then gets no score.
+    or as long as an overdue round will wait. A version that is not scored by then gets no score.
     """
     if not (asked := invitation.compare):
         return {}
@@ -38,7 +35,7 @@ async def compare(
 
     with contextlib.suppress(LayerfoldError, TimeoutError):
         async with asyncio.timeout(
-            client.seconds_left(invitation) / 2 if invitation.deadline_s else _OVERDUE_S
+            client.seconds_left(invitation) / 2 if invitation.deadline_s else asked.overdue_s
         ):
             for refs in [asked.versions] if invitation.private_layers else zip(asked.versions):
                 models = [await client.download(ref, asked.known_precision, keep=False) for ref in refs]

@@ -1,18 +1,21 @@
 """Holds a phone to its app's `max_epsilon`, over all models. These calls may wait for a disk."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 
 from msgspec.structs import replace
 
 from layerfold.client import hashed_file
+from layerfold.client.machine.seen import Reserved, Seen
 from layerfold.client.masking import Masking
 from layerfold.masks import account
 from layerfold.privacy import accounting
 from layerfold.protocol.privacy import Bound
 
 _LOCK = threading.Lock()
+_MOST_UNUSED = 8
+"""With more tickets of one model in doubt, its budget counts as spent."""
 
 
 def _rho(bound: Bound) -> float:
@@ -53,17 +56,54 @@ def affords_turn(
 
 def reserves_budget(
     masking: Masking | None,
-    budgets: dict[str, float],
+    seen: Seen,
     most: Bound,
     model: str,
     budget: Bound,
-    is_fresh: bool,
+    fresh_ticket: str | None,
     cluster: str = "",
 ) -> bool:
-    """Notes it in `budgets` if it fits. A budget covers a model's past, so a fresh one may lower the note."""
-    with _turns(masking, budgets, cluster) as saved:
-        model = placed(model, cluster)
-        wanted = budgets | {model: max(_rho(budget), 0 if is_fresh else budgets.get(model, 0))}
+    """Notes it if it fits. A budget covers a model's past, so that of a fresh invitation may lower the note.
+
+    Without a `fresh_ticket`, the invitation is being used.
+    """
+    with _turns(masking, budgets := seen.budgets, cluster) as saved:
+        before = budgets.get(model := placed(model, cluster), 0)
+        wanted = budgets | {model: max(_rho(budget), 0 if fresh_ticket else before)}
         if is_within := account.is_within(saved, wanted, _rho(most)):
             budgets.update(wanted)
+            if fresh_ticket:
+                _note_unused(seen, model, fresh_ticket, before)
+            else:
+                seen.unused.pop(model, None)
         return is_within
+
+
+def recall(masking: Masking | None, seen: Seen, counted_in: Mapping[str, Bound], cluster: str) -> None:
+    """A model that counted the phone, and of which it has no record, costs its whole budget."""
+    with _turns(masking, seen.budgets, cluster) as saved:
+        for name, budget in counted_in.items():
+            if all(turn.model != placed(name, cluster) for turn in saved):
+                seen.budgets.setdefault(placed(name, cluster), _rho(budget))
+
+
+def _note_unused(seen: Seen, model: str, ticket: str, rho_before: float) -> None:
+    if seen.budgets.get(model, 0) > rho_before:
+        seen.unused.setdefault(model, Reserved(rho_before, []))
+    if (own := seen.unused.get(model)) and ticket not in own.tickets:
+        own.tickets.append(ticket)
+        if len(own.tickets) > _MOST_UNUSED:
+            del seen.unused[model]
+
+
+def settle(seen: Seen, model: str, ticket: str, most_rho: float) -> None:
+    """That ticket can no longer be used, and has cost at most so much."""
+    with _LOCK:
+        if not ((own := seen.unused.get(model)) and ticket in own.tickets):
+            return
+        own.tickets.remove(ticket)
+        own.rho_before = min(own.rho_before + most_rho, seen.budgets.get(model, 0))
+        if not own.tickets:
+            seen.budgets[model] = seen.unused.pop(model).rho_before
+            if not seen.budgets[model]:
+                del seen.budgets[model]

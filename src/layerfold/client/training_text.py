@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from xxhash import xxh3_64_intdigest
 
+from layerfold.client import first_names
 from layerfold.client.training_vocabulary import Spelling, Vocabulary
 from layerfold.client.used_text import Marks, UsedText
 from layerfold.errors import LayerfoldError
@@ -41,7 +42,8 @@ class Text:
         )
         for path, text in zip(paths, self._texts, strict=True):
             tokens.append(np.array(self._vocabulary.read(text), np.int64))
-            marks.append(_held_out_of_file(path.name, tokens[-1]))
+            marks.append(_held_out_of_file(first_names.of(path), tokens[-1]))
+        self._paths, self._lengths = paths, np.array([len(each) for each in tokens[1:]], np.int64)
         self.tokens = torch.from_numpy(np.concatenate(tokens))
         """The files end to end, each followed by the tokenizer's end-of-text token."""
         self._is_held_out, self._whole = torch.from_numpy(np.concatenate(marks)), self.tokens
@@ -79,7 +81,12 @@ class Text:
     ) -> list[Tensor]:
         """A random window for each of the recipe's steps, as a batch of one sequence. None is held out."""
         runs = self._cut(self._new(~self._is_held_out, used), _window(recipe, module))
-        return self._drawn(runs, recipe.steps, rng, used)
+        drawn = self._drawn(runs, recipe.steps, rng, used)
+        for places in drawn:
+            for index in np.unique(np.searchsorted(self._lengths.cumsum(), places.numpy(), "right")):
+                if self._lengths[index] <= _MESSAGE_TOKENS:
+                    first_names.keep(self._paths[index])
+        return [self._run(places)[None] for places in drawn]
 
     def held_out(
         self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
@@ -88,7 +95,7 @@ class Text:
         places = self._new(self._is_held_out, used)
         passages = places.tensor_split(((places.diff() > 1).nonzero().flatten() + 1).tolist())
         runs = [run for passage in passages for run in self._cut(passage, _window(recipe, module))]
-        return self._drawn(runs, recipe.steps, rng, used)
+        return [self._run(places)[None] for places in self._drawn(runs, recipe.steps, rng, used)]
 
     def _new(self, wanted: Tensor, used: UsedText | None) -> Tensor:
         places = self._places[wanted]
@@ -101,7 +108,7 @@ class Text:
         if used:
             for places in drawn:
                 used.note(self._all_marks, places.numpy())
-        return [self._run(places)[None] for places in drawn]
+        return drawn
 
 
 def is_held_out(tokens: NDArray[np.int64]) -> NDArray[np.bool_]:

@@ -2,9 +2,9 @@
 
 Two sums of the same texts, less one, would differ by that one's update. See journal/text-is-used-once.md.
 
-A *mark* is a hash of eight tokens in a row, or of a text's name and its first few. A token counts as used if
-it is under a noted mark, wherever it now stands. Marks are noted end to end, and not at every token, since
-overlapping ones would spell the text out.
+A *mark* is a hash of 24 tokens in a row, or of a text's name and its first ones. Fewer would match a common
+word that is spelt in letters. A token counts as used if it is under a noted mark, wherever it now stands.
+Marks are noted at every eighth token, since closer ones would spell the text out.
 """
 
 import os
@@ -25,10 +25,14 @@ from layerfold.protocol.messages import Invitation
 
 Batch = TypeVar("Batch", bound=ArrayLike)
 
-_MARKED_TOKENS = 8
+_HASHED_TOKENS, _STEP_TOKENS = 24, 8
+_WHOLE = np.uint64(1)
+"""A mark covers its last eight tokens. With this bit flipped, it covers all."""
 _LAST_TOKENS = 4
 """Each of a stretch's last tokens ends a mark, since three may change as its text grows."""
 _MOST_MARKS = 1 << 17
+_LOST = "lost"
+"""Stands for the turns of a damaged file. Each model's next turn then notes all of its text."""
 _NEW_BATCH_ONE_IN = 4
 """A batch cannot be cut, and must not be lost for one stock phrase."""
 
@@ -37,18 +41,28 @@ class Marks:
     """Of named texts that lie end to end: the mark that ends at each token."""
 
     def __init__(self, texts: Iterable[tuple[str, ArrayLike]]) -> None:
-        values = [_marks_of(name, np.asarray(tokens).astype(np.uint64)) for name, tokens in texts]
-        self.values = np.concatenate([np.zeros(0, np.uint64), *values])
-        self.offsets = np.concatenate([np.arange(0), *(np.arange(len(each)) for each in values)])
+        named = [(name, np.asarray(tokens).astype(np.uint64)) for name, tokens in [("", np.zeros(0)), *texts]]
+        self.values = np.concatenate([_marks_of(name, tokens) for name, tokens in named])
+        self.offsets = np.concatenate([np.arange(len(tokens)) for _, tokens in named])
+        self.heads = np.concatenate([_head_of(tokens) for _, tokens in named])
+        """For each token whose mark has the name: a hash of all those without it, to know a renamed text."""
 
 
 def _marks_of(name: str, tokens: NDArray[np.uint64]) -> NDArray[np.uint64]:
     marks = np.ones(len(tokens), np.uint64)
-    marks[: _MARKED_TOKENS - 1] = xxh3_64_intdigest(os.fsencode(name))
-    for back in reversed(range(min(_MARKED_TOKENS, len(tokens)))):
+    marks[: _HASHED_TOKENS - 1] = xxh3_64_intdigest(os.fsencode(name))
+    for back in reversed(range(min(_HASHED_TOKENS, len(tokens)))):
         mixed = (marks[back:] ^ tokens[: len(tokens) - back]) * np.uint64(0x9E3779B97F4A7C15)
         marks[back:] = mixed ^ mixed >> np.uint64(32)
     return marks >> np.uint64(16)
+
+
+def _head_of(tokens: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """0 for the other tokens, and for a text so short that anyone would type it again."""
+    head = np.zeros(len(tokens), np.uint64)
+    if len(tokens) >= _STEP_TOKENS:
+        head[: _HASHED_TOKENS - 1] = xxh3_64_intdigest(tokens[: _HASHED_TOKENS - 1].astype("<i4").data) >> 16
+    return head
 
 
 class UsedText:
@@ -64,18 +78,25 @@ class UsedText:
         return self._covered(marks) | self._was_lost
 
     def _covered(self, marks: Marks) -> NDArray[np.bool_]:
-        used = np.zeros(len(marks.values), np.bool_)
-        ends = np.flatnonzero(np.isin(marks.values, self._known))
-        for back in range(_MARKED_TOKENS):
-            used[ends[marks.offsets[ends] >= back] - back] = True
-        return used
+        used, is_end = np.zeros((2, len(marks.values)), np.bool_)
+        for values, count in (marks.values, _STEP_TOKENS), (marks.values ^ _WHOLE, _HASHED_TOKENS):
+            ends = np.flatnonzero(np.isin(values, self._known))
+            is_end[ends] = True
+            for back in range(count):
+                used[ends[marks.offsets[ends] >= back] - back] = True
+        starts, is_head = np.arange(len(used)) - marks.offsets, marks.heads != 0
+        is_renamed = is_head & np.isin(marks.heads, self._known) & ~np.isin(starts, starts[is_end & is_head])
+        return np.asarray(used | is_renamed)
 
     def note(self, marks: Marks, run: NDArray[np.int64]) -> None:
         """`run` has the places of some tokens, in order."""
-        offsets, goes_on = marks.offsets[run], np.zeros(len(run), np.bool_)
-        steps = [each[_LAST_TOKENS:] - each[:-_LAST_TOKENS] == _LAST_TOKENS for each in (run, offsets)]
-        goes_on[:-_LAST_TOKENS] = steps[0] & steps[1]
-        self.noted.update(marks.values[run[~goes_on | ((offsets + 1) % _MARKED_TOKENS == 0)]].tolist())
+        breaks = np.flatnonzero((np.diff(run) != 1) | (marks.offsets[run[1:]] == 0)) + 1
+        for stretch in np.split(run, breaks):
+            counts = np.arange(1, len(stretch) + 1)
+            is_noted = ((marks.offsets[stretch] + 1) % _STEP_TOKENS == 0) | (counts[::-1] <= _LAST_TOKENS)
+            values = marks.values[stretch] ^ (_WHOLE * (counts >= _HASHED_TOKENS))
+            self.noted.update(values[is_noted].tolist())
+        self.noted.update(filter(None, marks.heads[run].tolist()))
 
     def takes(self, batch: ArrayLike) -> bool:
         """If it is new enough, it is noted."""
@@ -89,10 +110,12 @@ class UsedText:
         return is_new and not self._was_lost
 
     def _note_row(self, marks: Marks, places: NDArray[np.int64]) -> None:
-        """A mark of a few tokens and padding would match other rows, so each has eight tokens, or all."""
+        """A mark of a few tokens and padding would match other rows, so each has 24 tokens, or all."""
         if len(places):
-            ends = np.arange(min(places[0] + _MARKED_TOKENS - 1, places[-1]), places[-1] + 1)
-            self.noted.update(marks.values[[*ends[::_MARKED_TOKENS], *ends[-_LAST_TOKENS:]]].tolist())
+            ends = np.arange(min(places[0] + _HASHED_TOKENS - 1, places[-1]), places[-1] + 1)
+            self.noted.update(
+                (marks.values[[*ends[::_STEP_TOKENS], *ends[-_LAST_TOKENS:]]] ^ _WHOLE).tolist()
+            )
 
 
 def applies(invitation: Invitation) -> bool:
@@ -105,11 +128,14 @@ def opened(masking: Masking, invitation: Invitation) -> Iterator[UsedText]:
     ticket, path = tickets.peek(invitation.ticket), masking.turns_path
     turn = f"{invitation.terms} {ticket and tickets.phone_key(ticket.maker, ticket.phone)}"
     with hashed_file.locked(path):
-        path, was_lost = path.with_name(path.name + ".used"), False
+        path, mended = path.with_name(path.name + ".used"), f"mended {invitation.model} "
         try:
             saved = dict(msgspec.json.decode(hashed_file.read(path), type=list[tuple[str, list[int]]]))
         except (hashed_file.Damaged, msgspec.DecodeError):
-            saved, turn, was_lost = {}, "", True
+            saved = {_LOST: []}
+        is_mended = any(key.startswith(mended) and key != mended + turn for key in saved)
+        if was_lost := _LOST in saved and not is_mended:
+            turn = mended + turn
         own = saved.pop(turn, [])
         yield (used := UsedText((mark for marks in saved.values() for mark in marks), was_lost))
         kept = [(turn, own := sorted(used.noted.union(own)))]

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import ssl
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Any, TypedDict, TypeVar
 from urllib.parse import quote
 
@@ -40,6 +40,7 @@ T = TypeVar("T")
 _HEAD_START_S = 0.5
 _CHOICE_S = 3.0
 _ATTEMPTS = 50
+_INFO = "/v1/info"
 _RECEIPTS_TIMEOUTS = 8
 """A server reads all of a round's receipts before it answers."""
 
@@ -59,7 +60,7 @@ class OperatorClient:
     def __init__(
         self,
         urls: Sequence[str],
-        token: str,
+        token: str | Callable[[str], str],
         ssl_context: ssl.SSLContext | None = None,
         *,
         patience_s: float = 10.0,
@@ -68,6 +69,8 @@ class OperatorClient:
         mark: int | None = None,
     ) -> None:
         """`model` is a name or an id. Without one, every call is about the cluster's first model.
+
+        A `token` that is a function is given the cluster's id, and signs one.
 
         With a `mark`, its changes count as given at that moment, and one that it repeats is a copy.
         Otherwise each is given when it is called.
@@ -267,11 +270,11 @@ class OperatorClient:
         return await self._order("POST", "/v1/maker/channel", Standing, order)
 
     async def cluster_id(self) -> str:
-        return (await self._get("/v1/info", ServerInfo)).cluster
+        return (await self._get(_INFO, ServerInfo)).cluster
 
     async def pins(self) -> Pins:
         """For the `Client` of an operator's own tool, which knows its servers by their certificates."""
-        info = await self._get("/v1/info", ServerInfo)
+        info = await self._get(_INFO, ServerInfo)
         return {"root_key": info.keyring.root_key} if info.keyring else {"manifest_key": info.manifest_key}
 
     async def file(self, name: str, model_id: str = "") -> bytes:
@@ -315,7 +318,10 @@ class OperatorClient:
         more: Mapping[str, str] = {},
         query: Mapping[str, str] = {},
     ) -> bytes:
-        headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json", **more}
+        if callable(sign := self._token) and path != _INFO:
+            self._token = sign(await self.cluster_id())
+        token = "" if callable(self._token) else self._token
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json", **more}
         body = None if message is None else msgspec.json.encode(message)
         is_long = path.startswith("/v1/receipts/")
         silence_s = self._timeout_s * (_RECEIPTS_TIMEOUTS if is_long else 1)

@@ -19,6 +19,7 @@ from layerfold.protocol.settings import RoundSettings
 RULES = {
     "the strictest that a backup or a manifest shows": {"settings", "makers", "declared_rho"},
     "the newest": {"holders"},
+    "as it was, since it goes with keys that are no newer": {"bound_keys"},
     "set anew": {"paused", "loss", "operators", "release_floor", "kept_through"},
     "as far as its files are left": {"revert", "kit"},
     "as it was, since it acts only after `resume`": {"retention", "privacy_choice", "is_public"},

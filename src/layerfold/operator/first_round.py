@@ -9,9 +9,10 @@ from msgspec import json
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import early_makers
+from layerfold.privacy import across_models
 from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
-from layerfold.storage import transactions
+from layerfold.storage import garbage, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
 from layerfold.trust.seal import new_salt
 
@@ -46,6 +47,8 @@ class FirstRound:
                 storage, config = _storage(snapshot), early_makers.added_to(self.config, snapshot)
                 blobs.use(storage)
                 ref = await self.write_files(storage)
+                if rho := across_models.declared(None, config):
+                    await blobs.put(garbage.declaration(ref.version + 1, rho), storage)
                 if await ledger.write(self._transaction(snapshot, config, ref)) is not None:
                     return ref
                 conflicts += 1

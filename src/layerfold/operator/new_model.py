@@ -163,6 +163,7 @@ async def _require_resumed(ledger: Ledger) -> None:
 def _shared_config(own: records.Config, first: records.Config) -> records.Config:
     check_seated(own.settings, len(first.holders))
     own = replace(own, makers=first.makers, operators=first.operators, holders=first.holders)
+    own = replace(own, bound_keys=first.bound_keys)
     return _held_unless_chosen(replace(own, is_public=own.is_public or first.is_public))
 
 

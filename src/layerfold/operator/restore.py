@@ -231,6 +231,7 @@ async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Res
         coming_back.paused(index.config, loss, number, latest.version, whole.shared.operators),
         settings=settings,
         makers=whole.shared.makers,
+        bound_keys=whole.shared.bound_keys,
         holders=whole.shared.holders,
         declared_rho=max(across_models.declared(None, one.config) for one in backup.of_this_cluster()),
     )

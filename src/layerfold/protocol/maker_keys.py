@@ -45,7 +45,15 @@ def with_maker_key(
     if holders := tokens.shared_keys(after, config.operators).get(tokens.key_id(public)):
         others = ", ".join(holder for holder in holders if holder != maker)
         raise LayerfoldError(f"that key belongs to {others}: each maker needs a key of its own")
-    return replace(config, makers=after)
+    is_new = after != makers  # Adding a key again must not shut its phones out.
+    return _with_makers(config, after, [tokens.key_id(public)] * is_new)
+
+
+def _with_makers(
+    config: records.Config, makers: dict[str, dict[str, str]], new_ids: Collection[str] = ()
+) -> records.Config:
+    bound = {*config.bound_keys, *new_ids} & set[str]().union(*makers.values())
+    return replace(config, makers=makers, bound_keys=tuple(sorted(bound)))
 
 
 def _keys_of(config: records.Config, maker: str) -> dict[str, str]:
@@ -58,8 +66,8 @@ def _keys_of(config: records.Config, maker: str) -> dict[str, str]:
 def with_only_key(
     config: records.Config, maker: str, public: str, keyring: SignedKeyring | None = None
 ) -> records.Config:
-    _keys_of(config, maker)
-    return with_maker_key(replace(config, makers=config.makers | {maker: {}}), maker, public, keyring)
+    kept = {known: key for known, key in _keys_of(config, maker).items() if key == public}
+    return with_maker_key(replace(config, makers=config.makers | {maker: kept}), maker, public, keyring)
 
 
 def without_maker_key(config: records.Config, maker: str, key_id: str) -> records.Config:
@@ -69,6 +77,6 @@ def without_maker_key(config: records.Config, maker: str, key_id: str) -> record
             Reason.NOT_FOUND, f"{maker} has no key {key_id!r:.80}, only: {', '.join(sorted(own)):.2000}"
         )
     kept = {known: key for known, key in own.items() if known != key_id}
-    return replace(
-        config, makers={name: keys for name, keys in (config.makers | {maker: kept}).items() if keys}
+    return _with_makers(
+        config, {name: keys for name, keys in (config.makers | {maker: kept}).items() if keys}
     )

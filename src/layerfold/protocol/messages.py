@@ -69,6 +69,8 @@ class CheckIn(Struct, frozen=True):
     terms_format: int | UnsetType = UNSET
     """With `masks`: the format of terms that it accepts, which is 2. Left out, it is 1. A masked round of a
     later format answers `forbidden`."""
+    lacks_account: bool | UnsetType = UNSET
+    """The app bounds its epsilon, and has no record of what it has spent. It is told `counted_in`."""
 
 
 class VersionRef(Struct, frozen=True, omit_defaults=True):
@@ -108,6 +110,8 @@ class Compare(Struct, frozen=True):
     versions: tuple[VersionRef, ...]
     precision: str
     """Which of their layers' files to score."""
+    overdue_s: float = 10.0
+    """If the invitation's `deadline_s` is 0, the comparison may take this long. The round waits as long."""
 
     @property
     def known_precision(self) -> Precision:
@@ -162,6 +166,9 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     terms: str = ""
     """In a masked round: the name of the file of its terms."""
     kit: SignedKit | None = None
+    counted_in: dict[str, Bound] | UnsetType = UNSET
+    """For a phone that `lacks_account`: by name, the budget of each other private model in whose open round
+    it is counted, or from which it rests."""
 
     @property
     def model(self) -> str:
@@ -415,6 +422,11 @@ class SignedKeyring(Struct, frozen=True):
     """A `Keyring` in JSON."""
     signature: str
     """By the root key, over `layerfold keyring`, a line feed and `text`."""
+
+
+class DeletedModel(Struct, frozen=True):
+    rho: float
+    """The privacy that its own rounds spent in all."""
 
 
 class ServerInfo(Struct, frozen=True):

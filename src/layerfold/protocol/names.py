@@ -28,8 +28,10 @@ Kind = Literal[
     "terms",
     "kit",
     "scales",
+    "declared",
 ]
-"""A "published" blob holds a `VersionRef`. It lets disks alone tell which manifest won."""
+"""A "published" blob holds a `VersionRef`. It lets disks alone tell which manifest won.
+A "declared" one tells them what privacy an operator has said was spent."""
 
 PUBLIC_KINDS = ("weights", "asset", "manifest", "terms", "kit", "scales")
 CDN_SUFFIX = ".bin"

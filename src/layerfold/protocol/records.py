@@ -274,6 +274,9 @@ class Config(Struct, frozen=True, kw_only=True):
     kit: Kit | None = None
     declared_rho: float = 0.0
     """The most that earlier settings have said was spent. It only ever rises."""
+    bound_keys: tuple[str, ...] = ()
+    """The ids of the makers' keys whose tokens must name a public cluster. Not among them are those that
+    release 0.5.0 or an earlier one admitted, and a test cluster's own."""
 
 
 class RetiredKeys(Struct, frozen=True):

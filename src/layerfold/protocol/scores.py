@@ -183,6 +183,10 @@ class Side(NamedTuple):
     precision: Precision
 
 
+OVERDUE_COMPARISON_S = 60.0
+"""What a phone gets for a comparison in a round that is past its deadline, and that round's wait for it."""
+
+
 class Comparison(Struct, frozen=True, omit_defaults=True):
     """An operator's word that some phones of `round` score two versions. It says nothing to later rounds."""
 

@@ -5,7 +5,7 @@ import functools
 import json
 import re
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, get_args
 
 import jwt
@@ -64,7 +64,7 @@ def sign(
 ) -> str:
     """Make a token. A phone's has a maker and a subject, a maker's only a maker, the rest neither.
 
-    Without `cluster`, it is good on every cluster that trusts the key. Without `models`, for every model.
+    A cluster that real phones reach needs its id in `cluster`. Without `models`, it is good for every model.
     """
     claims = {"aud": f"layerfold:{role}", "iss": maker, "sub": subject, "exp": int(time.time() + valid_s)}
     claims |= {"cluster": cluster} if cluster else {}
@@ -125,8 +125,13 @@ def signed_claims(token: str, *keys: Mapping[str, str]) -> tuple[str, str, dict[
 
 
 def verify(
-    token: str, makers: Mapping[str, Mapping[str, str]], operators: Mapping[str, str], cluster: str = ""
+    token: str,
+    makers: Mapping[str, Mapping[str, str]],
+    operators: Mapping[str, str],
+    cluster: str = "",
+    bound_keys: Collection[str] = (),
 ) -> Caller:
+    """The tokens of `bound_keys` must name the cluster."""
     try:
         kid, public, claims = signed_claims(token, *makers.values(), operators)
         role, maker = _role(claims.get("aud")), str(claims.get("iss", ""))
@@ -136,6 +141,8 @@ def verify(
         models = _models(claims["models"]) if "models" in claims else ()
         if claims.get("cluster", cluster) != cluster:
             raise jwt.InvalidAudienceError(f'its "cluster" is not this one, which is {cluster}')
+        if "cluster" not in claims and kid in bound_keys:
+            raise jwt.InvalidAudienceError(f'it needs the claim "cluster", which is {cluster} here')
     except (jwt.DecodeError, UnicodeError):
         raise Refusal(Reason.BAD_TOKEN, f"the token is not valid: {_ALTERED}") from None
     except jwt.PyJWTError as error:

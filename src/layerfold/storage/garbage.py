@@ -87,6 +87,16 @@ def marker(ref: VersionRef) -> tuple[str, bytes]:
     return names.version_file(ref.version, "published", data).name, data
 
 
+def declaration(round_number: int, rho: float) -> dict[str, bytes]:
+    """The blob which tells, without the ledger, that so much privacy was declared as spent."""
+    return {names.version_file(round_number, "declared", data := msgspec.json.encode(rho)).name: data}
+
+
+def is_declaration(name: str) -> bool:
+    """No version lists one, and it holds for them all, so it stays as long as its model."""
+    return "-declared" in name
+
+
 def version_files(entry: records.VersionEntry, manifest: Manifest) -> Iterator[str]:
     yield entry.ref.manifest
     yield marker(entry.ref)[0]

@@ -28,6 +28,7 @@ DELETE = "/v1/delete"  # POST a list of blob names
 CHECK = "/v1/check"  # POST a list of blob names: hash what it has of them, and set aside what is damaged
 PUBLISHED = "/v1/published"  # GET: the names of the node's "published" blobs
 MANIFESTS = "/v1/manifests"  # GET: the names of its manifests, or of their pieces
+DECLARED = "/v1/declared"  # GET: the same for its "declared" blobs
 RECEIPTS = "/v1/receipts/"  # GET, and a version: the same for that version's lists of receipts
 
 CLUSTER_HEADER = "Layerfold-Cluster"

@@ -28,6 +28,9 @@ class Source(Protocol):
     async def markers(self) -> set[str]:
         """The names of the "published" blobs."""
 
+    async def declarations(self) -> set[str]:
+        """The names of the "declared" blobs, or of their pieces."""
+
     async def get(self, name: str) -> Bytes:
         """The bytes, checked against the name."""
 
@@ -57,7 +60,13 @@ class Servers:
         return names.within(self._scope, await self.every_marker())
 
     async def every_marker(self) -> set[str]:
-        answers = list((await _listings(self._peers, messages.PUBLISHED)).values())
+        return await self._listed(messages.PUBLISHED)
+
+    async def declarations(self) -> set[str]:
+        return names.within(self._scope, await self._listed(messages.DECLARED))
+
+    async def _listed(self, path: str) -> set[str]:
+        answers = list((await _listings(self._peers, path)).values())
         if not (listed := [answer for answer in answers if isinstance(answer, set)]):
             raise Unavailable(f"no storage node answered ({answers[0]})")
         return set[str]().union(*listed)
@@ -141,6 +150,11 @@ class Directories:
     async def every_marker(self) -> set[str]:
         return {name for disk in self._disks for name in disk.published()}
 
+    async def declarations(self) -> set[str]:
+        return names.within(
+            self._scope, (name for disk in self._disks for name in disk.published("declared"))
+        )
+
     async def get(self, name: str) -> Bytes:
         if (data := await asyncio.to_thread(self._join, names.scoped(name, self._scope))) is None:
             raise Missing(
@@ -166,6 +180,11 @@ async def published(source: Source, version: int | None = None) -> VersionRef | 
     if not listed:
         return None
     return msgspec.json.decode(await source.get(max(listed, key=number_in)), type=VersionRef)
+
+
+async def declared_rho(source: Source) -> float:
+    blobs = set(map(pieces.blob_of, await source.declarations()))
+    return max([0.0, *[msgspec.json.decode(await source.get(name), type=float) for name in blobs]])
 
 
 async def named(source_of: Callable[[str], Servers | Directories], name_or_id: str | None) -> Source:

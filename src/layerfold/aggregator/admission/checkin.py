@@ -7,7 +7,7 @@ names. So that name's lot and past are looked at only once its token has proved 
 
 import contextlib
 import functools
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import NamedTuple
 
 from msgspec import UNSET
@@ -27,7 +27,9 @@ from layerfold.aggregator.turn_counts import TurnCounts
 from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, model_ids, tickets, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, ComeBackReason, Compare, Invitation, TurnReport
+from layerfold.protocol.privacy import Bound
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
 
@@ -51,7 +53,10 @@ class Candidate(NamedTuple):
 def _verified(state: State | Bare, token: str) -> tokens.Caller:
     config, secrets = state.view.config, state.view.secrets
     cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
-    return tokens.verify(token, config.makers, config.operators, cluster)
+    is_real = config.is_public and not config.settings.simulated_phones
+    return tokens.verify(
+        token, config.makers, config.operators, cluster, config.bound_keys if is_real else ()
+    )
 
 
 def authenticate(
@@ -100,6 +105,7 @@ class Desk:
         self.turns = TurnCounts(tracker.ledger, settings.poll_s)
         self.desk_of: Callable[[str], Desk | None] = lambda name: None
         """That of any model that this server has."""
+        self.every_desk: Callable[[], Iterable[Desk]] = tuple
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
         self._round, self._proven = 0, set[int]()
@@ -223,11 +229,22 @@ class Desk:
             admission.withdraw(applicant)
             return _come_back(reason, wait_s + self._rest_s(resting_rounds, request))
         invitation = await self._invitation(state, caller, request, wait_s)
+        if request.lacks_account and invitation.budget:
+            invitation = replace(invitation, counted_in=await self._counted_in(applicant.phone) or UNSET)
         await self._announce(book.number)
         _answers("invited").inc()
         if request.last_turn:
             self._note(caller, request.last_turn)
         return invitation
+
+    async def _counted_in(self, phone: str) -> dict[str, Bound]:
+        found = {}
+        for desk in self.every_desk():
+            if desk is not self and (state := desk._tracker.state) and (budget := state.book.settings.budget):
+                is_resting = await state.book.scheme.rounds_of_rest(phone)
+                if is_resting or await desk._is_counted(state, phone):
+                    found[model_ids.name_of(state.view.model)] = Bound(budget.epsilon, budget.delta)
+        return found
 
     def _note(self, caller: tokens.Caller, report: TurnReport) -> None:
         if not report.model:
@@ -289,4 +306,4 @@ class Desk:
         if given.precision == "int8" and request.masks is UNSET:
             return None  # An app of 0.4.0 would score the float32 files, and not say so.
         refs = [await self._notary.version(view, ref) for ref in given.versions]
-        return Compare(tuple(refs), given.precision)
+        return Compare(tuple(refs), given.precision, OVERDUE_COMPARISON_S)

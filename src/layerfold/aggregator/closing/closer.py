@@ -88,7 +88,7 @@ class Closer:
         self._leftovers = Leftovers(tracker, me, key)
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
-        self._progress, self._sealed = _Stopwatch(), _Stopwatch()
+        self._progress, self._sealed, self._ready = _Stopwatch(), _Stopwatch(), _Stopwatch()
         self._quiet = _Stopwatch(_POLLS_A_GAP * settings.poll_s)
 
     async def step(self, state: State) -> bool:
@@ -129,7 +129,9 @@ class Closer:
             return await book.scheme.prepare(view)
         if leads:
             book.scheme.lead(view)
-        if not leads or rules.hold(view, book, book.due_for_s(now_s())):
+        is_held = not leads or bool(rules.hold(view, book, book.due_for_s(now_s())))
+        ready_for_s = self._ready.unchanged_s(book.number, is_held)
+        if is_held or rules.awaits_comparisons(view, book, ready_for_s, now_s()):
             return leads and rules.is_nearly_due(book, now_s()) and await self._plan(state)
         return await self._move(state, "close", replace(view.round, phase="closing"))
 

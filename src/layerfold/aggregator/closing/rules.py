@@ -3,12 +3,16 @@
 from collections.abc import Collection, Sequence
 from typing import Literal
 
+from layerfold.aggregator.state import others
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
+from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 
 Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened", "busy"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
+_NOTICED_S = 2.0
+"""A leader sees a deadline pass within this time."""
 _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
@@ -33,8 +37,10 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return None
     if due_for_s is None:
         return "phones"
-    if book.lacking:
-        return None if book.is_idle else "thin"
+    if book.lacking and not book.is_idle:
+        return "thin"
+    if book.is_idle and not book.has_receipts(view):
+        return None
     if starved == len(book.open_layers):
         return "any_quorum"
     if len(unflushed(view)) < len(view.beats):
@@ -44,9 +50,23 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
     return "busy" if book.scheme.is_busy else None
 
 
+def awaits_comparisons(view: View, book: Book, ready_for_s: float, now_s: float) -> bool:
+    """A round that invited past its deadline closes later by as much as a comparison may delay a phone.
+
+    `ready_for_s` is the time since nothing else has held it.
+    """
+    if view.is_ended or not (view.comparison and book.counted) or ready_for_s >= OVERDUE_COMPARISON_S:
+        return False
+    was_overdue = book.elapsed_s(now_s) - ready_for_s > book.settings.deadline_s + _NOTICED_S
+    return (
+        was_overdue and sum(others.pool(view.beats.values(), book.number, "").invited.values()) > book.counted
+    )
+
+
 def must_reopen(view: View, book: Book) -> bool:
     """Where not every phone counts for Q, those that a close took in can leave no layer with it."""
-    if book.scheme.is_too_dear and (book.counted or any(view.sequences.values())) and not view.is_ended:
+    would_drop = book.scheme.is_too_dear or (book.is_idle and not book.is_enough)
+    if would_drop and book.has_receipts(view) and not view.is_ended:
         return True
     may_be_thin = view.is_ended or book.is_spent or book.is_idle
     return bool(book.counts.toward_quorum) and not (book.is_enough or may_be_thin)

@@ -25,7 +25,7 @@ from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Absence, Evaluation
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.settings import RoundSettings, check_reachable, check_seated
-from layerfold.storage import every_model, scopes, transactions
+from layerfold.storage import every_model, garbage, scopes, transactions
 from layerfold.storage.interfaces import Ledger, Span, Transaction, under
 from layerfold.trust.keys import check_name
 
@@ -60,12 +60,23 @@ class OperatorRoutes:
             if config.settings != view.config.settings:
                 await self._require_memory(False, settings=config.settings)
                 await self._require_receipts_kept(state, config)
+                await self._save_declaration(state, config)
             names_the_round = config.ended_round != view.config.ended_round or view.config.paused
             names_the_round |= config.settings.privacy != view.config.settings.privacy
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
 
         return json_answer(await make_change(request, make, *subjects, across=across))
+
+    async def _save_declaration(self, state: State, config: records.Config) -> None:
+        """Before the ledger has it, so that the disks never tell of less."""
+        view = state.view
+        if (rho := across_models.declared(view.round, config)) > across_models.declared(
+            view.round, view.config
+        ):
+            await self._aggregator.tracker.blobs.put(
+                garbage.declaration(view.round.number, rho), view.storage
+            )
 
     async def _share(
         self,
@@ -89,6 +100,7 @@ class OperatorRoutes:
                 config = replace(
                     seen.required(records.CONFIG, records.Config), **{field: getattr(first, field)}
                 )
+                config = replace(config, bound_keys=first.bound_keys)
                 if field == "holders":
                     check_seated(config.settings, len(config.holders))
                 changes.setdefault(scope, transactions.configure(seen, config))

@@ -17,7 +17,7 @@ from layerfold.aggregator.http.file_cache import not_found
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.protocol import model_ids, tickets
-from layerfold.protocol.messages import CheckIn, ComeBack, Invitation
+from layerfold.protocol.messages import CheckIn, ComeBack, DeletedModel, Invitation
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import Connection
@@ -111,6 +111,9 @@ class Switchboard:
             case "GET", "", "v1", "release":
                 """For any token: the `Release`."""
                 work = partial((its := self.models[self._scope(name)]).promptly, its.release, token)
+            case "GET", "", "v1", "deleted", scope if scope:
+                """For anyone: the `DeletedModel` whose id ended in that scope."""
+                its, work = self.first, partial(self._deleted, scope)
             case "GET", "", "v1", "info":
                 """For anyone: the `ServerInfo`."""
                 # Every phone takes the keys from here, and every model has them.
@@ -127,6 +130,11 @@ class Switchboard:
                 lots.claimed(call.token), caller_of(connection, call.headers)
             )
         return answer
+
+    async def _deleted(self, scope: str) -> DeletedModel:
+        if scope not in (listed := self._host.listed).deleted:
+            raise Refusal(Reason.NOT_FOUND, "no model of that scope is known to have been deleted")
+        return DeletedModel(sum(rho for one, rho in listed.spent.items() if model_ids.scope_of(one) == scope))
 
     def _scope(self, name_or_id: str) -> str:
         if (scope := self._host.known(name_or_id)) is None:

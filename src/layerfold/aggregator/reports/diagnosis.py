@@ -112,7 +112,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             return (
                 f"{book.scheme.resting:,} of the fleet's {settings.fleet:,} phones rest between turns, which "
                 "leaves too few for the privacy budget. Until their turns are back, rounds pass idle unless "
-                "a layer has its quorum."
+                "enough come for a quorum."
             )
         case "phones":
             full = [maker for maker in sorted(book.by_maker) if book.maker_is_full(maker, now_s)]
@@ -131,6 +131,12 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 f" {book.scheme.resting:,} phones rest between turns. If those are all that come, set "
                 "`fleet` to that and end this round: rounds then pass idle until their turns are back."
             ) * book.scheme.may_idle
+        case "any_quorum" if book.is_idle:
+            return (
+                f"No layer has its quorum of {book.quorum} phones, so the round stays open. Nearly the whole "
+                "fleet rests until more rounds have passed. If no more phones can come, "
+                "`layerfold end-round` drops these updates."
+            )
         case "any_quorum" if book.scheme.gap > 1 and book.base.is_private:
             return (
                 f"No layer has its quorum of {book.quorum} phones, so the round stays open. For privacy "

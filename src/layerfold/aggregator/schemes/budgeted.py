@@ -50,17 +50,18 @@ class BudgetedScheme(Scheme[TotalT]):
 
     async def rounds_to_wait(self, maker: str, phone: str) -> int:
         key = phone_key(maker, phone)
-        rounds = await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, key))
-        return rounds or int(self._would_train_in_vain(key))
+        return await self.rounds_of_rest(key) or int(self._would_train_in_vain(key))
+
+    async def rounds_of_rest(self, phone_key: str) -> int:
+        return await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, phone_key))
 
     def _would_train_in_vain(self, phone: str) -> bool:
-        """Fewer than Q phones have a turn, unless so many come that `fleet` must be too low."""
-        left = self.settings.fleet - self.resting
-        if not (self.is_out_of_turns and self.least_phones and left < self.quorum(self.least_phones)):
+        """A round that may pass idle invites nobody until so many have come that some layer must reach Q."""
+        if self.has_receipts or not (self.is_out_of_turns and self.least_phones):
             return False
-        if len(self._spared) <= left:
+        if len(self._spared) < (enough := self.quorum(self.least_phones) * len(self.layers)):
             self._spared.add(phone)
-        return len(self._spared) <= left
+        return len(self._spared) < enough
 
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         private, phone = self.round, phone_key(guest.maker, guest.phone)

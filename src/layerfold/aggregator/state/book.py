@@ -93,10 +93,14 @@ class Book:
     def follow(self, view: View) -> None:
         """The seal fixes the guard, so that no reducer releases a total that nobody pays for."""
         self.scheme.follow(view)
+        self.scheme.has_receipts = self.has_receipts(view)
         if view.round.phase == "sealed":
             self.least_phones, self._is_dropped = view.round.least_phones, view.round.is_dropped
         else:
             self.least_phones = self.scheme.least_phones
+
+    def has_receipts(self, view: View) -> bool:
+        return bool(self.counted) or any(view.sequences.values())
 
     def sealed(self, view: View) -> Sealed:
         """`view` must be booked."""

@@ -153,6 +153,7 @@ class Scheme(ABC, Generic[TotalT]):
         """With fewer it waits, and if it is ended it is withheld."""
         self.gap, self.resting = 1, 0
         """A phone counts once in so many rounds, and so many phones have no turn in this one."""
+        self.has_receipts = False
         self.may_idle = False
         """It would be out of turns if those were the whole fleet."""
         self.is_out_of_turns = False
@@ -221,6 +222,10 @@ class Scheme(ABC, Generic[TotalT]):
         raise Missing(f"round {self.number} has no such file")
 
     async def rounds_to_wait(self, maker: str, phone: str) -> int:
+        return 0
+
+    async def rounds_of_rest(self, phone_key: str) -> int:
+        """That are left after the phone's last private turn."""
         return 0
 
     @abstractmethod

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from typing import Any, NamedTuple
@@ -27,6 +28,7 @@ from layerfold.protocol.masking import TERMS_FORMAT
 from layerfold.protocol.messages import (
     CheckIn,
     ComeBack,
+    DeletedModel,
     FileRef,
     Invitation,
     Manifest,
@@ -198,6 +200,7 @@ class Phone:
             self.last_turn,
             offers or UNSET,
             TERMS_FORMAT if self.masking else UNSET,
+            lacks_account=bool(self._required and not self._seen.has_account) or UNSET,
         )
         try:
             answer: Invitation | ComeBack = await self._servers.call(
@@ -213,6 +216,7 @@ class Phone:
         self._seen.checked_in_at = self._world.unix_s()
         self.next_check_in_at = self._seen.checked_in_at + wait_s(answer, self._world.draw)
         self._seen.offered = offered or [model_ids.name_of(self._seen.first_id)]
+        await self._settle_unused(answer)
         if isinstance(answer, Invitation):
             try:
                 answer = await self._accept(answer)
@@ -222,7 +226,39 @@ class Phone:
         self._seen.too_dear = []
         return answer
 
+    async def _settle_unused(self, answer: Invitation | ComeBack) -> None:
+        """Another client may have used an invitation, so only the servers can free what was set aside."""
+        now = tickets.peek(answer.ticket) if isinstance(answer, Invitation) else None
+        for model, own in list(self._seen.unused.items()):
+            for ticket in list(own.tickets):
+                seat = tickets.peek(ticket)
+                if seat and now and (seat.scope, seat.round) == (now.scope, now.round):
+                    continue
+                if (rho := await self._most_spent_under(ticket)) is not None:
+                    await self._world.aside(spending.settle, self._seen, model, ticket, rho)
+
+    async def _most_spent_under(self, ticket: str) -> float | None:
+        """None while it can still be used, or no server can say."""
+        try:
+            try:
+                await upload.find(self._servers, self._anchor, ticket, _NO_DIGEST)
+            except Refusal as refusal:
+                seat = tickets.peek(ticket)
+                if not (refusal.reason is Reason.NO_LONGER_KNOWN and seat and seat.scope):
+                    return 0.0 if refusal.reason is Reason.STALE else math.inf
+                gone: DeletedModel = await self._servers.call(f"/v1/deleted/{seat.scope}", DeletedModel)
+                return max(0.0, gone.rho)
+        except Unavailable:
+            return None
+        except LayerfoldError:
+            return math.inf
+        return None
+
     async def _accept(self, answer: Invitation) -> Invitation | ComeBack:
+        if self._required and answer.counted_in:
+            cluster = await self._anchor.stated_cluster()
+            await self._world.aside(spending.recall, self.masking, self._seen, answer.counted_in, cluster)
+        self._seen.has_account |= bool(self._required and answer.budget)
         await self._require_privacy(answer, is_fresh=True)
         if not self._needs_masks(answer):
             return answer
@@ -299,8 +335,9 @@ class Phone:
             )
         budgets, cluster = self._seen.budgets, await self._anchor.stated_cluster()
         is_noted = given.model in budgets or spending.placed(given.model, cluster) in budgets
+        ticket = given.ticket if is_fresh else None
         if (is_noted or not self._needs_masks(given)) and not await self._world.aside(
-            spending.reserves_budget, self.masking, budgets, most, given.model, budget, is_fresh, cluster
+            spending.reserves_budget, self.masking, self._seen, most, given.model, budget, ticket, cluster
         ):
             raise _past(most, given)
 

@@ -12,6 +12,13 @@ class Marks(msgspec.Struct):
     release: int = 0
 
 
+class Reserved(msgspec.Struct):
+    """Invitations that raised a model's part of the bound, and that this client has not used."""
+
+    rho_before: float
+    tickets: list[str]
+
+
 class Seen(msgspec.Struct):
     marks: dict[str, Marks] = {}
     """By scope. A model that takes a deleted one's name starts again at version 0."""
@@ -19,6 +26,10 @@ class Seen(msgspec.Struct):
     """By name, the last that was signed."""
     budgets: dict[str, float] = {}
     """By cluster and name, the rho that is set aside for a model without masks. A namesake takes it over."""
+    unused: dict[str, Reserved] = {}
+    """By the keys of `budgets`."""
+    has_account: bool = False
+    """A server has told it of any turns that it may have forgotten."""
     too_dear: list[str] = []
     """The names whose invitations have just failed. Such a model needs phones most, so it gives way."""
     offered: list[str] = []

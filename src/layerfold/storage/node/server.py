@@ -121,6 +121,8 @@ class _Handler:
             self._reply_json(read_roll(state.data))
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())
+        elif self.path == messages.DECLARED:
+            self._reply_json(state.disk.published("declared"))
         elif self.path == messages.MANIFESTS:
             self._reply_json(state.disk.published("manifest"))
         elif found := re.fullmatch(messages.RECEIPTS + "([0-9]{1,18})", self.path):

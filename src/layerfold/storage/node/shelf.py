@@ -206,6 +206,7 @@ class Shelf:
             self._wanted |= needed - (held - self._disk.set_aside)
             self._drop_pieces_of_whole(held)
             needless = {name for name in held if pieces.blob_of(name) not in needed and not self._is_lost}
+            needless = {name for name in needless if not garbage.is_declaration(name)}
             if catalogue.can_sweep(number):
                 sweep(self._state, needless)
                 if not needed:

@@ -1,0 +1,72 @@
+"""A Python app's `max_epsilon` of 4.5 affords one of two models, each with a budget of 4."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from layerfold.client import Client, NotPrivate
+from layerfold.protocol import tokens
+from layerfold.protocol.messages import Profile
+from layerfold.protocol.privacy import BudgetSettings
+from tests.trust.callers import published, until
+
+
+@pytest.fixture
+async def two(start_cluster, tiny_checkpoint, tiny_settings):
+    cluster = await start_cluster(private := replace(tiny_settings, privacy=BudgetSettings(epsilon=4)))
+    await cluster.add_model("de", tiny_checkpoint, private)
+    await cluster.operator_of("de").status()
+    return cluster
+
+
+def app(cluster, saved=None, name="p"):
+    token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=name)
+    return Client(cluster.urls, token, max_epsilon=4.5, seen_models=saved)
+
+
+async def end_its_round(cluster):
+    await (operator := cluster.operator_of("de")).end_round(1)
+    await published(operator, 1)
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+async def test_an_invitation_is_free_once_its_round_has_closed_unless_some_client_used_it(two, is_used):
+    async with app(two) as first:
+        invitation = await first.invitation(Profile(2), ["de"])
+    if is_used:
+        async with app(two, first.seen_models) as second:
+            await second.submit(invitation, {}, 1)
+    await end_its_round(two)
+    async with app(two, first.seen_models) as third:
+        with pytest.raises(NotPrivate) if is_used else contextlib.nullcontext():
+            assert (await third.invitation(Profile(2))).model == "default"
+
+
+@pytest.mark.parametrize("has_spent_all", [False, True])
+async def test_one_of_a_deleted_model_costs_what_that_model_spent(two, has_spent_all):
+    async with app(two) as phone:
+        invitation = await phone.invitation(Profile(2), ["de"])
+    if has_spent_all:
+        await two.operator_of("de").change_settings({"privacy": {"spent_at_least": 4}})
+    await two.delete_model(invitation.base.model)
+
+    async def is_gone():
+        return await two.operator.model_names() == ["default"]
+
+    await until(is_gone)
+    async with app(two, phone.seen_models) as phone:
+        with pytest.raises(NotPrivate) if has_spent_all else contextlib.nullcontext():
+            assert (await phone.invitation(Profile(2))).model == "default"
+
+
+@pytest.mark.parametrize("has_closed", [False, True])
+async def test_a_reinstalled_app_learns_where_it_was_counted_and_a_new_one_owes_nothing(two, has_closed):
+    async with app(two) as phone:
+        await phone.submit(await phone.invitation(Profile(2), ["de"]), {}, 1)
+    if has_closed:
+        await end_its_round(two)
+    async with app(two) as phone, app(two, name="new") as new:
+        assert (await new.invitation(Profile(2))).model == "default"
+        with pytest.raises(NotPrivate, match="own count"):
+            await phone.invitation(Profile(2))
