@@ -175,6 +175,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Local clusters that leave nothing behind](local-cluster-processes.md)
 - [Commands that ask first, trials, and what phones may read](safe-shipping.md)
 - [One mark a command](one-mark-a-command.md)
+- [Verdicts by content](verdicts-by-content.md)
 - [A Helm chart, tested without a pod](helm-chart.md)
 - [A first cluster in eleven commands](first-cluster.md)
 

@@ -6,8 +6,10 @@
 
 **Cause.** By reading: a verdict follows weights one step along `adopt`, and not by their content. Every version 0 is taken for a copy of the main model, and `init --from` brings no verdict along.
 
-**Fix.** None yet.
+It was also lost if it came after the adoption, and the experiment was then deleted. And what `adopt` had brought was shown, with names and figures, to a token for only the adopting model.
 
-**Test.** `tests/known_issues/scripts/verdicts/`, expected to fail.
+**Fix.** The cluster keeps [verdicts by content](../verdicts-by-content.md), outside any model.
 
-**Cost.** None.
+**Test.** The last six in `tests/operator/test_verdicts.py`.
+
+**Cost.** As that entry says.

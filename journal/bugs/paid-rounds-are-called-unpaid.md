@@ -6,8 +6,8 @@
 
 **Cause.** By reading: the overview decides for itself what is unpaid, and disagrees with the account.
 
-**Fix.** None yet.
+**Fix.** It asks the account, and calls such a model paused. `resume` waits for the version that states the cost, as it does for the models that it starts.
 
-**Test.** `tests/known_issues/scripts/commands/paid_rounds_are_called_unpaid.py`, expected to fail.
+**Test.** `test_rounds_that_are_paid_for_are_not_called_unpaid` in `tests/operator/test_coming_back.py`.
 
-**Cost.** None.
+**Cost.** `resume` waits for one more empty round.

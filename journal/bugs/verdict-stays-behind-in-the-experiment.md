@@ -10,6 +10,6 @@
 
 **Test.** `test_an_experiments_verdict_follows_its_weights` and the next in `tests/operator/test_verdicts.py`.
 
-**Cost.** `release` reads the list of versions of each such model. It was not timed. A verdict is not heeded if it was reached in a model from which this one took nothing, or after the adoption in one that is deleted by now. `tests/known_issues/test_lost_verdict.py` shows the second.
+**Cost.** `release` reads the list of versions of each such model. It was not timed. A verdict is not heeded if it was reached in a model from which this one took nothing, or after the adoption in one that is deleted by now. [Verdicts by content](../verdicts-by-content.md) have since replaced this fix.
 
 **Tries and wrong guesses.** Heeding every comparison of the same weights would have had a copy's version 0 questioned as soon as its parent improved on it. Searching all models would read 32 years of entries for a year of 32 languages.

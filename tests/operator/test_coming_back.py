@@ -1,6 +1,8 @@
 """Every model comes back from a restore or a rescue, and none less strict than the evidence shows."""
 
+import asyncio
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
@@ -10,6 +12,7 @@ from msgspec import json
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
+from layerfold.cli import control
 from layerfold.errors import LayerfoldError
 from layerfold.operator import models, restore
 from layerfold.operator.backup import Backup
@@ -292,3 +295,47 @@ async def test_joined_settings_keep_the_higher_quorum_and_must_go_together(cli, 
     await config_of(pair, None, lambda config: replace(config, settings=joined))
     await rescue(cli, pair)
     assert "learning.weights" in await cli.error("resume", "--last-version=0", "--without-privacy")
+
+
+def meanwhile(step):
+    """From code that a running loop has called."""
+    with ThreadPoolExecutor() as threads:
+        threads.submit(asyncio.run, step()).result()
+
+
+@pytest.fixture
+async def budgets(cli, start_cluster, tiny_checkpoint, tiny_settings):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    await cluster.add_model("de", tiny_checkpoint, private(tiny_settings))
+    return cluster
+
+
+async def test_a_resume_that_a_pause_overtakes_pays_nothing_or_says_so(cli, budgets, restored):
+    await cli.text("backup", "backup")
+    new, word = await restored("backup"), ("resume", "--spent=7", "--yes")
+    for pause in new.operator_of("de").pause, new.operator_of("default").pause_all:
+        with mock.patch.object(control, "confirm", lambda *_, pause=pause: meanwhile(pause)):
+            assert "changed nothing" in await cli.error(*word)
+        assert not (await config_of(new, "de")).loss.settlement
+
+    async def overtaken(client, number, published=control.published):
+        await new.operator_of("de").pause()
+        await published(client, number)
+
+    with mock.patch.object(control, "published", overtaken):
+        said = await cli.error(*word)
+    assert (
+        "changed nothing" not in said
+        and "de was not resumed" in said
+        and "lost rounds of de, epsilon 7" in said
+    )
+
+
+async def test_rounds_that_are_paid_for_are_not_called_unpaid(cli, budgets, restored):
+    await cli.text("pause", "--name=de")
+    await cli.text("backup", "backup")
+    await restored("backup")
+    await cli.text("resume", "--last-version=0", "--yes")
+    found = await overview(cli)
+    assert [(one["state"], one["is_unsettled"]) for one in found["models"]][1] == ("paused", False)
+    assert not found["privacy"]["unsettled"]

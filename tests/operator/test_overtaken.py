@@ -16,7 +16,8 @@ from layerfold.privacy import worth
 from layerfold.protocol import commands, records, tokens
 from layerfold.protocol.channels import Order
 from layerfold.protocol.reasons import Refusal
-from layerfold.storage import connect
+from layerfold.storage import connect, transactions
+from layerfold.storage.client.ledger import LedgerClient
 from layerfold.trust import keys
 from tests.kit.relay import Relay
 from tests.kit.several import play
@@ -166,6 +167,23 @@ async def test_a_rotation_is_one_change(cli, scene):
 
     scene.after(wrong, mend)
     assert (await cli.json("makers", "rotate", "maker-0", wrong))["maker-0"] == [tokens.key_id(right)]
+
+
+async def test_a_rotation_before_init_yields_to_a_later_one(cli, start_cluster, monkeypatch):
+    cli.use(await start_cluster(checkpoint=None))
+    older, later = (tokens.public_hex(Ed25519PrivateKey.generate()) for _ in range(2))
+    await cli.text("makers", "add", "acme", tokens.public_hex(Ed25519PrivateKey.generate()))
+    write = LedgerClient.write
+
+    async def overtaken(ledger, change):
+        monkeypatch.setattr(LedgerClient, "write", write)
+        seen = await ledger.read(records.EARLY_MAKERS)
+        await ledger.write(transactions.admit_early(seen, {"acme": {tokens.key_id(later): later}}))
+        return await ledger.write(change)
+
+    monkeypatch.setattr(LedgerClient, "write", overtaken)
+    assert "came first" in await cli.error("makers", "rotate", "acme", older)
+    assert await cli.json("makers", "list") == {"acme": [tokens.key_id(later)]}
 
 
 async def test_a_refused_model_is_not_left_in_the_list(

@@ -1,13 +1,17 @@
 """A verdict is on weights in a precision, under whatever number or model they come."""
 
 import pytest
+from msgspec.structs import replace
 
 from layerfold.client.comparing import compare
+from layerfold.operator.client import OperatorClient
 from layerfold.operator.score_report import doubt
+from layerfold.protocol import foreign_verdicts
 from layerfold.protocol.messages import Profile, VersionRef
-from layerfold.protocol.scores import Comparison, ComparisonResult, Estimate, Figures, Score
+from layerfold.protocol.scores import Comparison, ComparisonResult, Estimate, Figures, Judged, Score
 from layerfold.protocol.shipping import Audience, Shipping, Trial
 from tests.aggregator.phones import until
+from tests.kit.rescues import forgotten
 from tests.kit.several import phone, play
 from tests.simulation.world import simulated
 
@@ -172,3 +176,92 @@ async def test_a_guests_verdict_holds_in_its_own_model_and_a_parents_progress_do
     await cli.text("compare", "trial:0", "--against=2", DEFAULT)
     await play(cluster, "default")
     assert "worse than version default:2" in await cli.error("release", 0, "--name=trial")
+
+
+async def judge(cli, cluster, worse=1):
+    """The experiment's phones find that version worse than its version 2."""
+    await cli.text("compare", worse, "--against=2", "--name=trial")
+    await play(cluster, "trial")
+
+
+@pytest.fixture
+async def experiment(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await cli.text("init", "--from=default:0", "--name=trial")
+    for _ in range(2):
+        await play(cluster, "trial")
+    return cluster
+
+
+@pytest.mark.parametrize("worse", [0, 1])
+async def test_a_verdict_holds_in_a_copy_and_through_it(cli, experiment, worse):
+    await judge(cli, experiment, worse)
+    await cli.text("init", f"--from=trial:{worse}", "--name=copy")
+    assert "worse for 1" in await cli.error("release", 0, "--name=copy")
+    await cli.text("adopt", "copy:0", DEFAULT, "--yes")
+    assert "worse for 1" in await cli.error("release", 1, DEFAULT)
+
+
+async def test_a_verdict_outlasts_its_model_and_a_restore_from_before_it(cli, experiment, start_cluster):
+    await cli.text("adopt", "trial:1", DEFAULT, "--yes")
+    older = (await cli.json("backup", "backup"))["index"]
+    await judge(cli, experiment)
+    await cli.text("models", "delete", "trial", "--yes")
+    assert "worse for 1" in await cli.error("release", 1, DEFAULT)
+    await cli.text("backup", "backup")
+    cli.use(new := await start_cluster(checkpoint=None))
+    await cli.text("restore", older)
+    await new.ready()
+    assert "worse for 1" in await cli.error("release", 1, DEFAULT)
+
+
+async def test_a_verdict_outlasts_retention_in_its_own_model_too(cli, experiment):
+    await cli.text("adopt", "trial:1", DEFAULT, "--yes")
+    await judge(cli, experiment)
+    for _ in range(2):
+        await play(experiment, "trial")
+    await cli.text("retention", "--versions=1", "--receipt-days=0", "--yes", "--name=trial")
+
+    async def is_pruned():
+        return 3 not in [each.version for each in (await experiment.operator_of("trial").status()).history]
+
+    await until(is_pruned)
+    assert "worse for 1" in await cli.error("release", 1, DEFAULT)
+    await cli.text("adopt", "default:1", "--name=trial", "--yes")
+    assert "worse for 1" in await cli.error("release", 6, "--name=trial")
+
+
+async def test_a_rescue_finds_the_verdicts_of_a_model_that_it_loses(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    async with forgotten(cli, cluster):
+        await cli.text("init", "--from=default:0", "--name=trial")
+        for _ in range(2):
+            await play(cluster, "trial")
+        await cli.text("adopt", "trial:1", DEFAULT, "--yes")
+        await judge(cli, cluster)
+    await cli.text("resume", "--last-version=1", "--without-privacy")
+    assert "worse for 1" in await cli.error("release", 1)
+
+
+async def test_a_token_for_one_model_hears_of_harm_in_another_and_no_more(cli, experiment):
+    await judge(cli, experiment)
+    await cli.text("adopt", "trial:1", DEFAULT, "--yes")
+    token = (await cli.text("token", "viewer", DEFAULT)).strip()
+    results = await OperatorClient(experiment.urls, token).comparisons(1)
+    assert "trial" not in repr(results) and not any(one.makers for one in results)
+    assert "speaks against version 1" in doubt(results, Shipping(), 1, True)
+
+
+def test_only_harm_that_stands_is_kept_and_not_without_bound():
+    def kept(*results, rival=lambda _: "old"):
+        found = []
+        for number, one in results:
+            one = replace(one, comparison=replace(one.comparison, round=number))
+            found = foreign_verdicts.with_result(found, Judged(one, ("new", rival(number))), "new")
+        return [(one.result.comparison.round, *one.result.makers) for one in found]
+
+    both = 1, result("worse", acme=1, bolt=1)
+    assert kept(both, (2, result("better"))) == [(1, "bolt")]
+    assert kept(both, (2, result("better")), (3, result("unclear", bolt=0))) == []
+    assert kept(both, (0, result("better")), both, (2, result("better", "int8"))) == [(1, "acme", "bolt")]
+    assert len(kept(*((n, result("worse")) for n in range(50)), rival=str)) == foreign_verdicts.MOST_KEPT

@@ -1,8 +1,10 @@
 """A random history on real servers agrees with a plain model of what each maker's phones get."""
 
+import asyncio
 import copy
 import dataclasses
 import random
+from collections import defaultdict
 
 import pytest
 
@@ -11,10 +13,12 @@ from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.protocol.channels import KEPT, Order
 from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.weights import identity
+from tests.kit.several import play
 from tests.storage.rig import until
 
 MAKERS, STEPS = ("maker-0", "maker-1"), 80
-NEARLY_ALL = 1 - 1e-12
+PHONES, SHARES = "abcd", (0.25, 0.5, 0.75, 1 - 1e-12)
 
 
 @dataclasses.dataclass
@@ -24,14 +28,15 @@ class Shelf:
     given: list
     """To every phone, the newest last."""
     trial: tuple | None = None
+    share: float = 1.0
 
     def give(self, release):
         self.given = [*(one for one in self.given if one != release), release]
 
-    def obey(self, action, release):
+    def obey(self, action, release, share):
         """False if that must be refused."""
         if action == "trial" and release[0] != self.given[-1][0]:
-            self.trial = release
+            self.trial, self.share = release, share
         elif action == "release" or (action == "promote" and self.trial):
             self.give(release if action == "release" else self.trial)
             self.trial = None
@@ -53,11 +58,12 @@ class Model:
         self.held.discard(maker)
         self.makers[maker].give(self.operators.given[-1])
         self.makers[maker].trial = self.operators.trial if maker in self.on_trial else None
+        self.makers[maker].share = self.operators.share
         return True
 
-    def by_operator(self, action, release, maker):
+    def by_operator(self, action, release, maker, share):
         before = set(self.operators.given)
-        if not self.operators.obey(action, release):
+        if not self.operators.obey(action, release, share):
             return False
         self.on_trial = [maker] if action == "trial" else self.on_trial
         withdrawn = before - set(self.operators.given)
@@ -66,43 +72,72 @@ class Model:
             self.follow(one)
         return True
 
-    def by_maker(self, action, release, maker):
+    def by_maker(self, action, release, maker, share):
         if action == "follow":
             return self.follow(maker)
-        own = Shelf(self.makers[maker].given[-1 - KEPT :], self.makers[maker].trial)
-        if is_done := own.obey(action, release):
-            self.makers[maker] = Shelf(own.given[-1 - KEPT :], own.trial)
+        own = dataclasses.replace(self.makers[maker], given=self.makers[maker].given[-1 - KEPT :])
+        if is_done := own.obey(action, release, share):
+            self.makers[maker] = Shelf(own.given[-1 - KEPT :], own.trial, own.share)
             self.held.add(maker)
         return is_done
 
 
-async def by_operator(cluster, action, release, maker):
+async def by_operator(cluster, action, release, maker, share):
     if action in ("release", "trial"):
-        return await cluster.operator.release(release[0], [maker] * (action == "trial"), precision=release[1])
+        audience = ([maker], share) if action == "trial" else ()
+        return await cluster.operator.release(release[0], *audience, precision=release[1])
     return await (cluster.operator.promote() if action == "promote" else cluster.operator.roll_back())
 
 
-async def by_maker(cluster, action, release, maker):
+async def by_maker(cluster, action, release, maker, share):
     client = OperatorClient(
         cluster.urls, tokens.sign(cluster.maker_keys[maker], "shipper", maker=maker), patience_s=60
     )
-    number, share = (await client.channel()).shipping.number, {"release": 1, "trial": NEARLY_ALL}.get(action)
+    number, share = (await client.channel()).shipping.number, {"release": 1, "trial": share}.get(action)
     await client.change_channel(
         Order("approve", number, release[0], share, release[1]) if share else Order(action, number)
     )
 
 
-async def gets(cluster, maker):
-    token = tokens.sign(cluster.maker_keys[maker], "phone", maker=maker, subject="p")
+async def gets(cluster, maker, name):
+    token = tokens.sign(cluster.maker_keys[maker], "phone", maker=maker, subject=name)
     async with Client(cluster.urls, token) as phone:
-        await phone.download((release := await phone.release()).target)
-        return release.number, (release.target.version, "int8" if release.int8_signature else "average")
+        files = (await phone.download((release := await phone.release()).target)).manifest
+        precision = "int8" if release.int8_signature else "average"
+        return release.number, (release.target.version, precision), identity(files)
+
+
+class Lots:
+    """A phone has one lot for a version, and is in its trial if that is below the share."""
+
+    def __init__(self):
+        self.bounds = defaultdict(lambda: (0.0, SHARES[-1]))
+
+    def allow(self, phone, is_in, share):
+        low, high = self.bounds[phone]
+        low, high = self.bounds[phone] = (low, min(high, share)) if is_in else (max(low, share), high)
+        return low < high
 
 
 @pytest.mark.parametrize("seed", range(3))
-async def test_releases_trials_holds_rollbacks_and_retentions(start_cluster, train_round, seed):
+async def test_releases_trials_holds_rollbacks_and_retentions(cli, start_cluster, train_round, seed):
     cluster = await start_cluster(aggregator_settings={"commit_interval_s": 0.05, "poll_s": 0.02})
-    rng, model, numbers, latest = random.Random(seed), Model(), dict.fromkeys(MAKERS, 0), 0
+    rng, model, numbers, lots = random.Random(seed), Model(), dict.fromkeys(MAKERS, 0), Lots()
+    cli.use(cluster)
+    await cli.text("init", "--from=default:0", "--name=other")
+    weights = [identity(await cluster.operator.manifest())]
+
+    async def publish(how):
+        if how == "round":
+            await train_round(cluster)
+            weights.append(identity(await cluster.operator.manifest()))
+        elif how == "revert":
+            await cli.text("revert", older := rng.choice(model.operators.given)[0], "--name=default", "--yes")
+            weights.append(weights[older])
+        else:
+            await play(cluster, "other")
+            await cli.text("adopt", "other:latest", "--name=default", "--yes")
+            weights.append(identity(await cluster.operator_of("other").manifest()))
 
     async def is_pruned():
         return not (await cluster.operator.deletions({})).versions
@@ -110,8 +145,9 @@ async def test_releases_trials_holds_rollbacks_and_retentions(start_cluster, tra
     await cluster.operator.release(0)
     for step in range(STEPS):
         if step % 10 == 0:
-            for _ in range(3):
-                latest = (await train_round(cluster))[0][1].round
+            for how in rng.sample(["round", "round", "revert", "adopt"], 3):
+                await publish(how)
+            latest = len(weights) - 1
             await cluster.operator.change_retention({"versions": rng.choice([2, 2, 5, None])})
             await until(is_pruned)
             for version, _ in {one for own in (model.operators, *model.makers.values()) for one in own.given}:
@@ -121,13 +157,21 @@ async def test_releases_trials_holds_rollbacks_and_retentions(start_cluster, tra
         if rng.random() < 0.5:
             actions, expected, real = [*actions, "hold", "follow", "follow"], model.by_maker, by_maker
         release = latest - rng.randrange(2), rng.choice(["average", "int8"])
-        if expected(*(asked := (rng.choice(actions), release, rng.choice(MAKERS)))):
+        if expected(*(asked := (rng.choice(actions), release, rng.choice(MAKERS), rng.choice(SHARES)))):
             await real(cluster, *asked)
         else:
             with pytest.raises(Refusal):
                 await real(cluster, *asked)
         for maker, own in model.makers.items():
-            number, got = await gets(cluster, maker)
-            assert got == (own.trial or own.given[-1]) and number >= numbers[maker], (step, asked, maker)
-            numbers[maker] = number
+            answers = await asyncio.gather(*(gets(cluster, maker, name) for name in PHONES))
+            for name, (number, got, its_weights) in zip(PHONES, answers, strict=True):
+                case = step, asked, maker, name
+                assert got in (own.trial, own.given[-1]) and its_weights == weights[got[0]], case
+                assert not own.trial or lots.allow(
+                    (own.trial[0], maker, name), got == own.trial, own.share
+                ), case
+                assert number >= numbers[maker], case
+                numbers[maker] = number
+    lows, highs = zip(*lots.bounds.values(), strict=True)
+    assert max(lows) >= 0.5 >= min(highs), "a share must leave out some phones, and take in others"
     assert (await cluster.operator.deletions({})).kept < latest

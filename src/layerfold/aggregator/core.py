@@ -400,7 +400,7 @@ class Aggregator:
                         break
 
     async def _prune(self, me: Incarnation) -> None:
-        pruner, swept_round, has_searched = Pruner(self.tracker.ledger), 0, False
+        pruner, swept_round, has_searched = Pruner(self.tracker.ledger, self.tracker.blobs), 0, False
         while True:
             await self.tracker.pause(_PRUNE_EVERY_POLLS * self.settings.poll_s)
             state = await self.tracker.recent()

@@ -78,6 +78,7 @@ def resume(
     from layerfold.privacy.lost_rounds import Word
     from layerfold.protocol import advice
     from layerfold.protocol.privacy import MAX_EPSILON, shown
+    from layerfold.protocol.reasons import Reason, Refusal
 
     if spent is not None and not 0 <= spent <= MAX_EPSILON:
         raise LayerfoldError(f"--spent takes an epsilon from 0 to {MAX_EPSILON}")
@@ -104,7 +105,8 @@ def resume(
         model.ask(lambda client: client.status(history=0))
         word = word._replace(knows_holders=bool(load(config).holders))
         paid, still = with_storage(
-            load(config), lambda ledger, blobs: resuming.settle(ledger, blobs, word, model.id, approve)
+            load(config),
+            lambda ledger, blobs: resuming.settle(ledger, blobs, word, model.id, model.mark or 0, approve),
         )
     elif name is None and not every:
         model.ask(lambda client: require_one_model(client, ", or --all"))
@@ -120,13 +122,18 @@ def resume(
                 model.mark,
             )
         except LayerfoldError as error:
-            if len(names) < 2:
+            if len(names) < 2 and not paid:
                 raise
-            failures.append(f"{one} was not resumed: {advice.about(one, str(error))}")
+            is_late = one in paid and isinstance(error, Refusal) and error.reason is Reason.CONFLICT
+            why = "a later `pause` stands" if is_late else advice.about(one, str(error))
+            failures.append(f"{one} was not resumed: {why}")
     if failures:
-        raise LayerfoldError(
-            "\n".join([f"Resumed {len(names) - len(failures)} of {len(names)} models.", *failures])
-        )
+        count = f"Resumed {len(names) - len(failures)} of {len(names)} models."
+        taken = ["Your word on the lost rounds is recorded, and is not needed again."] * bool(paid)
+        raise LayerfoldError("\n".join([count, *failures, *taken, *costs(paid)]))
+    for one in paid.keys() - names:  # It stays paused, and its cost shows once a version states it.
+        if cost := paid[one]:
+            with_aggregators(config, functools.partial(published, number=cost.round), ids.get(one, one))
     show(
         as_json,
         {"paused": False},

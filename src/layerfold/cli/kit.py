@@ -51,7 +51,6 @@ def kit(
                 f"`layerfold kit` needs {needed}: install Layerfold with its `kit` extra, "
                 "or make the kit elsewhere with --out, and pass it here with --from"
             )
-    after = None if out else _stamp(config, name)
     from layerfold.client import Client
     from layerfold.operator import kits
     from layerfold.operator.client import OperatorClient
@@ -78,7 +77,7 @@ def kit(
             raise LayerfoldError(f"cannot write the kit to {out}: {error}") from None
         file = str(out)
     else:
-        file = _publish(chosen, config, data, window or asked, after).name
+        file = _publish(chosen, config, data, window or asked).name
     show(
         as_json,
         {"name": file, "size_bytes": len(data), "window": length, "error": made.error},
@@ -88,29 +87,23 @@ def kit(
     )
 
 
-def _stamp(config: Path | None, name: str | None) -> str:
-    from layerfold.operator import kits
-
-    return with_storage(load(config), lambda ledger, _: kits.stamp(ledger), name)
-
-
 def _store(source: Path, name: str | None, config: Path | None, as_json: bool) -> None:
     from layerfold.operator import kits
 
-    after, model = _stamp(config, name), OneModel(config, name, is_changed=True)
+    model = OneModel(config, name, is_changed=True)
     data, window = kits.read(source, model.ask(lambda client: client.manifest()))
-    stored = _publish(model, config, data, window, after)
+    stored = _publish(model, config, data, window)
     show(as_json, stored, f"Invitations now name {stored.name}.")
 
 
-def _publish(model: OneModel, config: Path | None, data: bytes, window: int, after: str | None) -> "Kit":
+def _publish(model: OneModel, config: Path | None, data: bytes, window: int) -> "Kit":
     from layerfold.operator import kits
 
     if why := model.ask(lambda client: client.lack_of_memory(len(data))):
         size = f"{len(data) / 1e6:,.0f} MB"
         raise LayerfoldError(f"the kit of {size} was not stored. {why}. First raise that on every aggregator")
     return with_storage(
-        load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window, after), model.id
+        load(config), lambda ledger, blobs: kits.publish(ledger, blobs, data, window, model.mark), model.id
     )
 
 

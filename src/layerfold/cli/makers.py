@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Protocol
@@ -13,7 +14,9 @@ from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
-    from layerfold.storage.interfaces import Ledger
+    from layerfold.operator.client import OperatorClient
+    from layerfold.operator.settings import OperatorSettings
+    from layerfold.storage.interfaces import Snapshot
 
 Maker = Annotated[str, typer.Argument(help="The maker's name.")]
 PublicKey = Annotated[str, typer.Argument(help="A PEM file with the public key, or its 64 hex digits.")]
@@ -95,21 +98,39 @@ def revoke(
 def _with_makers(config: Path | None, work: Callable[[Makers], Awaitable[Listing]]) -> Listing:
     """Before `init` no aggregator serves, so the list waits in the ledger."""
     from layerfold.operator.early_makers import EarlyMakers
-    from layerfold.protocol import records
     from layerfold.trust import keys
 
-    async def has_no_model(ledger: "Ledger", _: object) -> bool:
-        async with asyncio.timeout(_STORAGE_PATIENCE_S):
-            seen = await ledger.read(records.ROUND)
-        return records.ROUND not in seen.entries
-
-    settings, is_early = load(config), False
-    with contextlib.suppress(LayerfoldError, TimeoutError):  # An operator need not reach storage.
-        is_early = with_storage(settings, has_no_model)
-    if not is_early:
-        return with_aggregators(config, work)
+    settings = load(config)
+    if isinstance(began := with_aggregators(config, functools.partial(_beginning, settings)), int):
+        return with_aggregators(config, work, mark=began)
     operators = keys.trusted(keys.load_key(settings.key_path))
-    return with_storage(settings, lambda ledger, _: work(EarlyMakers(ledger, operators)))
+    return with_storage(settings, lambda ledger, _: work(EarlyMakers(ledger, operators, began)))
+
+
+async def _beginning(settings: "OperatorSettings", client: "OperatorClient") -> "int | Snapshot":
+    """A mark, or the ledger if it has no model. It asks both at once, as storage may be out of reach."""
+    from layerfold.protocol import records
+    from layerfold.storage import connect
+
+    async def if_early() -> "Snapshot | None":
+        with contextlib.suppress(LayerfoldError, TimeoutError):
+            async with (
+                asyncio.timeout(_STORAGE_PATIENCE_S),
+                connect(settings.storage, settings.cluster_tls) as cluster,
+            ):
+                seen = await cluster.ledger.read(records.ROUND, records.EARLY_MAKERS)
+            return None if records.ROUND in seen.entries else seen
+        return None
+
+    marks, early = asyncio.create_task(client.marks()), asyncio.create_task(if_early())
+    try:
+        await asyncio.wait((marks, early), return_when=asyncio.FIRST_COMPLETED)
+        is_marked = marks.done() and not marks.exception()
+        return (None if is_marked else await early) or (await marks).changes
+    finally:
+        marks.cancel()
+        early.cancel()
+        await asyncio.gather(marks, early, return_exceptions=True)
 
 
 def _show(makers: Listing, as_json: bool) -> None:

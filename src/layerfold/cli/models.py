@@ -87,9 +87,10 @@ def delete(
             f"its receipts and its open round.{' It is RELEASED to phones.' * bool(is_shipped)}"
         )
 
-    scope, consequence = with_storage(settings := load(config), look)
+    mark = with_storage(settings := load(config), lambda ledger, _: ledger.read(records.MODELS)).revision
+    scope, consequence = with_storage(settings, look)
     confirm(consequence, yes)
-    with_storage(settings, lambda ledger, blobs: models.delete(ledger, blobs, scope))
+    with_storage(settings, lambda ledger, blobs: models.delete(ledger, blobs, scope, mark=mark))
     show(as_json, {"deleted": name}, f"Deleted {name}. Earlier backups still hold it.")
 
 

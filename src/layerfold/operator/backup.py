@@ -17,7 +17,8 @@ from layerfold.privacy import across_models
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation, LastBackup
-from layerfold.storage import garbage, paging, scopes, transactions
+from layerfold.protocol.scores import Judged
+from layerfold.storage import garbage, paging, scopes, transactions, verdicts
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import files
 from layerfold.support.tasks import each
@@ -56,6 +57,12 @@ class Backup:
         """All in the folder, oldest first."""
         key, listed = self.index.secrets.first_key, self.listing.indexes.values()
         return [index for index in listed if index.secrets.first_key == key] or [self.index]
+
+    def verdicts(self) -> dict[str, list[Judged]]:
+        """With those that the newest backup has. They are about weights, and so hold for an older one's."""
+        newest = self.of_this_cluster()[-1]
+        paths = [path for path, one in self.listing.indexes.items() if one is newest]
+        return self.index.verdicts | (read_index(paths[0]).verdicts if paths else {})
 
     @functools.cached_property
     def _strays(self) -> list[Index]:
@@ -146,6 +153,9 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
             listed = scopes.models(seen)
             gone = set(listed.deleted).union(*(index.deleted for index in listing.indexes.values()))
             deleted = tuple(sorted(gone.difference(listed.every_scope)))
+            with contextlib.suppress(Unavailable):  # A full ledger takes no write. A restored one catches up.
+                await verdicts.catch_up_all(ledger, blobs)
+            judged = await verdicts.every(ledger)
             if_lost = await models.if_lost(ledger, blobs)
             accounts = await models.accounts(ledger, blobs)  # Later, so it has a model deleted in between.
 
@@ -157,6 +167,7 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                     models=parts,
                     accounts=accounts,
                     if_lost=if_lost,
+                    verdicts=judged,
                     left_out=tuple(broken),
                     deleted=deleted,
                 )

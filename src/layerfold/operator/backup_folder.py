@@ -28,6 +28,7 @@ from layerfold.protocol import formats, names, numbering, records, scored, weigh
 from layerfold.protocol.channels import Channel
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation
+from layerfold.protocol.scores import Judged
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.garbage import number_in
@@ -67,6 +68,8 @@ class Index(Struct, frozen=True, kw_only=True):
     """What all models had spent of privacy. Only the first model's index has it."""
     if_lost: dict[str, records.Models] = {}
     """By id: what to add to those for each other model that a restore does not bring back."""
+    verdicts: dict[str, list[Judged]] = {}
+    """Those of all models, by their keys in the ledger. Only the first model's index has them."""
     deleted: tuple[str, ...] = ()
     """The scopes of the models that were deleted. A restored cluster does not know them."""
     left_out: tuple[str, ...] = ()
@@ -145,7 +148,9 @@ class Folder:
             except LayerfoldError as error:
                 damaged[path] = error
             else:
-                found[path] = replace(index, versions=index.versions[-1:], evaluations=[], files=[])
+                found[path] = replace(
+                    index, versions=index.versions[-1:], evaluations=[], files=[], verdicts={}
+                )
                 dates = {entry.ref.version: entry.published_at for entry in index.versions} | dates
         ordered = sorted(found.items(), key=lambda one: one[1].newness)
         return Listing(dict(ordered), damaged, dates)

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol import records
+from layerfold.protocol import commands, records
 from layerfold.protocol.channels import Channel
 from layerfold.protocol.maker_keys import require_own_keys
 from layerfold.protocol.messages import VersionRef
@@ -54,9 +54,13 @@ async def find_version(ledger: Ledger, version: int | None, released: bool = Fal
 
 
 async def set_operators(ledger: Ledger, operators: dict[str, str]) -> None:
+    at_first = None
     for _ in range(_ATTEMPTS):
         every = await every_model.read(ledger, records.ROUND, records.CONFIG, records.SECRETS)
         round_to_configure(every.cluster)
+        trusted = every.cluster.required(records.CONFIG, records.Config).operators
+        if trusted not in (at_first := at_first or trusted, operators):
+            raise commands.overtaken("another operator's key")
         changes = {}
         for scope, seen in every.having(records.ROUND).items():
             config = seen.required(records.CONFIG, records.Config)

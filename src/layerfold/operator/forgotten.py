@@ -132,7 +132,7 @@ async def remains(source: Holdings, scope: str) -> tuple[dict[int, records.Versi
     refs = (msgspec.json.decode(data[name], type=VersionRef) for name in _after(-1, markers & readable))
     entries = [records.VersionEntry(ref=ref, published_at=0.0) for ref in refs if ref.manifest in manifests]
     own = [one for one in manifests.values() if model_ids.scope_of(one.model or "") == scope]
-    return {entry.ref.version: entry for entry in await _as_kept(source, entries, manifests)}, own
+    return await _with_comparisons(source, await _as_kept(source, entries, manifests), manifests, -1), own
 
 
 async def _read(source: Holdings, name: str) -> tuple[str, bytes]:

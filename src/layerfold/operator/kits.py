@@ -12,7 +12,7 @@ from layerfold.operator.catalogue import round_to_configure
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Manifest
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
 _ATTEMPTS = 20
 
@@ -43,17 +43,17 @@ def read(path: Path, manifest: Manifest) -> tuple[bytes, int]:
     return data, window
 
 
-async def stamp(ledger: Ledger) -> str:
-    config = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config)
-    return config.kit.stamp if config and config.kit else ""
+def _is_since(kit: records.Kit, mark: int, seen: Snapshot) -> bool:
+    """One that came with a backup follows a revision of another ledger."""
+    return mark <= kit.follows < seen.revision_of(records.CONFIG)
 
 
 async def publish(
-    ledger: Ledger, blobs: Blobs, data: bytes, window: int, after: str | None = None
+    ledger: Ledger, blobs: Blobs, data: bytes, window: int, mark: int | None = None
 ) -> records.Kit:
     """It is named as a file of the open round, so no node sweeps it before that round's entry lists it.
 
-    `after` is the `stamp` from when the command began.
+    `mark` is the ledger's revision when the command began.
     """
     own = secrets.token_hex(8)
     for _ in range(_ATTEMPTS):
@@ -62,14 +62,14 @@ async def publish(
             raise LayerfoldError(records.UNFINISHED_RESCUE)
         name = names.version_file(round_to_configure(seen).number, "kit", data).name
         config = seen.required(records.CONFIG, records.Config)
-        if after is not None and config.kit and config.kit.stamp not in (after, own):
+        if mark and config.kit and config.kit.stamp != own and _is_since(config.kit, mark, seen):
             raise LayerfoldError("another kit was stored since this command began, so nothing was changed")
         if config.kit and names.matches(config.kit.name, data):
             name = config.kit.name  # Phones need not fetch it again.
         blobs.use(storage := seen.required(records.STORAGE, records.StorageMap))
         await blobs.put({name: data}, storage)
         kit, still = (
-            records.Kit(name, len(data), window, own),
+            records.Kit(name, len(data), window, own, seen.revision),
             transactions.unchanged(seen, records.ROUND, records.STORAGE),
         )
         if await ledger.write(transactions.configure(seen, replace(config, kit=kit), still)):

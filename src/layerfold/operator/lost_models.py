@@ -15,7 +15,7 @@ from layerfold.privacy import across_models
 from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import Cluster, garbage, paging, salvage, scopes, transactions
+from layerfold.storage import Cluster, garbage, paging, salvage, scopes, transactions, verdicts
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.storage.node.datadir import BLOB_FOLDER
@@ -49,6 +49,8 @@ async def given_up(
     if not await relist(ledger, seen, entries):
         return listed
     config = seen.decoded(records.CONFIG, records.Config)
+    rounds = range(max(entries, default=0) + 1)
+    await verdicts.keep(ledger, source.get, entries, config.comparison if config else None, rounds)
     whole = across_models.all_of(config.settings.budget if config else None, Shown.by(manifests).budget)
     whole = max(whole, across_models.declared(None, config) if config else 0.0)
     name = {its: name for name, its in listed.scopes.items()}.get(scope, scope)

@@ -9,16 +9,17 @@ from layerfold.operator import tokenizers
 from layerfold.operator.catalogue import current_round, makers_channels
 from layerfold.operator.rekey import last_signers
 from layerfold.privacy import across_models
-from layerfold.protocol import model_ids, records
+from layerfold.protocol import commands, model_ids, records
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import every_model, scopes, transactions
+from layerfold.storage import every_model, scopes, transactions, verdicts
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
 ATTEMPTS = 3 * records.MOST_MODELS
 """Each model that is added beside this one writes the list twice."""
 CHANGING = "the list of models kept changing: try again"
 _REMEMBERED = records.ROUND, records.CONFIG, records.CHANNELS, records.SECRETS
+_COMMANDED = records.CONFIG, records.RELEASE, records.CHANNELS
 
 
 async def read(ledger: Ledger, *more: str) -> tuple[Snapshot, records.Models]:
@@ -70,16 +71,24 @@ async def add(ledger: Ledger, name: str, scope: str | None = None) -> str:
     raise Unavailable(CHANGING)
 
 
-async def delete(ledger: Ledger, blobs: Blobs, scope: str, *, if_unfinished: bool = False) -> None:
-    """By its scope, so that a second try cannot take a newer model of the same name."""
-    keys = [scopes.key_in(scope, key) for key in _REMEMBERED]
+async def delete(
+    ledger: Ledger, blobs: Blobs, scope: str, *, if_unfinished: bool = False, mark: int | None = None
+) -> None:
+    """By its scope, so that a second try cannot take a newer model of the same name.
+
+    `mark` is the ledger's revision when the command began. Any change to the model since then overtakes it.
+    """
+    keys = [scopes.key_in(scope, key) for key in (*_REMEMBERED, records.RELEASE)]
     for _ in range(ATTEMPTS):
         seen, listed = await read(ledger, records.STORAGE, *keys)
         if scope in listed.deleted or (if_unfinished and scopes.key_in(scope, records.ROUND) in seen.entries):
             return
         if scope not in (*listed.scopes.values(), *listed.lost):
             raise LayerfoldError(f"no model that can be deleted has the scope {scope!r}")
+        if mark is not None and any(seen.revision_of(scopes.key_in(scope, key)) > mark for key in _COMMANDED):
+            raise commands.overtaken("another change to that model")
         blobs.use(seen.required(records.STORAGE, records.StorageMap))
+        await verdicts.catch_up(*scopes.of(ledger, blobs, scope))
         spent = await _account(
             scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1], is_ending=True
         )

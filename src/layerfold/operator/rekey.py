@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.catalogue import current_round
-from layerfold.protocol import keyring, numbering, records, tokens
+from layerfold.protocol import commands, keyring, numbering, records, tokens
 from layerfold.protocol.messages import SignedKeyring
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.privacy import Loss
@@ -189,10 +189,13 @@ async def endorse(
     never_leaked: bool = False,
     cluster_from: ClusterChoice = lambda found, _: found,
 ) -> keyring.Keyring:
+    known = list[SignedKeyring | None]()
     for _ in range(_ATTEMPTS):
         every = await every_model.read(ledger, records.ROUND, records.SECRETS, records.CONFIG)
         open_round, models = current_round(every.cluster).number, every.having(records.ROUND)
         before, root_key = _records(every.cluster)[0], tokens.public_hex(root)
+        if before.keyring not in (known := known or [before.keyring]):
+            raise commands.overtaken("another keyring")
         check_root(root_key, every.cluster.required(records.CONFIG, records.Config), before, new_root)
         if not new_keys:
             _require_unreplaced(every, never_leaked)
@@ -219,7 +222,8 @@ async def endorse(
                 ring = with_model(
                     ring, scope, signers[:-1] if signers[-1][0] == ring.manifest_key else signers
                 )
-        if await _store(ledger, every, after, keyring.sign(ring, root)):
+        known.append(signed := keyring.sign(ring, root))
+        if await _store(ledger, every, after, signed):
             return ring
     raise Unavailable("the round kept changing: try again")
 

@@ -241,7 +241,7 @@ async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Res
         write_files,
         service_age_s=index.service_age_s,
         first_version=first_version,
-        restore_revision=await _write_history(ledger, index, whole.act),
+        restore_revision=await _write_history(ledger, replace(index, verdicts=backup.verdicts()), whole.act),
         more_records={
             records.RELEASE: json.encode(shipping),
             records.CHANNELS: json.encode(channels.withdrawn(_channels(backup, whole.first), time.time())),
@@ -256,6 +256,7 @@ async def _write_history(ledger: Ledger, index: Index, act: str) -> int:
     puts += [
         (records.version_key(old.version, records.EVALUATION), json.encode(old)) for old in index.evaluations
     ]
+    puts += [(key, json.encode(judged)) for key, judged in index.verdicts.items()]
     for batch in paging.in_batches(dict(puts)):
         if await ledger.write(transactions.restore(revision, batch)) is None:
             raise LayerfoldError("another restore of this cluster took over from this one")

@@ -1,12 +1,13 @@
 """Takes an operator's word on the lost rounds of every model that waits for it, or of one."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import models, rekey, rescue
 from layerfold.privacy import choice
 from layerfold.privacy.lost_rounds import Word
-from layerfold.protocol import advice, records
+from layerfold.protocol import advice, commands, records
+from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.privacy import Settlement, Standstill
 from layerfold.storage import every_model, scopes
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -44,10 +45,21 @@ def _words(word: Word, configs: dict[str, records.Config]) -> dict[str, Word]:
     }
 
 
+async def _require_no_pause(ledger: Ledger, mark: int, paying: Collection[str]) -> None:
+    """Each pause writes the configs that it is about, so a payment's guards cover any later one."""
+    for scope in sorted({FIRST_SCOPE, *paying}):
+        seen = await scopes.ledger_of(ledger, scope).read(records.COMMANDS)
+        stored = seen.decoded(records.COMMANDS, list[commands.Done]) or ()
+        done = commands.dated(stored, seen.revision_of(records.COMMANDS))
+        commands.require_no_rival(
+            mark, [commands.PAUSE if scope in paying else commands.PAUSE_OF_ALL], "resume", done
+        )
+
+
 async def settle(
-    ledger: Ledger, blobs: Blobs, word: Word, name: str | None, approve: Callable[[Paid], None]
+    ledger: Ledger, blobs: Blobs, word: Word, name: str | None, mark: int, approve: Callable[[Paid], None]
 ) -> tuple[Paid, dict[str, str]]:
-    """If the word will not do for one of them, or `approve` raises, nothing changes in any.
+    """If the word fails for one model, or a pause follows `mark`, or `approve` raises, none changes.
 
     It also returns, by name, why a model is not to be started without being named.
     """
@@ -90,6 +102,7 @@ async def settle(
                 ) from None
         if rekey.were_replaced(every):
             raise LayerfoldError(rescue.REPLACED_KEY)
+        await _require_no_pause(ledger, mark, changes)
         approve(paid)
         if await every_model.write(ledger, every, changes):
             return paid, told

@@ -62,6 +62,8 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
     """With a `maker`, the result is only its own part."""
     asked = result.comparison
     new, old = asked.pair
+    if result.is_withheld:
+        return f"A comparison in a model that this token is not for speaks against version {new}."
     if result.is_void:
         return f"Round {asked.round} left no comparison of version {new} with {old}."
     if result.unreadable:
@@ -122,7 +124,7 @@ def doubt(
             is_lost = (
                 result.unreadable and not since and asked.label(asked.candidate) in (str(version), release)
             )
-            if harms or is_lost:
+            if harms or is_lost or result.is_withheld:
                 return headline(result)
             is_flattered = own.precision != other.precision == precision == "int8"
             if rival == release and not is_settled and scored == shipped:

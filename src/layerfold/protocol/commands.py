@@ -16,6 +16,8 @@ from layerfold.protocol.reasons import Reason, Refusal
 
 HEADER = "Layerfold-Command"
 REMEMBERED = 32
+PAUSE, PAUSE_OF_ALL = "pause", "pause of all"
+"""Two of `Done.subjects`."""
 _FORM = re.compile(r"([0-9A-Za-z_-]{1,64}) ([0-9]{1,18})")
 
 
@@ -76,6 +78,15 @@ class Stale(Refusal):
         self.mark, self.problem = mark, replace(self.problem, mark=mark)
 
 
+def overtaken(rival: str) -> Refusal:
+    return Refusal(Reason.CONFLICT, f"{rival} came first, so this changed nothing: look again")
+
+
+def dated(done: Sequence[Done], revision: int) -> list[Done]:
+    """A stored list, given the revision of its key."""
+    return [*done[:-1], *(replace(last, revision=revision) for last in done[-1:])]
+
+
 def require_no_rival(mark: int, subjects: Collection[str], request: str, done: Sequence[Done]) -> None:
     """For a command whose id is not in `done`."""
     since = [one for one in done if one.revision > mark or one.follows >= mark]
@@ -83,5 +94,4 @@ def require_no_rival(mark: int, subjects: Collection[str], request: str, done: S
         raise Refusal(Reason.NO_LONGER_KNOWN, "too many commands came since to say whether this one was done")
     for one in since:
         if one.request != request and not set(one.subjects).isdisjoint(subjects):
-            rival = f"{one.logged['method']} {one.logged['path']}"
-            raise Refusal(Reason.CONFLICT, f"{rival} came first, so this changed nothing: look again")
+            raise overtaken(f"{one.logged['method']} {one.logged['path']}")

@@ -1,10 +1,10 @@
-"""What comparisons in other models say against a model's weights. No I/O.
+"""What the comparisons of all models, deleted ones too, say against some weights. No I/O.
 
-Their phones are others, so they can show harm, but neither prove a trial nor clear the model's own verdict.
+Their phones may be others, so they can show harm, but neither prove a trial nor clear a model's own verdict.
+See journal/verdicts-by-content.md.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,48 +12,69 @@ from msgspec.structs import replace
 from layerfold.protocol.messages import Origin, VersionRef
 from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Judged, verdict_of
 
+MOST_KEPT = 8
+"""Of one model's results against the same weights. One is enough for a question."""
+
 
 class Weights(NamedTuple):
     ref: VersionRef
     identity: str
 
 
-def _made_in(asked: Comparison) -> tuple[str, int]:
-    return (asked.against if asked.candidate.model == GUEST else asked.candidate).model, asked.round
+def _harmed_sides(one: Judged, weights: str) -> list[int]:
+    votes = set(map(verdict_of, one.result.makers.values()))
+    harmed = (at for at, bad in enumerate(("worse", "better")) if bad in votes or one.result.unreadable)
+    return [at for at in harmed if one.weights[at] == weights]
 
 
-def _last_words(judged: Iterable[Judged]) -> Iterator[Judged]:
-    """Each model's newest first, without the makers that have since judged the same pair there."""
-    heard = defaultdict[object, set[str]](set)
-    once = {_made_in(one.result.comparison): one for one in judged}
-    for place in sorted(once, reverse=True):
-        result = (one := once[place]).result
-        precisions = (side.precision for side in result.comparison.sides)
-        since = heard[place[0], frozenset(zip(one.weights, precisions, strict=True))]
-        makers = {maker: own for maker, own in result.makers.items() if maker not in since}
-        if makers or (result.unreadable and not since):
-            yield replace(one, result=replace(result, makers=makers))
-        since.update(makers)
+def _pair(one: Judged) -> set[tuple[str, str]]:
+    return set(zip(one.weights, (side.precision for side in one.result.comparison.sides), strict=True))
+
+
+def with_result(kept: Iterable[Judged], new: Judged, weights: str) -> list[Judged]:
+    """What one model then holds against those weights, newest first. A maker's last word on a pair stands."""
+    by_round, found = {one.result.comparison.round: one for one in (new, *kept)}, list[Judged]()
+    for _, one in sorted(by_round.items(), reverse=True):
+        since = {maker for later in found if _pair(later) == _pair(one) for maker in later.result.makers}
+        makers = {maker: own for maker, own in one.result.makers.items() if maker not in since}
+        if makers or not since:
+            found.append(replace(one, result=replace(one.result, makers=makers)))
+    standing = (one for one in found if _harmed_sides(one, weights))
+    return sorted(standing, key=lambda one: one.result.unreadable)[:MOST_KEPT]
+
+
+def _is_first_progress(asked: Comparison, at: int) -> bool:
+    """Many models begin with one checkpoint, and each improves on it."""
+    return at == 1 and asked.against.version == 0 and asked.against.model == asked.candidate.model
 
 
 def harm(
-    judged: Iterable[Judged], own: Weights, release: Weights | None, is_adopted: bool
+    judged: Iterable[Judged],
+    own: Weights,
+    release: Weights | None,
+    listed: Sequence[ComparisonResult],
+    may_see: Callable[[str], bool],
 ) -> Iterator[ComparisonResult]:
-    """As comparisons of `own.ref` with the release, or with a guest.
-
-    That a model has got better than the weights which it shares with another says nothing against those.
-    """
-    for one in _last_words(judged):
+    """As comparisons of `own.ref` with the release, or with a guest. Its own model still has `listed`."""
+    known = {one.comparison.round: one for one in listed}
+    for one in judged:
         result, asked = one.result, one.result.comparison
-        if own.identity not in one.weights or _made_in(asked)[0] == own.ref.model:
+        is_own = asked.made_in == own.ref.model
+        if is_own and asked.round in known and (result.unreadable or not known[asked.round].unreadable):
             continue
-        at, refs = one.weights.index(own.identity), [asked.candidate, asked.against]
-        side, rival = refs[at], refs[1 - at]
-        shipped = release.ref if release and one.weights[1 - at] == release.identity else None
-        is_harmed = ("worse", "better")[at] in map(verdict_of, result.makers.values())
-        is_heeded = shipped or side.model == GUEST or (is_adopted and side.version > 0)
-        if is_heeded and (is_harmed or result.unreadable):
+        for at in _harmed_sides(one, own.identity):
+            rival = asked.sides[1 - at].ref
+            shipped = release.ref if release and one.weights[1 - at] == release.identity else None
+            if _is_first_progress(asked, at) and not (shipped or is_own):
+                continue
+            if not may_see(asked.made_in):
+                if not (result.unreadable and at and not shipped):
+                    nameless = Comparison(
+                        0, own.ref, VersionRef(0, "", "", GUEST), 0, asked.sides[at].precision
+                    )
+                    yield ComparisonResult(nameless, "worse")
+                continue
             guest = asked.guest if rival.model == GUEST else Origin(rival.model, rival.version)
-            refs[at], refs[1 - at] = own.ref, shipped or replace(rival, model=GUEST)
-            named = replace(asked, candidate=refs[0], against=refs[1], guest=None if shipped else guest)
+            refs = own.ref, shipped or replace(rival, model=GUEST)
+            named = replace(asked, candidate=refs[at], against=refs[1 - at], guest=None if shipped else guest)
             yield replace(result, comparison=named)

@@ -18,7 +18,7 @@ from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Reverted
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Loss, Runs
-from layerfold.protocol.scores import Comparison, Judged
+from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
 LEDGER_FORMAT = 5
@@ -73,6 +73,7 @@ COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores
 ORDERS = "commands/makers/"  # + maker: the same, of those that change its channel
 SEARCHED = "searched"  # the first version of release 0.3.0 whose scores may hold an unfiled comparison
+JUDGED = "judged"  # the last round up to which VERDICTS has the results of this model's comparisons
 EVALUATION = "evaluation/"  # operator.Evaluation
 
 # What only `status` reads. No decision rests on these.
@@ -89,9 +90,10 @@ RESCUED = "rescued"  # the id of the last rescue that has finished with this mod
 RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each change of the nodes writes it.
 CHANGING = "storage/changing"  # empty. A change of the nodes has begun, and no learner has asked for a vote.
 MODELS = "live/models"  # Models. Only the first model reads it with its live keys.
+VERDICTS = "verdict/"  # + weights/model: list[scores.Judged], what that model's phones found against them
 SCOPES = "model/"  # + scope/key: the keys of the models beside the first
 
-SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS
+SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS, VERDICTS
 """Those that end in a slash stand for every key that begins so."""
 MOST_MODELS = 60
 """One call to the ledger can then name two keys of each."""
@@ -115,6 +117,10 @@ def log_key(incarnation: str, sequence: int) -> str:
 
 def version_key(version: int, prefix: str = VERSION) -> str:
     return f"{prefix}{version:018d}"
+
+
+def verdict_key(weights: str, model: str = "") -> str:
+    return f"{VERDICTS}{weights}/{model}"
 
 
 class Round(Struct, frozen=True, kw_only=True):
@@ -242,6 +248,8 @@ class Kit(Struct, frozen=True):
     """The `recipe.window` that it was made for."""
     stamp: str = ""
     """Drawn each time that one is stored."""
+    follows: int = 0
+    """The ledger's revision just before that."""
 
 
 class Config(Struct, frozen=True, kw_only=True):
@@ -530,8 +538,6 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     taken_from: Origin | UnsetType = UNSET
     comparisons: tuple[Comparison, ...] = ()
     """Those that are `filed_under` it, oldest first. The last of all is in the config."""
-    brought: tuple[Judged, ...] | UnsetType = UNSET
-    """Other models' comparisons of the weights that the next version adopted. They outlast those models."""
     has_scores: bool = True
     """Only a rescue clears this, when the file went with the lost disks."""
     unhonoured: FileRef | None = None

@@ -10,7 +10,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from layerfold.protocol.records import VersionEntry
-from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult
+from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, RoundScores
 
 
 def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
@@ -23,6 +23,13 @@ def filed(entry: VersionEntry, asked: Comparison | None) -> VersionEntry:
 def every(entries: Mapping[int, VersionEntry], last: Comparison | None) -> list[Comparison]:
     """`last` is the config's."""
     return [one for entry in entries.values() for one in filed(entry, last).comparisons]
+
+
+def result(asked: Comparison, found: RoundScores | None) -> ComparisonResult:
+    """`found` is of its round, which is published. None if it cannot be read."""
+    if found and found.compared and found.compared.comparison == asked:  # Another may have replaced it.
+        return found.compared
+    return ComparisonResult(asked, unreadable=True, is_void=found is not None)
 
 
 def outdated(results: Sequence[ComparisonResult]) -> list[Comparison]:
@@ -39,7 +46,6 @@ def listed(entries: Mapping[int, VersionEntry], last: Comparison | None) -> dict
     """Those that keep weights or receipts, or the scores of weights that are kept. `last` is the config's."""
     kept = {version for version, entry in entries.items() if entry.has_weights or entry.has_receipts}
     kept |= {version + 1 for version in kept}
-    kept |= {version for version, entry in entries.items() if entry.brought}
     shippable = {entry.first_version for entry in entries.values() if entry.has_weights}
     # An entry of release 0.3.0 may have the weights of any version up to its own.
     old = (version for version, entry in entries.items() if entry.has_weights and entry.first_version is None)

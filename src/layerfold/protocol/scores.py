@@ -229,6 +229,10 @@ class Comparison(Struct, frozen=True, omit_defaults=True):
     def filed_under(self) -> int:
         return (self.against if self.candidate.model == GUEST else self.candidate).version
 
+    @property
+    def made_in(self) -> str:
+        return (self.against if self.candidate.model == GUEST else self.candidate).model
+
     def label(self, side: VersionRef) -> str:
         return str(self.guest if side.model == GUEST else side.version)
 
@@ -246,6 +250,11 @@ class ComparisonResult(Struct, frozen=True):
     """Its round is over, and what it found is lost or out of reach."""
     is_void: bool = False
     """It is `unreadable` for good: its round ended without it, or has no record."""
+
+    @property
+    def is_withheld(self) -> bool:
+        """It is of a model that the caller's token is not for, so it says only that there was harm."""
+        return self.comparison.round == 0
 
     def of(self, maker: str) -> "ComparisonResult":
         """What one maker may see."""

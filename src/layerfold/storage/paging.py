@@ -63,13 +63,17 @@ def rest_of(span: Span, first: str, last: str) -> list[Span]:
     return [*parts, rest._replace(start=parts[-1].end)] if parts else [rest]
 
 
-async def values_under(ledger: Ledger, prefix: str) -> list[bytes]:
-    """In the order of their keys. A later page may be of a later revision."""
-    found, span = list[bytes](), under(prefix, _LARGE_ENTRIES_A_READ)
+async def by_key(ledger: Ledger, prefix: str) -> dict[str, bytes]:
+    """In order. A later page may be of a later revision."""
+    found, span = dict[str, bytes](), under(prefix, _LARGE_ENTRIES_A_READ)
     while page := (await ledger.read(span)).entries:
-        found += (page[key].value for key in sorted(page))
+        found |= {key: page[key].value for key in sorted(page)}
         span = span._replace(start=max(page) + "\0")
     return found
+
+
+async def values_under(ledger: Ledger, prefix: str) -> list[bytes]:
+    return list((await by_key(ledger, prefix)).values())
 
 
 async def pages(

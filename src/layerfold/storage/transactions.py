@@ -26,6 +26,7 @@
 | operate | the record; each version that it names | config, the release, or a version's scores |
 | command | what its mark covers; those of its change | the last few commands, with the change |
 | prune | config; release; each entry | versions' entries, or deletes them |
+| judged | how far it had got; the latest entry | a comparison's result, under the weights that lost |
 | keys | round; secrets | secrets |
 | restore | no round; the restore's mark | the mark, and then old versions' records |
 | rescue | no such rescue | the mark that the ledger may have gone back; fences every model's members |
@@ -57,6 +58,7 @@ from layerfold.protocol.channels import Channels
 from layerfold.protocol.commands import REMEMBERED, Done
 from layerfold.protocol.operator import Absence, Evaluation, EvaluationWatch, LastBackup
 from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.scores import Judged
 from layerfold.protocol.shipping import Shipping
 from layerfold.protocol.turn_reports import Day
 from layerfold.storage.interfaces import Snapshot, Span, Transaction, under
@@ -300,16 +302,9 @@ def publish(seen: Seen, entry: records.VersionEntry, next_round: records.Round) 
     return Transaction("publish", guards, puts, deletes, records.version_key(entry.ref.version))
 
 
-def revert(
-    seen: Seen,
-    kept: Guards,
-    config: records.Config,
-    asked: records.Revert,
-    base: records.VersionEntry | None = None,
-) -> Transaction:
+def revert(seen: Seen, kept: Guards, config: records.Config, asked: records.Revert) -> Transaction:
     """`kept` says that the target has its weights. From here on, retention leaves them."""
     puts = {records.CONFIG: encode(replace(config, ended_round=asked.round, revert=asked))}
-    puts |= {records.version_key(base.ref.version): encode(base)} if base else {}
     return Transaction("revert", kept | unchanged(seen, records.ROUND, records.CONFIG), puts)
 
 
@@ -463,7 +458,14 @@ def started(name: str, starts: Sequence[float]) -> Transaction:
 
 
 def searched(up_to: int) -> Transaction:
-    return Transaction("searched", {}, {records.SEARCHED: encode(up_to)})
+    return Transaction("searched", {}, {records.SEARCHED: encode(up_to)}, [records.JUDGED])
+
+
+def judged(seen: Seen, listed: str, through: int, lists: Mapping[str, Sequence[Judged]]) -> Transaction:
+    """`listed` is a key of the model's, so nothing is left of one that has just been deleted."""
+    puts = {key: encode(some) for key, some in lists.items() if some} | {records.JUDGED: encode(through)}
+    cleared = [key for key, some in lists.items() if not some]
+    return Transaction("judged", unchanged(seen, records.JUDGED, listed), puts, cleared)
 
 
 def turns(seen: Seen, key: str, days: Sequence[Day]) -> Transaction:

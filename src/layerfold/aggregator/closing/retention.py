@@ -9,8 +9,8 @@ from layerfold.aggregator.closing import revert
 from layerfold.aggregator.state.tracker import State
 from layerfold.protocol import channels, records, scored
 from layerfold.protocol.settings import Retention
-from layerfold.storage import paging, transactions
-from layerfold.storage.interfaces import Ledger
+from layerfold.storage import paging, transactions, verdicts
+from layerfold.storage.interfaces import Blobs, Ledger
 
 _ENTRIES_A_WRITE = 40
 _VERSIONS_WITH_STATE = 2
@@ -89,14 +89,17 @@ def _settled(entries: Mapping[int, records.VersionEntry], retention: Retention) 
 
 
 class Pruner:
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
+    def __init__(self, ledger: Ledger, blobs: Blobs) -> None:
+        self._ledger, self._blobs, self._judged = ledger, blobs, 0
         self._entries: dict[int, records.VersionEntry] = {}
         self._revisions: dict[int, int] = {}
         self._config_revision = 0
 
     async def prune(self, state: State, date_s: float, now_s: float) -> None:
         view = state.view
+        if (last := verdicts.due(view.config, view.round.base.version)) > self._judged:
+            await verdicts.catch_up(self._ledger, self._blobs)
+            self._judged = last
         if view.config.loss:  # The retention may be an old one too.
             return
         if view.revision_of(records.CONFIG) != self._config_revision:  # `compare` writes to an entry.

@@ -8,7 +8,6 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 from aiohttp import web
 from msgspec import Raw
-from msgspec.structs import replace
 
 from layerfold.aggregator.http.answers import (
     AGGREGATOR,
@@ -113,8 +112,7 @@ async def _commands(ledger: Ledger, key: str) -> _Recent:
     """Some commands write the config straight to the ledger, and must outdate a mark too."""
     keys = (key, records.CONFIG, records.RELEASE) if key == records.COMMANDS else (key,)
     seen = await ledger.read(*keys)
-    if done := seen.decoded(key, list[Done]) or []:
-        done[-1] = replace(done[-1], revision=seen.revision_of(key))
+    done = commands.dated(seen.decoded(key, list[Done]) or (), seen.revision_of(key))
     return _Recent(done, transactions.unchanged(seen, *keys), seen.revision)
 
 

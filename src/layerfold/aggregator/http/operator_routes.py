@@ -19,6 +19,7 @@ from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits
 from layerfold.privacy import across_models, choice, lost_rounds, worth
 from layerfold.protocol import model_ids, records, tokens
+from layerfold.protocol.commands import PAUSE, PAUSE_OF_ALL
 from layerfold.protocol.maker_keys import with_maker_key, with_only_key, without_maker_key
 from layerfold.protocol.masking import MOST_HOLDERS, Seat
 from layerfold.protocol.names import FIRST_SCOPE
@@ -28,8 +29,6 @@ from layerfold.protocol.settings import RoundSettings, check_reachable, check_se
 from layerfold.storage import every_model, garbage, scopes, transactions
 from layerfold.storage.interfaces import Ledger, Span, Transaction, under
 from layerfold.trust.keys import check_name
-
-_PAUSE_OF_ALL = "pause of all"
 
 
 def _may_waste_budget(old: RoundSettings, new: RoundSettings) -> bool:
@@ -133,9 +132,9 @@ class OperatorRoutes:
             changed = (scope for scope, seen in every.seen.items() if seen.revision_of(records.CONFIG) > mark)
             return [scopes.ledger_of(ledger, scope) for scope in changed if scope]
 
-        answer, across = {"paused": True}, Across("pause", "pause", changed_since)
+        answer, across = {"paused": True}, Across("pause", PAUSE, changed_since)
         return await self._share(
-            request, change, "paused", lambda _: answer, "pause", _PAUSE_OF_ALL, across=across
+            request, change, "paused", lambda _: answer, PAUSE, PAUSE_OF_ALL, across=across
         )
 
     async def pause(self, request: web.Request) -> web.Response:
@@ -156,8 +155,8 @@ class OperatorRoutes:
             seen = await self._aggregator.tracker.ledger.read(records.CONFIG)
             return [request.app[HOST].first.tracker.ledger] * (seen.revision_of(records.CONFIG) > mark)
 
-        across = Across("pause" if paused else "resume", _PAUSE_OF_ALL, of_the_first)
-        return await self._configure(request, change, lambda _: {"paused": paused}, "pause", across=across)
+        across = Across("pause" if paused else "resume", PAUSE_OF_ALL, of_the_first)
+        return await self._configure(request, change, lambda _: {"paused": paused}, PAUSE, across=across)
 
     async def end_round(self, request: web.Request) -> web.Response:
         """The round is named, so a request that is sent again cannot end the next one."""

@@ -14,13 +14,12 @@ from layerfold.aggregator.closing import retention
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import HOST, caller, json_answer, json_body
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
-from layerfold.aggregator.reports import related_verdicts
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.tracker import State
 from layerfold.errors import LayerfoldError
 from layerfold.migrations import old_verdicts
 from layerfold.privacy import across_models, lost_rounds, worth
-from layerfold.protocol import names, records
+from layerfold.protocol import foreign_verdicts, names, records
 from layerfold.protocol.messages import Manifest, Origin, Release, VersionRef
 from layerfold.protocol.operator import Deletions, Reverted
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
@@ -29,7 +28,7 @@ from layerfold.protocol.scores import GUEST, Comparison
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Action, Audience, Shipping
 from layerfold.protocol.weights import decode_manifest, identity, require_alike, signing_key
-from layerfold.storage import paging, transactions
+from layerfold.storage import paging, transactions, verdicts
 from layerfold.storage.interfaces import Transaction
 from layerfold.support.clock import now_s
 
@@ -214,27 +213,15 @@ class VersionRoutes:
             keep, noted = Keeper(self._aggregator), Reverted(view.round.number, asked.version, time.time())
             if asked.copy:
                 target = await self._adopted(state, asked)
-                base = await self._with_verdicts(request, state, target, keep)
                 noted = replace(noted, taken_from=Origin(target.model, target.version))
             else:
-                target, base = await keep(asked.version), None
+                target = await keep(asked.version)
             shown = (*(last.last if last else ()), noted)
             wanted = records.Revert(asked.id, view.round.number, target, shown[-_REVERTS_SHOWN:])
             answer = {"version": wanted.round, "reverted_to": asked.version}
-            return transactions.revert(view, keep.guards, view.config, wanted, base), answer
+            return transactions.revert(view, keep.guards, view.config, wanted), answer
 
         return json_answer(await make_change(request, make, "revert"))
-
-    async def _with_verdicts(
-        self, request: web.Request, state: State, adopted: VersionRef, keep: Keeper
-    ) -> records.VersionEntry | None:
-        """The latest version's entry, if it must take in what the other model has found."""
-        weights = await self._scores.weights(adopted)
-        if not (found := await related_verdicts.judged_in(request.app[HOST], [adopted.model], weights)):
-            return None
-        entry, guard = await self._archive.entry(state.book.base.version)
-        keep.guards.update(guard)
-        return entry and replace(entry, brought=tuple(found))
 
     async def _copy(self, name: str, rounds: range) -> tuple[Manifest, bytes]:
         """Its files last until the round that they are named for is published."""
@@ -331,11 +318,14 @@ class VersionRoutes:
         if any(entry.first_version is None for entry in entries.values()):  # The leader may not have yet.
             await old_verdicts.file_all(self._ledger, self._aggregator.tracker.blobs)
             entries = await paging.version_entries(self._ledger)
-        own = await self._scores.comparisons(state, entries, version)
-        more = await related_verdicts.against(
-            request.app[HOST], who, self._scores, state.view, entries, version
-        )
-        return json_answer(own + more)
+        found, host = await self._scores.comparisons(state, entries, version), request.app[HOST]
+        if entry := entries.get(version):
+            await verdicts.catch_up_all(host.first.tracker.ledger, host.blobs)
+            own = await self._scores.weights(entry.ref)
+            if judged := await verdicts.against(self._ledger, own.identity):
+                release = await self._scores.weights(ref) if (ref := state.view.shipping.target) else None
+                found = [*found, *foreign_verdicts.harm(judged, own, release, found, who.may_use)]
+        return json_answer(found)
 
     async def deletions(self, request: web.Request) -> web.Response:
         """What would go under a change to the retention, or without the pin in `?unpin=`. Changes nothing."""

@@ -64,22 +64,24 @@ def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
         is_stalled = diagnosis.is_stalled(*state, now_s())
     else:
         is_stalled = time.time() - opened.opened_at > _JOINING_S
+    waits = across_models.unpaid(config, opened.number)
     return ModelRow(
         model_ids.name_of(opened.base.model),
         opened.base.model,
-        "waiting" if config.loss else "paused" if config.paused else "stalled" if is_stalled else "training",
+        "waiting" if waits else "paused" if config.paused else "stalled" if is_stalled else "training",
         opened.base.version,
         opened.opened_at,
         shipping.target.version if shipping.target else None,
         opened.settings.masking is not None,
         budget.epsilon if budget else None,
-        is_unsettled=bool(_unpaid(config)),
+        is_unsettled=bool(_unpaid(config, opened)),
     )
 
 
-def _unpaid(config: records.Config) -> Loss | None:
+def _unpaid(config: records.Config, opened: records.Round) -> Loss | None:
     """Until a version states the price."""
-    return config.loss if config.loss and not choice.is_about_choice(config.loss) else None
+    loss = across_models.unpaid(config, opened.number)
+    return loss if loss and not choice.is_about_choice(loss) else None
 
 
 def _worded(row: ModelRow) -> ModelRow:
@@ -141,7 +143,7 @@ class Overviews:
         terms, rho = base.privacy or opened.settings.budget, across_models.declared(opened, config)
         delta = terms.delta if terms else DEFAULT_DELTA
         known = across_models.account(base, rho)
-        if loss := _unpaid(config):
+        if loss := _unpaid(config, opened):
             paid = loss.settlement
             rho = max(rho, paid.rho if paid else 0.0, across_models.at_its_end(base, opened, config))
         return _Account(opened.base.model, delta, known, across_models.account(base, rho))

@@ -10,7 +10,6 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from typing import NamedTuple, Self
 
-import msgspec
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
@@ -18,19 +17,19 @@ from layerfold.aggregator.state.tracker import State, Tracker
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records, scored
-from layerfold.protocol.messages import Origin, VersionRef
+from layerfold.protocol.foreign_verdicts import Weights
+from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.operator import Baseline, Evaluation
 from layerfold.protocol.scores import (
     GUEST,
     Comparison,
     ComparisonResult,
-    Judged,
     Rise,
     RoundScores,
     VersionScores,
 )
 from layerfold.protocol.weights import decode_manifest, identity
-from layerfold.storage import every_model, paging
+from layerfold.storage import paging, verdicts
 from layerfold.storage.interfaces import Span
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Memo
@@ -187,33 +186,12 @@ class ScoreReports:
         its = (one for one in filed if weights[version] in (weights_of(one, ref) for ref, _ in one.sides))
         return await asyncio.gather(*map(result, sorted(its, key=lambda one: -one.round)))
 
-    async def judged(self, weights: str) -> list[Judged]:
-        """Every result that this model holds of those weights. It needs nothing of the open round."""
-        seen = await self._tracker.ledger.read(records.CONFIG, records.ROUND)
-        if (config := seen.decoded(records.CONFIG, records.Config)) is None:  # It has just been deleted.
-            return []
-        entries = await paging.version_entries(self._tracker.ledger)
-        found = [one for entry in entries.values() for one in entry.brought or () if weights in one.weights]
-        for one in scored.every(entries, config.comparison):
-            own = [side for side, _ in one.sides if side.model != GUEST]
-            known = dict(zip(own, await asyncio.gather(*map(self.weights, own)), strict=True))
-            pair = known.get(one.candidate, one.guest_weights), known.get(one.against, one.guest_weights)
-            if weights in pair and one.round < every_model.open_round(seen).number:
-                found.append(Judged(await self._published(one), pair))
-        return found
-
-    async def weights(self, ref: VersionRef) -> str:
-        """Their identity. A lost manifest equals no other."""
+    async def weights(self, ref: VersionRef) -> Weights:
+        """A lost manifest equals no other."""
         try:
-            return await self._identity(ref.manifest)
+            return Weights(ref, await self._identity(ref.manifest))
         except Missing:
-            return ref.manifest
-
-    async def origin(self, ref: VersionRef) -> Origin | msgspec.UnsetType:
-        try:
-            return decode_manifest(await self._tracker.blobs.get(ref.manifest)).taken_from
-        except Missing:
-            return msgspec.UNSET
+            return Weights(ref, ref.manifest)
 
     async def _identities(
         self, refs: Sequence[VersionRef], entries: Mapping[int, records.VersionEntry]
@@ -240,10 +218,7 @@ class ScoreReports:
     async def _published(self, asked: Comparison) -> ComparisonResult:
         key = records.version_key(asked.round)
         entry = (await self._tracker.ledger.read(key)).decoded(key, records.VersionEntry)
-        found = await self._of(entry.ref.manifest) if entry else None
-        if found and found.compared and found.compared.comparison == asked:  # Another may have replaced it.
-            return found.compared
-        return ComparisonResult(asked, unreadable=True, is_void=not entry or found is not None)
+        return scored.result(asked, await self._of(entry.ref.manifest) if entry else RoundScores())
 
     async def _of(self, manifest: str) -> RoundScores | None:
         """None if it cannot be read."""
@@ -268,10 +243,7 @@ class ScoreReports:
 
     async def _load(self, manifest: str) -> RoundScores:
         async with self._turns:
-            blobs = self._tracker.blobs
-            if (record := decode_manifest(await blobs.get(manifest)).round) and record.scores:
-                return msgspec.json.decode(await blobs.get(record.scores.name), type=RoundScores)
-            return RoundScores()
+            return await verdicts.scores_in(self._tracker.blobs.get, manifest)
 
 
 def _advice(words: str, best: int, sound: int | None) -> str:
