@@ -155,6 +155,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One length for every masked phone](masks-one-length.md)
 - [What masks cannot hide without noise](what-masks-cannot-hide.md)
 - [What the fixes since 0.5.0 cost the servers](cost-of-the-fixes.md)
+- [Commitments to a bucket's figures](commitments.md)
 - [What key holders cannot promise](what-holders-cannot-promise.md)
 - [Masked rounds through a cluster](masked-rounds.md)
 - [Learning from buckets, and steering phones into them](masked-steering.md)

@@ -19,13 +19,9 @@ Buckets are larger than that because every aggregator keeps and stores each one 
 
 ## Holders that lie
 
-A key proves itself by opening its sum. A bucket's figures, which are its mean norm and its scores, have only the shares that agree.
-Two holders that are both among the six asked can add a polynomial that vanishes at the other four, and so move those figures unseen. Three can outvote all six others. The norm cannot pass the clip.
+A key proves itself by opening its sum, and a bucket's figures by [their commitments](commitments.md).
 
-- **A tag under a secret that the maker's phones share** is cheap. But a rival that buys one such phone has the secret, and an operator that gave each phone its own would read single figures from the tags. Reasoned, not built.
-- **A Pedersen commitment for each row** would close it. It needs group arithmetic on secrets in both clients, and 32 more bytes for each row of a receipt. It has not been built. A holder's maker can already move the same figures, one bucket at a time, with a phone that it buys.
-
-Four liars can also have a bucket dropped while two others are down. Their answers are exactly those of honest holders to whom a phone gave a false key. Waiting in that case would let one phone stop every round while any holder is down.
+Four liars can still have a bucket dropped while two others are down. Their answers are exactly those of honest holders to whom a phone gave a false key. Waiting in that case would let one phone stop every round while any holder is down.
 
 ## A round waits for seven unbroken votes
 

@@ -17,7 +17,7 @@ namespace layerfold {
 namespace {
 
 constexpr size_t SEED_BYTES = 32, HASH_BYTES = 32, SIGNATURE_BYTES = 64, SEALING_BYTES = 48, ALIGNMENT = 64,
-                 LAYER_FIGURES = 3, CHECKSUM_BYTES = 8;
+                 LAYER_FIGURES = 3, SCORE_FIGURES = 7, CHECKSUM_BYTES = 8, BLINDS = 10, BLIND_BYTES = 5;
 constexpr int32_t SCORES = -1;
 constexpr double LOSS_CENTRE = 6, LOSS_REACH = 6;
 
@@ -56,7 +56,7 @@ SlotRows score_rows(const Metadata& metadata, const std::vector<VersionRef>& com
     auto add = [&](const std::vector<double>& score, const std::vector<double>& less) {
         int32_t part = std::exchange(next, 2 * next);
         if (score.empty() || less.empty()) return;
-        Row figures(7, 1);
+        Row figures(SCORE_FIGURES, 1);
         for (size_t i = 0; i < 3; i++) {
             int64_t value = std::llrint((score[i] - less[i]) * 0x1p14);
             figures[1 + i] = element(value), figures[4 + i] = value * value;
@@ -205,6 +205,30 @@ class Masker {
     size_t layers_;
 };
 
+/// Without a budget, a layer's norms are one, and a report's squares are apart from its other figures.
+size_t groups_in(int32_t slot, const Terms& terms) { return (slot < 0) + !terms.budget; }
+
+/// Adds blinds to each row, and gives the commitments of layerfold/masks/commitments.py.
+std::string commit(SlotRows& rows, const Terms& terms) {
+    std::string commitments;
+    std::vector<uint8_t> bases;
+    for (auto& [slot, row] : rows) {
+        std::vector<Row> groups(groups_in(slot, terms), Row(BLINDS));
+        for (size_t at = slot < 0 ? 0 : row.size() - LAYER_FIGURES; at < row.size() && !groups.empty(); at++)
+            (at % SCORE_FIGURES > SCORE_FIGURES / 2 ? groups.back() : groups.front()).push_back(row[at]);
+        for (Row& group : groups) {
+            for (size_t at = 0; at < BLINDS; at++) memcpy(&group[at], random_bytes(BLIND_BYTES).data(), BLIND_BYTES);
+            row.insert(row.end(), group.begin(), group.begin() + BLINDS);
+            if (bases.size() < LF_POINT_BYTES * group.size())
+                bases.resize(LF_POINT_BYTES * group.size()), lf_bases(bases.data(), group.size());
+            uint8_t point[LF_POINT_BYTES];
+            lf_commit(point, group.data(), bases.data(), group.size());
+            commitments += bytes_of(point, LF_POINT_BYTES);
+        }
+    }
+    return commitments;
+}
+
 /// What each holder gets. All but one of the shares that it takes are random anyway, so those are only seeds.
 std::vector<std::string> shares_of(const SlotRows& rows, const std::string& context, size_t holders) {
     std::vector<std::string> shares(holders);
@@ -238,11 +262,12 @@ std::string start_of(const SlotRows& rows, const Terms& terms, const Sender& sen
     return start + voucher;
 }
 
-size_t envelope_bytes(const std::string& start, const SlotRows& rows, size_t holders) {
-    size_t share_bytes = 0, seeded = holders / 2;
-    for (const auto& [slot, row] : rows) share_bytes += 8 * row.size();
-    return start.size() + SIGNATURE_BYTES + holders * (HASH_BYTES + SEALING_BYTES) + seeded * SEED_BYTES +
-           (holders - seeded) * share_bytes;
+/// As it will be after `commit`.
+size_t envelope_bytes(const std::string& start, const SlotRows& rows, const Terms& terms) {
+    size_t words = 0, groups = 0, holders = terms.holders.size(), seeded = holders / 2;
+    for (const auto& [slot, row] : rows) words += row.size(), groups += groups_in(slot, terms);
+    return start.size() + groups * LF_POINT_BYTES + SIGNATURE_BYTES + holders * (HASH_BYTES + SEALING_BYTES) +
+           seeded * SEED_BYTES + (holders - seeded) * 8 * (words + groups * BLINDS);
 }
 
 std::string envelope_of(const std::string& start, const SlotRows& rows, const Terms& terms,
@@ -272,9 +297,9 @@ void write_masked_body(File& file, const Model& model, const Weights& weights, c
     require(!layers.empty(), LF_NO_TEXT, "the text changed no layer, and a masked round takes no zeros");
     for (size_t layer : layers) rows[layer].resize(lf_key_words(key_width(terms)) + LAYER_FIGURES);
     std::string start = start_of(rows, terms, sender, examples), checksums;
-    uint64_t offset = round_up(
-        envelope_bytes(start, rows, terms.holders.size()) + CHECKSUM_BYTES * layers.size(), ALIGNMENT);
+    uint64_t offset = round_up(envelope_bytes(start, rows, terms) + CHECKSUM_BYTES * layers.size(), ALIGNMENT);
     for (size_t layer : layers) rows[layer] = masker.write(file, offset, checksums, layer);
+    start += commit(rows, terms);
     std::string envelope = envelope_of(start, rows, terms, sender.masking.key) + checksums;
     file.write(envelope.data(), envelope.size(), 0);
 }

@@ -73,6 +73,11 @@ int main(int count, char **arguments) {
     SHOW(share);
     lf_add_rows(share, (uint8_t *)rows, 5, WORDS);
     SHOW(share);
+
+    static uint8_t bases[3 * LF_POINT_BYTES], commitment[LF_POINT_BYTES];
+    lf_bases(bases, 3);
+    lf_commit(commitment, share, bases, 3);
+    SHOW(commitment);
     if (count > 1) hash += signs[key[0] & 63];
     printf("%016llx\n", (unsigned long long)hash);
     return 0;

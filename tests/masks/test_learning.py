@@ -76,7 +76,7 @@ def test_a_negative_score_is_shown_only_as_a_difference(score):
 def test_holders_give_a_sum_of_squares_only_if_it_takes_nine_phones_to_solve_it(phones):
     operator = Operator(parties := Parties(3), parties.round()).play("acme", phones, score=(2, 0.5, 1))
     [bucket], shares = operator.plan().buckets[SCORES], operator.shares(SCORES)
-    assert any(opening.open_figures(operator.round, bucket, shares)[4:]) == (phones == 11)
+    assert any(opening.open_figures(operator.round, SCORES, bucket, shares)[4:]) == (phones == 11)
     loss = lessons.figures(
         [*opening.open_scores(operator.round, SCORES, bucket, shares).values()], [], 10
     ).loss

@@ -8,7 +8,7 @@ import pytest
 
 from tests.kit.masked import native_sources
 
-HASH = "0cd0ad71e508f3b2"
+HASH = "0073154f0ebe19b0"
 BUILDS = ["gcc -O3", "gcc -Os -DVECTORISED=", *(["clang -O2"] if shutil.which("clang") else [])]
 FLAGS = ["-std=c11", "-Wall", "-Wextra", "-Werror", "-ffp-contract=off", "-gdwarf-4", "-DWATCHED"]
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from layerfold.errors import Unavailable
-from layerfold.masks import body, envelope, opening, sharing
+from layerfold.masks import body, commitments, envelope, opening, sharing
 from layerfold.masks.opening import Shares
 from layerfold.masks.terms import COMPARED, TOKENS
 from tests.kit.masked import LAYOUT, Operator, Parties, made_up_delta
@@ -70,13 +70,12 @@ def test_scores_are_summed_exactly_and_no_phone_is_in_two_sums():
     assert [bucket.flaw for bucket in buckets[-TOKENS]] == ["too_small"]
 
 
-def shifted(own, liars, honest, word):
+def shifted(own, liars, honest, word, words):
     """Liars move one word of the secret by 1, along a polynomial that these honest shares also lie on."""
-    zero = bytes(len(own[0]))
-    step = sharing.elements([at == word for at in range(len(zero) // 8)]).tobytes()
-    known = {0: step} | {at + 1: zero for at in honest}
-    moves = {at: sharing._value_at(at + 1, known).tobytes() for at in liars}
-    return own | {at: sharing.add([own[at], move], len(zero) // 8) for at, move in moves.items()}
+    step = sharing.elements([at == word for at in range(words)]).tobytes()
+    known = {0: step} | {at + 1: bytes(8 * words) for at in honest}
+    moves = {at: [own[at][: 8 * words], sharing._value_at(at + 1, known).tobytes()] for at in liars}
+    return own | {at: sharing.add(both, words) + own[at][8 * words :] for at, both in moves.items()}
 
 
 @pytest.mark.parametrize(("answering", "liars"), [(6, 1), (7, 1), (7, 2), (9, 1), (9, 2), (9, 4)])
@@ -85,7 +84,7 @@ def test_wrong_shares_spoil_nothing_while_five_are_right(played, answering, liar
     def lie(own):
         own = {at: own[at] for at in range(answering)}
         if is_cunning:  # The wrong key is as small as the right one, and may have more backers.
-            return shifted(own, range(liars), range(liars, liars + 4), word=0)
+            return shifted(own, range(liars), range(liars, liars + 4), 0, played.round.share_words(0))
         return own | {at: os.urandom(len(own[at])) for at in range(liars)}
 
     opened = played.open(0, altered(played.shares(0), lie))["acme"]
@@ -93,17 +92,31 @@ def test_wrong_shares_spoil_nothing_while_five_are_right(played, answering, liar
     assert opened.buckets[0].dissenters == set(range(liars))
 
 
-def test_a_wrong_figure_is_outvoted_and_more_holders_are_asked_until_it_is(played):
-    def norms(answering):
-        def lie(own):
-            return shifted({at: own[at] for at in range(answering)}, [0], range(1, 5), word=173)
+@pytest.mark.parametrize(("answering", "liars"), [(5, 1), (6, 1), (6, 2), (7, 2), (7, 4), (9, 3), (9, 4)])
+@pytest.mark.parametrize(("slot", "word"), [(0, 173), (-TOKENS, 1), (-TOKENS, 4)])
+@pytest.mark.parametrize("forges_commitments", [False, True])
+def test_up_to_four_holders_cannot_change_a_figure(played, answering, liars, slot, word, forges_commitments):
+    round, [bucket] = played.round, played.plan().buckets[slot]
+    words = round.share_words(slot)
 
-        shares = altered(played.shares(0), lie)._replace(settled=frozenset())
-        return played.open(0, shares)["acme"].buckets[0].norms
+    def lie(own):
+        own = shifted(own, range(liars), range(liars, liars + 4), word, words)
+        if forges_commitments:
+            row = next(sharing.candidates({at: own[at][: 8 * words] for at in range(5)}, 5)).row
+            own |= {at: own[at][: 8 * words] + commitments.of(row, round.groups(slot)) for at in range(liars)}
+        return {at: own[at] for at in range(answering)}
 
-    assert norms(7) == played.open(0)["acme"].buckets[0].norms
-    with pytest.raises(opening.Shut):
-        norms(6)
+    def figures(shares):
+        if slot < 0:
+            return opening.open_figures(round, slot, bucket, shares)
+        return played.open(slot, shares)["acme"].buckets[0].norms
+
+    shares = altered(true := played.shares(slot), lie)._replace(settled=frozenset())
+    if answering - liars >= 5:
+        assert figures(shares) == figures(true) is not None
+    else:
+        with pytest.raises(opening.Shut):
+            figures(shares)
 
 
 def test_a_bucket_is_dropped_for_its_key_only_when_no_silent_holder_could_open_it(played):

@@ -39,7 +39,7 @@ def test_a_tallow_upload_has_a_small_envelope_and_is_within_ten_megabytes_at_ten
     layout = Layout(tuple(Layer(str(at), (TensorSpec(str(at), (3125, 600)),)) for at in range(4)))
     operator = Operator(PARTIES, PARTIES.round(layout=layout, bits=10, most_layers=4), layout)
     data = operator.body("acme", "p", dict.fromkeys(range(4), np.ones(1_875_000, "f4")), (1, 0, 0))
-    assert len(operator.count("acme", "p", data).envelope) < 30_000
+    assert len(operator.count("acme", "p", data).envelope) < 33_000
     assert len(data) <= body.most_bytes(operator.round) < 10_000_000
 
 

@@ -38,12 +38,14 @@ def rows_in(round, upload, cluster):
         disk.close()
         own, at = head.unseal(head.box(upload.envelope, position), position, key), 0
         for place, slot in enumerate(head.slots):
-            words = round.row_words(slot)
+            words = round.share_words(slot)
             shares[slot][position] = (
                 sharing.expand(own, place, words) if len(own) == 32 else own[at:][: 8 * words]
             )
             at += 8 * words
-    return {slot: next(sharing.candidates(own, 2)).row for slot, own in shares.items()}
+    return {
+        slot: next(sharing.candidates(own, 2)).row[: round.row_words(slot)] for slot, own in shares.items()
+    }
 
 
 async def test_it_sends_what_the_python_client_would_and_counts_its_own_turns(phone_in):

@@ -393,9 +393,10 @@ def _by_bucket(
     round: Round, slot: int, rolls: Sequence[Roll], answers: Mapping[str, messages.Released]
 ) -> dict[bytes, dict[int, bytes]]:
     rows: dict[bytes, dict[int, bytes]] = {roll.marks[:MARK_BYTES]: {} for roll in rolls}
+    size_bytes = sharing.WORD_BYTES * round.share_words(slot) + round.commitment_bytes(slot)
     for name, answer in answers.items():
         for own, share in zip(rows.values(), answer.shares, strict=False):
-            if share and len(share) == sharing.WORD_BYTES * round.row_words(slot):
+            if share and len(share) == size_bytes:
                 own[round.positions[name]] = share
     return rows
 

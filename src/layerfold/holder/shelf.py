@@ -11,20 +11,20 @@ from collections.abc import Sequence
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.messages import Released
-from layerfold.masks import committee, figures, plan, sharing, vouchers
+from layerfold.masks import commitments, committee, plan, sharing, vouchers
 from layerfold.masks.envelope import MARK_BYTES, NOISE, Head, split_marks
 from layerfold.masks.terms import Model, Round
 from layerfold.masks.witnesses import Witness
 from layerfold.protocol.reasons import Reason, Refusal
 
-_ENVELOPE_BYTES, _ROW_BYTES, _TERMS_GROWTH = 250, 220, 12
+_ENVELOPE_BYTES, _ROW_BYTES, _TERMS_GROWTH = 250, 330, 12
 """What Python's objects take: for an envelope, beside each of its rows, and over the terms' own bytes."""
 _ROUNDS_A_MODEL = 3
 _UNUSED_S = 60.0
 """A round that has been quiet so long may be paused or deleted, and so never finish."""
 
-_Entry = tuple[tuple[str, str | None], str, bool, int, int, bytes]
-"""The maker with its key's id, the phone, its use of a kit, its weight, the row's place, and any share."""
+_Entry = tuple[tuple[str, str | None], str, bool, int, int, bytes, bytes]
+"""The maker and key's id, the phone, its kind, its weight, and the row's place, share and commitments."""
 
 
 class Shelf:
@@ -54,10 +54,11 @@ class Shelf:
         signer = self._signers.setdefault((maker, key_id or None), (maker, key_id or None))
         shares, at = head.unseal(box, self._position, self._key) or b"", 0
         for place, slot in enumerate(head.slots):
-            end = at + sharing.WORD_BYTES * round.row_words(slot)
+            end = at + sharing.WORD_BYTES * round.share_words(slot)
             row, at = shares if len(shares) == sharing.SEED_BYTES else shares[at:end], end
             weight = round.weight(maker, slot, head.device_class, head.examples)
-            self._slots[slot][head.mark] = signer, phone, head.uses_kit, weight, place, row
+            signed = head.commitments(place)
+            self._slots[slot][head.mark] = signer, phone, head.uses_kit, weight, place, row, signed
         self._heard[head.mark] = word
         self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
         return word
@@ -85,19 +86,19 @@ class Shelf:
     def _share(
         self, slot: int, roll: plan.Roll, entries: list[_Entry], makers: vouchers.MakerKeys
     ) -> bytes | None:
-        signers, phones, kinds, weights, places, rows = zip(*entries, strict=True)
+        signers, phones, kinds, weights, places, rows, signed = zip(*entries, strict=True)
         pinned = {(roll.maker, key_id) for key_id in (None, *makers.get(roll.maker, ()))}  # None signs noise.
         if not pinned.issuperset(signers) or phones != roll.phones or not all(rows):
             return None
         if len(set(kinds)) > 1 or plan.flaw_of(self.round.terms, slot, phones, weights):
             return None
-        words = self.round.row_words(slot)
+        words = self.round.share_words(slot)
         whole = [
             sharing.expand(row, place, words) if len(row) == sharing.SEED_BYTES else row
             for place, row in zip(places, rows, strict=True)
         ]
-        share = sharing.add(whole, words)
-        return figures.without_squares(share) if self.round.hides_squares(slot, len(phones)) else share
+        hides_squares = self.round.hides_squares(slot, len(phones))
+        return commitments.released(sharing.add(whole, words), signed, self.round.groups(slot), hides_squares)
 
 
 def require_apart(rolls: Sequence[plan.Roll]) -> None:

@@ -167,11 +167,33 @@ static PyObject *add_rows(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *bases(PyObject *module, PyObject *args) {
+    PARSE("w*", &c.out);
+    RUN_IF(c.out.len % LF_POINT_BYTES == 0, lf_bases(c.out.buf, c.out.len / LF_POINT_BYTES));
+    Py_RETURN_NONE;
+}
+
+static PyObject *commit(PyObject *module, PyObject *args) {
+    PARSE("w*y*y*", &c.out, &c.first, &c.second);
+    size_t count = c.first.len / 8;
+    RUN_IF(c.out.len == LF_POINT_BYTES && holds(&c.first, count, 8) && holds(&c.second, LF_POINT_BYTES * count, 1),
+           lf_commit(c.out.buf, c.first.buf, c.second.buf, count));
+    Py_RETURN_NONE;
+}
+
+static PyObject *add_points(PyObject *module, PyObject *args) {
+    PARSE("w*y*", &c.out, &c.first);
+    RUN_IF(c.out.len == LF_POINT_BYTES && c.first.len % LF_POINT_BYTES == 0,
+           lf_add_points(c.out.buf, c.first.buf, c.first.len / LF_POINT_BYTES));
+    Py_RETURN_NONE;
+}
+
 #define METHOD(name) {#name, name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
     METHOD(squares),     METHOD(shrink),      METHOD(log_norm), METHOD(scale),  METHOD(rotate), METHOD(rounded),
     METHOD(draw_public), METHOD(draw_key),    METHOD(mask),     METHOD(unmask), METHOD(fold),   METHOD(pack_key),
-    METHOD(add_rows),    METHOD(interpolate), METHOD(clipped_norm), {NULL, NULL, 0, NULL},
+    METHOD(add_rows),    METHOD(interpolate), METHOD(clipped_norm), METHOD(bases), METHOD(commit),
+    METHOD(add_points),  {NULL, NULL, 0, NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 

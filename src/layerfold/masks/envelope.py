@@ -3,6 +3,7 @@
     "LFM1", the terms' hash, u8 1 if it trained with a kit, u32 examples, u16 slots, u16 bytes of the voucher
     i32 for each slot, rising
     the voucher
+    each slot's `commitments`
     the BLAKE3 hash of each box                 The *head* ends here. Its hash begins with the *mark*.
     the head's Ed25519 signature
     the boxes, by position
@@ -25,7 +26,7 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
-from layerfold.masks import committee, sharing, vouchers, witnesses
+from layerfold.masks import commitments, committee, sharing, vouchers, witnesses
 from layerfold.masks.terms import DEVICE_CLASSES, PARTS, Round
 from layerfold.protocol import tokens
 from layerfold.protocol.names import Bytes
@@ -89,6 +90,8 @@ def seal(round: Round, sender: Sender, rows: Mapping[int, sharing.Words]) -> byt
     slots, voucher = sorted(rows), sender.voucher.encode()
     start = _START.pack(MAGIC, round.digest, sender.uses_kit, sender.examples, len(slots), len(voucher))
     start += struct.pack(f"<{len(slots)}i", *slots) + voucher
+    rows = {slot: commitments.blinded(rows[slot], round.groups(slot)) for slot in slots}
+    start += b"".join(commitments.of(row, round.groups(slot)) for slot, row in rows.items())
     context = blake3(start).digest()
     seeds = {position: os.urandom(sharing.SEED_BYTES) for position in _seeded(round, context)}
     shares = sharing.split([rows[slot] for slot in slots], seeds, round.thresholds.holders)
@@ -104,8 +107,9 @@ def seal(round: Round, sender: Sender, rows: Mapping[int, sharing.Words]) -> byt
 
 def most_bytes(round: Round) -> int:
     slots = round.terms.most_layers + len(PARTS)
-    box = _HASH_BYTES + _SEALING_BYTES + sharing.WORD_BYTES * slots * round.row_words(0)
-    return _START.size + 4 * slots + vouchers.MOST_BYTES + _SIGNATURE_BYTES + round.thresholds.holders * box
+    box = _HASH_BYTES + _SEALING_BYTES + sharing.WORD_BYTES * slots * round.share_words(0)
+    start = _START.size + (4 + commitments.POINT_BYTES) * slots + vouchers.MOST_BYTES
+    return start + _SIGNATURE_BYTES + round.thresholds.holders * box
 
 
 class Head:
@@ -124,10 +128,9 @@ class Head:
         if terms != round.digest:
             raise Refusal(Reason.STALE, "the envelope was made for other terms than this round's")
         voucher_at = _START.size + 4 * count
-        self._hashes_at = voucher_at + voucher_bytes
-        self.signed_bytes: int = self._hashes_at + _HASH_BYTES * round.thresholds.holders + _SIGNATURE_BYTES
+        self._commitments_at = voucher_at + voucher_bytes
         if (
-            len(data) < self.signed_bytes
+            len(data) < self._commitments_at
             or voucher_bytes > vouchers.MOST_BYTES
             or kind >= (DEVICE_CLASSES if round.terms.format == 1 else 2)
         ):
@@ -135,12 +138,16 @@ class Head:
         if not 1 <= examples <= (1 if round.terms.budget else MAX_EXAMPLES):
             raise Refusal(Reason.BAD_EXAMPLES, f"this round takes no envelope with {examples} examples")
         self.slots: tuple[int, ...] = struct.unpack_from(f"<{count}i", data, _START.size)
-
-        self._head = bytes(data[: self.signed_bytes - _SIGNATURE_BYTES])
-        self._signature = bytes(data[len(self._head) : self.signed_bytes])
-        self._voucher = self._head[voucher_at : self._hashes_at]
+        self._voucher = bytes(data[voucher_at : self._commitments_at])
         self.is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
         self._check_slots()
+
+        self._hashes_at = self._commitments_at + sum(map(round.commitment_bytes, self.slots))
+        self.signed_bytes: int = self._hashes_at + _HASH_BYTES * round.thresholds.holders + _SIGNATURE_BYTES
+        if len(data) < self.signed_bytes:
+            raise Refusal(Reason.BAD_FORMAT, "the envelope is cut short")
+        self._head = bytes(data[: self.signed_bytes - _SIGNATURE_BYTES])
+        self._signature = bytes(data[len(self._head) : self.signed_bytes])
         self.report = sum(part for slot in self.slots if slot < 0 for part in round.parts(slot))
         """Its bits."""
         if [slot for slot in self.slots if slot < 0] != round.report_slots(self.report):
@@ -150,7 +157,7 @@ class Head:
         self.mark = self.digest[:MARK_BYTES]
         """Names this envelope in a plan. A phone's name would not do: it may have made two."""
         self._seeded = _seeded(round, self._context)
-        self._share_bytes = sharing.WORD_BYTES * sum(map(round.row_words, self.slots))
+        self._share_bytes = sharing.WORD_BYTES * sum(map(round.share_words, self.slots))
         self.envelope_bytes = self._box_at(round.thresholds.holders)
 
     def _check_slots(self) -> None:
@@ -163,6 +170,11 @@ class Head:
             raise Refusal(
                 Reason.TOO_MANY_LAYERS, f"{layers} layers, and the most is {round.terms.most_layers}"
             )
+
+    def commitments(self, place: int) -> bytes:
+        """Of the row at that place."""
+        *before, own = map(self._round.commitment_bytes, self.slots[: place + 1])
+        return self._head[self._commitments_at + sum(before) :][:own]
 
     def _box_at(self, position: int) -> int:
         seeds = sum(each < position for each in self._seeded)

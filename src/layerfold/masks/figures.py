@@ -6,8 +6,6 @@ A phone can put any number there. A sum that no honest phones could give is read
 from collections.abc import Sequence
 from typing import NamedTuple
 
-import numpy as np
-
 from layerfold.masks import _native
 from layerfold.protocol.scores import MAX_LOSS
 
@@ -55,13 +53,6 @@ def norms(sums: Sequence[int], phones: int) -> Norms | None:
     ):
         return None
     return Norms(2 ** (logs / count / _LOG_UNIT), clipped / count / _CLIP_UNIT)
-
-
-def without_squares(share: bytes) -> bytes:
-    """Of a report's row."""
-    parts = np.frombuffer(share, np.uint64).reshape(-1, 1 + 2 * len(MOST_SCORES)).copy()
-    parts[:, -len(MOST_SCORES) :] = 0
-    return parts.tobytes()
 
 
 def scores(sums: Sequence[int], phones: int, has_squares: bool = True) -> Scores | None:

@@ -1,13 +1,14 @@
 """From holders' shares and sums of codes to each maker's total, and what became of each bucket."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
 
 from layerfold.errors import Unavailable
-from layerfold.masks import arithmetic, figures, lengths, noise, sharing
+from layerfold.masks import arithmetic, commitments, figures, lengths, noise, sharing
 from layerfold.masks.arithmetic import ROOM, Frame, Ints
 from layerfold.masks.plan import Bucket, Flaw
 from layerfold.masks.terms import COMPARED, SCORE_FIGURES, Round
@@ -76,9 +77,19 @@ def _ranked(shares: Mapping[int, bytes], needed: int) -> Iterator[sharing.Candid
     yield from sorted(others, key=lambda candidate: -len(candidate.backers))
 
 
-def _is_borne_out(candidate: sharing.Candidate, shares: Mapping[int, bytes], needed: int) -> bool:
-    """A key proves itself by opening the sum. Figures have only the shares that agree."""
-    return len(candidate.backers) > needed or len(shares) == needed
+def _fitting(round: Round, slot: int, shares: Mapping[int, bytes]) -> Iterator[sharing.Candidate]:
+    """Those whose figures fit the commitments that enough holders gave."""
+    end, needed = sharing.WORD_BYTES * round.share_words(slot), round.thresholds.shares
+    given = Counter(share[end:] for share in shares.values())
+    for candidate in _ranked({at: share[:end] for at, share in shares.items()}, needed):
+        if given[commitments.of(candidate.row, round.groups(slot))] >= needed:
+            yield candidate
+
+
+def _is_borne_out(round: Round, candidate: sharing.Candidate, shares: Mapping[int, bytes]) -> bool:
+    """In format 1, figures have only the shares that agree."""
+    needed = round.thresholds.shares
+    return round.terms.format > 1 or len(candidate.backers) > needed or len(shares) == needed
 
 
 def _require_settled(shares: Shares, buckets: Iterable[Bucket]) -> None:
@@ -99,18 +110,17 @@ def each_of(items: Iterable[T], work: Callable[[T], U]) -> list[U]:
     return found
 
 
-def open_figures(round: Round, bucket: Bucket, shares: Shares) -> list[int] | None:
-    own, needed = shares.of(bucket), round.thresholds.shares
-    best = None if bucket.flaw else next(_ranked(own, needed), None)
-    if best and _is_borne_out(best, own, needed):
-        return list(map(int, sharing.signed(best.row)))
+def open_figures(round: Round, slot: int, bucket: Bucket, shares: Shares) -> list[int] | None:
+    best = None if bucket.flaw else next(_fitting(round, slot, shares.of(bucket)), None)
+    if best and _is_borne_out(round, best, shares.of(bucket)):
+        return list(map(int, sharing.signed(best.row[: round.row_words(slot)])))
     _require_settled(shares, [] if bucket.flaw else [bucket])
     return None
 
 
 def open_scores(round: Round, slot: int, bucket: Bucket, shares: Shares) -> dict[int, figures.Scores]:
     """By part, for those that honest phones could have given."""
-    sums, parts = open_figures(round, bucket, shares), {}
+    sums, parts = open_figures(round, slot, bucket, shares), {}
     has_squares = not round.hides_squares(slot, bucket.size)
     for at, part in enumerate(round.parts(slot)):
         found = sums and figures.scores(sums[at * SCORE_FIGURES :][:SCORE_FIGURES], bucket.size, has_squares)
@@ -191,17 +201,16 @@ class Opener:
             return Judged(bucket, bucket.flaw or "lost")
         round, phones, shares = self._round, bucket.size, self._shares.of(bucket)
         shut, tried = Judged(bucket, "no_key"), set[bytes]()
-        for candidate in _ranked(shares, round.thresholds.shares):
+        for candidate in _fitting(round, self._index, shares):
             if (key := round.packing.unpack(candidate.row, phones)) is None or key.tobytes() in tried:
                 continue
             shut, dissenters = Judged(bucket, "too_long"), frozenset(shares) - candidate.backers
-            sums = sharing.signed(candidate.row[round.packing.words :]).tolist()
+            sums = sharing.signed(candidate.row[round.packing.words : round.row_words(self._index)]).tolist()
             if not ((norms := self._norms(sums, phones)) or round.terms.budget):
                 continue
             tried.add(key.tobytes())
             if self._unmask(bucket, codes, key):
-                is_borne_out = _is_borne_out(candidate, shares, round.thresholds.shares)
-                return Judged(bucket, "opened", norms, dissenters, is_borne_out)
+                return Judged(bucket, "opened", norms, dissenters, _is_borne_out(round, candidate, shares))
         return shut
 
     def _unmask(self, bucket: Bucket, codes: Bytes, key: Ints) -> bool:

@@ -12,7 +12,7 @@ from blake3 import blake3
 from msgspec import Meta, Struct
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks import arithmetic, lengths, sharing
+from layerfold.masks import arithmetic, commitments, lengths, sharing
 from layerfold.masks.committee import Name, Offer, Pins, Thresholds
 from layerfold.privacy import noised_scores
 from layerfold.protocol import formats
@@ -197,9 +197,26 @@ class Round:
         return slot < 0 and self.terms.is_even and phones <= self.terms.least_phones
 
     def row_words(self, slot: int) -> int:
+        """Without its blinds."""
         if slot < 0 and self.terms.budget:
             return noised_scores.PART_WORDS * (1 + bool(self.terms.compared))
         return SCORE_FIGURES * len(self.parts(slot)) if slot < 0 else self.packing.words + LAYER_FIGURES
+
+    def groups(self, slot: int) -> commitments.Groups:
+        """A key needs no commitment, since it proves itself by opening its sum. Format 1 had none."""
+        words = self.row_words(slot)
+        if not self.terms.is_even:
+            return commitments.grouped([range(words)] if slot < 0 and self.terms.format > 1 else [], words)
+        if slot >= 0:
+            return commitments.grouped([range(self.packing.words, words)], words)
+        squares = [at for at in range(words) if at % SCORE_FIGURES > SCORE_FIGURES // 2]
+        return commitments.grouped([sorted(set(range(words)) - set(squares)), squares], words)
+
+    def share_words(self, slot: int) -> int:
+        return self.row_words(slot) + commitments.BLINDS * len(self.groups(slot))
+
+    def commitment_bytes(self, slot: int) -> int:
+        return commitments.POINT_BYTES * len(self.groups(slot))
 
     def code_bytes(self, slot: int) -> int:
         return 0 if slot < 0 else arithmetic.code_bytes(self.terms.layers[slot].values, self.terms.bits)

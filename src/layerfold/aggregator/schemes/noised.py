@@ -178,7 +178,9 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     async def gather_figures(self) -> None:
         async def read(shares: opening.Shares) -> dict[str, tuple[list[int], int]]:
             enough = [one for one in buckets if len(one.weights) >= self.settings.quorum]
-            found = opening.each_of(enough, lambda one: opening.open_figures(self._terms.round, one, shares))
+            found = opening.each_of(
+                enough, lambda one: opening.open_figures(self._terms.round, terms.SCORES, one, shares)
+            )
             return {
                 one.maker: (sums, len(one.weights)) for one, sums in zip(enough, found, strict=True) if sums
             }

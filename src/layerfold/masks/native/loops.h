@@ -1,4 +1,4 @@
-/* What the three files share. The loops are plain, and shaped so that compilers make vector code of them. */
+/* What these files share. The loops are plain, and shaped so that compilers make vector code of them. */
 #include "../../protocol/_vector.h"
 #include "masks.h"
 

@@ -1,6 +1,6 @@
 /* The arithmetic of masked rounds, for servers and phones alike.
  *
- * It is C11 for a little-endian processor, and needs only memcpy and memset. It allocates nothing and draws
+ * It is C11 for a little-endian processor, and needs only <string.h>. It allocates nothing and draws
  * nothing: callers give it memory and random bytes. Build it with -ffp-contract=off, and every processor gets
  * the same bits. Bytes need no alignment.
  *
@@ -85,5 +85,14 @@ void lf_pack_key(uint64_t *words, const int32_t *key, int width);
 void lf_interpolate(uint64_t *out, const uint8_t *rows, const uint8_t *points, size_t row_count, size_t words,
                     uint8_t at);
 void lf_add_rows(uint64_t *out, const uint8_t *rows, size_t row_count, size_t words);
+
+/* ---- commitments.c: points of Ed25519's curve, each as x and then y ---- */
+
+enum { LF_POINT_BYTES = 64 };
+/* The first `count` of a fixed sequence of points, between which nobody knows a relation. */
+void lf_bases(uint8_t *bases, size_t count);
+/* The sum of each base times its secret element of LF_FIELD, where those over half of it are negative. */
+void lf_commit(uint8_t *commitment, const uint64_t *words, const uint8_t *bases, size_t count);
+void lf_add_points(uint8_t *sum, const uint8_t *points, size_t count);
 
 #endif
