@@ -274,8 +274,9 @@ async def test_masks_go_off_and_on_within_a_period_and_each_takes_back_only_its_
     assert world.opened_noise(3, 2, "acme")[1] == world.opened_noise(1, 2, "acme")[0]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 @simulated
-async def test_a_holder_that_missed_a_close_and_a_round_still_takes_its_last_noise_back(world):
+async def test_a_holder_that_missed_a_close_and_a_round_still_takes_its_last_noise_back(world, restarts):
     await world.start(servers=1)
     await world.until(lambda: len(world.noises()) == 2)
     world.holders["bolt"].is_up = False
@@ -283,6 +284,9 @@ async def test_a_holder_that_missed_a_close_and_a_round_still_takes_its_last_noi
         await world.until(lambda: "acme" in world.noises())
         await fill(world, name=f"p{number}-", layers=(1, 2))
         await world.published(number)
+    if restarts:
+        world.servers[0].crash()
+        world.servers[0] = world.new_server(0)
     world.holders["bolt"].is_up = True
     await played(world)
     assert world.opened_noise(3, 2, "bolt")[1] == world.opened_noise(1, 2, "bolt")[0]

@@ -83,8 +83,6 @@ class Holders:
         self.pins: committee.Pins = {}
         self.closed: messages.Certificate | None = None
         """Of the last round under a budget. A holder needs it to take that round's noise back."""
-        self.opened: dict[str, messages.Certificate] = {}
-        """By holder: the same of the last round that had its noise."""
         self.last_offers: dict[str, committee.Offer] = beside.last_offers if beside else {}
         """Of any model. One keeps the seat of a holder that is down."""
 
@@ -183,12 +181,14 @@ class Holders:
         """A frozen holder would draw for a request once it woke, and nobody would store that noise."""
         await self._own(round, maker).greet()
 
-    async def noise(self, round: Round, maker: str) -> tuple[Head, bytes]:
+    async def noise(
+        self, round: Round, maker: str, opened: messages.Certificate | None
+    ) -> tuple[Head, bytes]:
         """The envelope of that maker's, checked as a phone's is. It tries once."""
         if self._voiding:
             await asyncio.wait(self._voiding)
         request = messages.Request(
-            terms_digest=round.digest, terms=round.data, closed=self.closed, opened=self.opened.get(maker)
+            terms_digest=round.digest, terms=round.data, closed=self.closed, opened=opened
         )
         sealed = await self._own(round, maker).call("noise", request, bytes)
         try:

@@ -68,6 +68,7 @@ BUCKETS = 256
 """etcd walks all of a span to give its first page. Buckets cut a round's claims into even, known parts."""
 
 TERMS = "terms"  # the aggregator's drawing.Drawn, of the last masked round
+OPENED = "opened/"  # + maker: the holders' Certificate of the last round whose plan had its noise
 VERSION = "version/"  # VersionEntry
 COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores

@@ -275,8 +275,9 @@ def dropped_keys(seen: Seen, signers: Sequence[tuple[str, int]]) -> Transaction:
     return Transaction("dropped", guards, {records.DROPPED_KEYS: encode(signers)})
 
 
-def votes(seen: Seen, record: bytes) -> Transaction:
-    return Transaction("votes", unchanged(seen, records.ROUND, records.VOTES), {records.VOTES: record})
+def votes(seen: Seen, record: bytes, opened: Mapping[str, bytes]) -> Transaction:
+    puts = {records.VOTES: record} | {records.OPENED + maker: one for maker, one in opened.items()}
+    return Transaction("votes", unchanged(seen, records.ROUND, records.VOTES), puts)
 
 
 def final(seen: Seen, record: bytes) -> Transaction:

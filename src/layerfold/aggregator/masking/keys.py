@@ -94,12 +94,18 @@ class Keys:
                 raise Awaiting(f"{error}. `layerfold end-round` gives up the round's updates") from None
             except Unavailable as error:
                 raise Awaiting(str(error)) from None
-            await self._ledger.write(transactions.votes(seen, msgspec.json.encode(votes)))
+            await self._ledger.write(
+                transactions.votes(seen, msgspec.json.encode(votes), self._opened(votes))
+            )
         self._votes = votes
         if self._round.terms.budget:
             self._holders.closed = Certificate(self._round.digest, self.plan.digest, votes)
-            noised = (roll.maker for slot in self.plan.buckets for roll in self.plan.rolls(slot))
-            self._holders.opened |= dict.fromkeys(noised, self._holders.closed)
+
+    def _opened(self, votes: list[Vote]) -> dict[str, bytes]:
+        """By maker. Its holder may be away now, and needs this to take the round's noise back."""
+        rolls = (roll for slot in self.plan.buckets for roll in self.plan.rolls(slot))
+        certificate = msgspec.json.encode(Certificate(self._round.digest, self.plan.digest, votes))
+        return {roll.maker: certificate for roll in rolls} if self._round.terms.budget else {}
 
     async def open(self, slot: int, is_ended: bool, work: Callable[[Shares], Awaitable[T]]) -> T:
         """`work` raises `Shut` for the buckets that more holders' shares might open."""

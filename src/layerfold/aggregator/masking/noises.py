@@ -13,6 +13,7 @@ from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError, Lost, Unavailable
 from layerfold.holder.client import Holders
+from layerfold.holder.messages import Certificate
 from layerfold.masks.terms import Round
 from layerfold.protocol import names, records
 from layerfold.storage import garbage, transactions
@@ -87,11 +88,12 @@ class Noises:
             await self._blobs.put({(name := names.log_file(commit, 0, data)): data}, view.storage)
             return name
 
+        opened = (await self._ledger.read(key := records.OPENED + maker)).decoded(key, Certificate)
         await self._holders.require_awake(round, maker)
         if not self.is_open:
             return
         self._drawn_s.setdefault(maker, now_s())
-        head, envelope = await self._holders.noise(round, maker)
+        head, envelope = await self._holders.noise(round, maker, opened)
         layers = {
             index: await put(await self._holders.noise_codes(round, maker, head.mark, index))
             for index in round.noised_layers
