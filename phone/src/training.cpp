@@ -63,7 +63,7 @@ class Training {
         metadata["examples"] = std::to_string(invitation_.is_private() ? 1 : steps_);
         if (!invitation_.is_private())
             scales = choose_and_train();
-        else if (!unseen([&] { descend(0, invitation_.private_layers); }))
+        else if (!unseen([&] { train_privately(hooks.make_room); }))
             forget_deltas();
         if (hooks.compare && !invitation_.compared.empty())
             hooks.compare([&](const Manifest& other, const Cancellation& in_time) {
@@ -162,6 +162,14 @@ class Training {
                         " is not a weight, and a private round would add noise to it: give it to --freeze at "
                         "`init`");
         return scales;
+    }
+
+    void train_privately(const std::function<void()>& make_room) try {
+        descend(0, invitation_.private_layers);
+    } catch (const Failure& failure) {
+        if (!make_room || !is_disk_full(failure)) throw;
+        make_room(), forget_deltas();
+        descend(0, invitation_.private_layers);
     }
 
     void forget_deltas() {

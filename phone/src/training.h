@@ -16,6 +16,8 @@ struct TrainingHooks {
     std::function<void()> before_reading{};
     /// It is saved before the body is written.
     UsedText used{};
+    /// Gives up a private turn's comparison, whose files may have filled the disk.
+    std::function<void()> make_room{};
 };
 
 void check_task(const lf_task*);

@@ -249,7 +249,7 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     phone_.download(invited.base, manifest, invited.source, chosen_->kept_files());
     FileSource unsealed = invited.source.unsealed();
     fetch(phone_.servers, folder, unsealed, *invited.kit);
-    TrainingHooks hooks{comparison(invited), {}};
+    TrainingHooks hooks = comparison(invited);
 
     enter("training");
     if (invited.is_private()) hooks.before_reading = [&] { begin_reading(invited, terms); };
@@ -300,20 +300,22 @@ Manifest Visit::download_compared(Invited& invited, const VersionRef& ref, const
 
 /// What scores the compared versions after training. A private turn fetches them now, and nothing once it has
 /// read text. Any other holds one at a time.
-std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
+TrainingHooks Visit::comparison(Invited& invited) {
     if (invited.compared.empty() || chosen_->notes.has_compared) return {};
     auto begin = [this] { chosen_->notes.has_compared = true, save(); };
-    std::vector<Manifest> fetched;
+    auto fetched = std::make_shared<std::vector<Manifest>>();
     if (invited.is_private())
         in_spare_time(invited, [&](const Cancellation&) {
             begin();
             Names spared = chosen_->kept_files();
             for (const VersionRef& ref : invited.compared)
-                spared.merge(files_of(ref, fetched.emplace_back(download_compared(invited, ref, spared))));
+                spared.merge(files_of(ref, fetched->emplace_back(download_compared(invited, ref, spared))));
         });
-    return [this, &invited, fetched, begin](const Scorer& score) {
+    TrainingHooks hooks;
+    hooks.make_room = [this, fetched] { fetched->clear(), chosen_->folder.keep_only(chosen_->kept_files()); };
+    hooks.compare = [this, &invited, fetched, begin](const Scorer& score) {
         in_spare_time(invited, [&](const Cancellation& in_time) {
-            for (const Manifest& manifest : fetched) score(manifest, in_time);
+            for (const Manifest& manifest : *fetched) score(manifest, in_time);
             if (invited.is_private()) return;
             begin();
             for (const VersionRef& ref : invited.compared)
@@ -321,6 +323,7 @@ std::function<void(const Scorer&)> Visit::comparison(Invited& invited) {
         });
         chosen_->folder.keep_only(chosen_->kept_files());
     };
+    return hooks;
 }
 
 Receipt Visit::upload(Invited& invited) {

@@ -53,7 +53,7 @@ class Visit {
     void begin_reading(const Invited&, const std::optional<Terms>&);
     void in_spare_time(const Invited&, const std::function<void(const Cancellation&)>& work);
     Manifest download_compared(Invited&, const VersionRef&, const Names& spared);
-    std::function<void(const Scorer&)> comparison(Invited&);
+    TrainingHooks comparison(Invited&);
     Receipt upload(Invited&);
     std::shared_ptr<File> saved_body();
     Released fetch_release(Shelf&, Release&, const std::string& precision);

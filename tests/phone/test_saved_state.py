@@ -8,6 +8,7 @@ import pytest
 from aiohttp import web
 from blake3 import blake3
 
+from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end
 from tests.kit.native import needs_library
 from tests.trust.callers import layerfold, published
@@ -162,3 +163,14 @@ async def test_a_release_that_does_not_fit_leaves_its_room_to_turns(phone_in):
     last = Path((await (await phone.another("roomy")).release()).files["layers/3"]).name
     done = await phone.release(prefix=failing("pwrite64", "ENOSPC", phone.folder / "files" / last))
     assert done.status == "disk" and not list((phone.folder / "files").iterdir())
+
+
+@needs_strace
+async def test_a_private_turn_gives_up_its_comparison_for_the_room_to_train(phone_in):
+    cluster, phone = await phone_in({"goal": 20, "privacy": BudgetSettings(epsilon=8, rounds=12, layers=2)})
+    await cluster.operator.end_round(1)
+    await published(cluster.operator, 1)
+    await cluster.operator.compare(1, against=0, precision="bfloat16")
+    prefix = failing("openat", "ENOSPC", phone.folder / "body.scratch", 1)
+    done = await phone.turn(prefix=prefix, spare_memory_bytes=0)
+    assert (done.status, done.message) == ("ok", "")

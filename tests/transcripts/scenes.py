@@ -299,6 +299,11 @@ def a_deleted_models_release_is_not_taken_again(stage, phone):
     stage.token = "later"
     phone("open", **APP | {"token": "later"})
     assert phone("release", model="de") == "release 1 is version 1"
+    stage.publish(1, NEW_DE)
+    for number, result in (2, "unavailable"), (1_800_000_000_000, "release"):  # After a restore.
+        stage.release_number = number
+        phone("open", **APP | {"token": "later", "timeouts": {"call_patience_s": 0}})
+        assert phone("release", model="de").startswith(result)
 
 
 @scene

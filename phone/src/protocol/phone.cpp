@@ -146,7 +146,8 @@ Release Phone::release(const std::string& name) {
              !anchor.believes(release.int8_signature, statement + " int8")))
             throw Verdict(LF_UNSOUND, "the release is not signed by manifest_key");
         require_no_older(release.number, kept_.seen.of(model).release);
-        if (kept_.seen.has_left(model, token_hash)) throw Setback("a release of a model that was replaced");
+        if (kept_.seen.has_left(model, token_hash, release.number))
+            throw Setback("a release of a model that was replaced");
     });
     kept_.seen.follow(release.target.model, token_hash);
     kept_.seen.note(release.target.model, release.target.version, release.number);

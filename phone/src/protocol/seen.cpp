@@ -37,7 +37,10 @@ Seen::Marks Seen::of(const std::string& model_id) const {
     return found == marks.end() ? Marks() : found->second;
 }
 
-bool Seen::has_left(const std::string& model_id, const std::string& token_hash) const {
+bool Seen::has_left(const std::string& model_id, const std::string& token_hash, uint64_t release) const {
+    // A restore can bring a deleted model back, and numbers its releases from the time in milliseconds.
+    constexpr uint64_t LEAST_RESTORE_JUMP = 1000;
+    if (release > of(model_id).release + LEAST_RESTORE_JUMP) return false;
     return left_under.count(model_id) && left_under.at(model_id) == token_hash;
 }
 

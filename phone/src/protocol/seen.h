@@ -28,7 +28,7 @@ struct Seen {
     /// one, or nothing. A release is signed for its token, so one for a later token is no replay.
     std::map<std::string, std::string> left_under;
 
-    bool has_left(const std::string& model_id, const std::string& token_hash) const;
+    bool has_left(const std::string& model_id, const std::string& token_hash, uint64_t release) const;
     void follow(const std::string& model_id, const std::string& token_hash);
     Marks of(const std::string& model_id) const;
     void note(const std::string& model_id, uint64_t version, uint64_t release = 0);

@@ -404,7 +404,7 @@ class Phone:
             ):
                 raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
             _require_no_older(got.number, self._seen.of(got.target.model).release)
-            if self._seen.has_left(got.target.model, token_hash):
+            if self._seen.has_left(got.target.model, token_hash, got.number):
                 raise Setback("a release of a model that was replaced")
 
         release: Release = await self._servers.call(

@@ -6,6 +6,9 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Offer, Profile
 
+_LEAST_RESTORE_JUMP = 1000
+"""A restore can bring a deleted model back, and numbers its releases from the time in milliseconds."""
+
 
 class Marks(msgspec.Struct):
     version: int = 0
@@ -62,8 +65,9 @@ class Seen(msgspec.Struct):
         old, self.ids[model_ids.name_of(model_id)] = self.of(model_id), model_id
         self.marks[model_ids.scope_of(model_id)] = Marks(max(old.version, version), max(old.release, release))
 
-    def has_left(self, model_id: str, token_hash: str) -> bool:
-        return self.left_under.get(model_id) == token_hash
+    def has_left(self, model_id: str, token_hash: str, release: int) -> bool:
+        is_restored = release > self.of(model_id).release + _LEAST_RESTORE_JUMP
+        return self.left_under.get(model_id) == token_hash and not is_restored
 
     def follow(self, model_id: str, token_hash: str) -> None:
         for other, under in self.left_under.items():
