@@ -38,3 +38,18 @@ Scores had the same leak, and [no longer do](bugs/eight-phones-bared-two-losses.
 ## Which scores a phone has
 
 Holders must know which phones have a score, or one phone's could be opened among nine blanks. The operator may have a holder on its side, so it knows too. Padding all reports to one length would hide this only from the network.
+
+## Fewer than ten reports of one kind
+
+A model that checked a record of clients' requests found 60 scores on the curve of a maker with 69 counted phones. The first 60 had compared two versions, and the other nine were too few for a bucket.
+
+- **One sum of all 69 base scores** was the first design. The operator compares the base with a version whose loss it knows, subtracts, and has the nine's sum, or one phone's. That leak is why kinds are apart.
+- **Ask every phone to compare** in such a round. Each then downloads two more versions, which `compare` promises to ask of only a few.
+- **Spare a maker's first ten phones** from comparing. A maker with 20 to 29 would then lose its vote, which matters more than nine scores on a curve.
+
+None was built. The point states how many phones it has, and the updates are applied.
+
+## What holders learn
+
+A holder sees each phone's name, layers, kinds of scores and number of examples. It needs the first three to tell that a bucket has ten different phones that really sent that slot: with less, the operator could fill a bucket with one phone's blanks.
+A name need only be the same in the token and the voucher, so a maker can use one that means nothing to a rival. The number of examples could leave the head, but any holder may be on the operator's side, which has it from the receipt. We left it.

@@ -12,9 +12,12 @@ from layerfold.learning.state import initial_state
 from layerfold.masks import opening
 from layerfold.masks.figures import Scores
 from layerfold.masks.terms import COMPARED, SCORES
+from layerfold.operator.score_report import doubt
 from layerfold.protocol.masking import MaskSettings
-from layerfold.protocol.scores import MAX_LOSS, verdict_of
+from layerfold.protocol.messages import VersionRef
+from layerfold.protocol.scores import MAX_LOSS, Comparison, ComparisonResult, verdict_of
 from layerfold.protocol.settings import RoundSettings
+from layerfold.protocol.shipping import Shipping
 from layerfold.sim import shapes
 from layerfold.sim.phones.population import MAKER_SHARES, MAKERS
 from tests.kit.masked import Operator, Parties
@@ -85,10 +88,19 @@ def test_holders_give_a_sum_of_squares_only_if_it_takes_nine_phones_to_solve_it(
 
 @pytest.mark.parametrize(
     ("sums", "due"),
-    [([20], "worse"), ([-20], "unclear"), ([0], "unclear"), ([-5, -5.1], "better"), ([-1, -5], "unclear")],
+    [([20], "unclear"), ([-20], "unclear"), ([0], "unclear"), ([-5, -5.1], "better"), ([-1, -5], "unclear")],
 )
 def test_buckets_without_squares_vote_for_a_version_only_if_two_agree(sums, due):
     assert verdict_of(lessons.figures([Scores(10, (one, 0, 0), ()) for one in sums], [], 10)) == due
+
+
+@pytest.mark.parametrize(("total", "worse"), [(20, 2), (-20, 1)])
+def test_a_hidden_spread_gives_no_vote_and_a_question_about_either_side(total, worse):
+    own = lessons.figures([Scores(10, (total, 0, 0), ())], [], 10)
+    asked = Comparison(3, VersionRef(2, "b", "b"), VersionRef(1, "a", "a"), 60, "average")
+    result = ComparisonResult(asked, verdict_of(own), {"acme": own})
+    assert result.verdict == "unclear" and "Masks hide" in doubt([result], Shipping(), worse, True)
+    assert not doubt([result], Shipping(), 3 - worse, True)
 
 
 @pytest.mark.parametrize(("phones", "first_most", "due"), [(24, 8, 5), (30, 1, 7)])

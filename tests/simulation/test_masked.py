@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.masks import arithmetic, envelope, figures
-from layerfold.protocol import names, records
+from layerfold.protocol import names, records, scored
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CheckIn, ComeBack, Compare
 from layerfold.protocol.reasons import Refusal
@@ -408,6 +408,34 @@ async def test_scores_and_comparisons_come_from_sums(world):
     assert (own.phones, own.loss.mean, own.top3.mean, own.words.top1.mean) == (4, 2.5, 0.5, 0.125)
     assert own.loss.margin == pytest.approx(3.182 * np.std([1, 2, 3, 4], ddof=1) / 2)
     assert (found.compared.verdict, found.compared.makers["acme"].loss.mean) == ("better", -0.5)
+
+
+@pytest.mark.parametrize("how", ["in two precisions", "reverted", "given up"])
+@simulated
+async def test_a_comparison_that_phones_made_is_never_said_to_have_had_too_few(world, how):
+    await world.start(servers=1, goal=5)
+    await fill(world, 5)
+    refs = world.history.refs
+    await world.published(1)
+    asked = Comparison(3, refs[1], refs[0], 60, "average")
+    if how == "in two precisions":
+        stand_in = msgspec.structs.replace(refs[1], manifest=refs[0].manifest)
+        asked = msgspec.structs.replace(asked, against_precision="int8", stand_in=stand_in)
+    world.configure(comparison=asked, ended_round=2)
+    await world.published(2)
+    await world.terms()
+    report = {BASE: Score(2, 0, 0), 0: Score(2, 0, 0), 1: Score(3, 0, 0)}
+    for at in range(4):
+        await counted(world.servers[0], world.update(f"p{at}", report=report, compare=asked.for_phones()))
+    for holder in world.holders.values() if how == "given up" else ():
+        holder.start(is_wiped=True)
+        world.may_drop = {"no_key"}
+    world.configure(ended_round=3, revert=records.Revert("id", 3, refs[0]) if how == "reverted" else None)
+    file = (await world.published(3)).round.scores
+    found = msgspec.json.decode(world.storage.find(file.name), type=RoundScores) if file else RoundScores()
+    result = scored.result(asked, found)
+    assert (result.verdict, result.is_void) == (("worse", False) if asked.stand_in else (None, True))
+    assert world.rounds[3].terms.compared_precision == asked.for_phones().precision
 
 
 @simulated

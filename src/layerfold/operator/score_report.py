@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from layerfold.operator.tables import table
 from layerfold.protocol.recipe import ReleasePrecision
-from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, VersionScores, verdict_of
+from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, VersionScores, leaning, verdict_of
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 
@@ -74,11 +74,13 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
         return f"Too few phones of {maker or 'each maker'} compared versions {new} and {old}."
     votes = [verdict_of(each) for each in result.makers.values()]
     words = "not clearly better or worse" if result.verdict == "unclear" else result.verdict
+    hidden = any(leaning(each) != verdict_of(each) for each in result.makers.values())
+    caveat = " Masks hide the spread of so few phones, so harm cannot be ruled out." if hidden else ""
     if maker:
-        return f"For {maker}, version {new} is {words} than version {old}."
+        return f"For {maker}, version {new} is {words} than version {old}.{caveat}"
     return (
         f"Version {new} is {words} than version {old}: better for {votes.count('better')} of "
-        f"{len(votes)} makers, and worse for {votes.count('worse')}."
+        f"{len(votes)} makers, and worse for {votes.count('worse')}.{caveat}"
     )
 
 
@@ -117,9 +119,7 @@ def doubt(
             scored = rival, own.precision, other.precision
             shipped = rival, precision, released_as if rival == release else "average"
             since = judged[scored] | judged[shipped]
-            harms = any(
-                verdict_of(each) == bad for maker, each in result.makers.items() if maker not in since
-            )
+            harms = any(leaning(each) == bad for maker, each in result.makers.items() if maker not in since)
             # The lost result of a challenger that was not shipped says nothing against going back.
             is_lost = (
                 result.unreadable and not since and asked.label(asked.candidate) in (str(version), release)

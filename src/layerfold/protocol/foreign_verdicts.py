@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from layerfold.protocol.messages import Origin, VersionRef
-from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Judged, verdict_of
+from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Judged, leaning
 
 MOST_KEPT = 8
 """Of one model's results against the same weights. One is enough for a question."""
@@ -22,7 +22,7 @@ class Weights(NamedTuple):
 
 
 def _harmed_sides(one: Judged, weights: str) -> list[int]:
-    votes = set(map(verdict_of, one.result.makers.values()))
+    votes = set(map(leaning, one.result.makers.values()))
     harmed = (at for at, bad in enumerate(("worse", "better")) if bad in votes or one.result.unreadable)
     return [at for at in harmed if one.weights[at] == weights]
 

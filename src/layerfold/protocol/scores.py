@@ -275,9 +275,15 @@ class Judged(Struct, frozen=True):
 
 def verdict_of(difference: Figures) -> Verdict:
     loss = difference.loss
-    if loss.margin == MAX_LOSS and loss.mean > 0:  # Masks hide its spread, so harm cannot be ruled out.
-        return "worse"
     return "unclear" if abs(loss.mean) <= loss.margin else "better" if loss.mean < 0 else "worse"
+
+
+def leaning(difference: Figures) -> Verdict:
+    """What `release` heeds. Where masks hide the spread there is no vote, but harm cannot be ruled out."""
+    loss = difference.loss
+    if loss.margin == MAX_LOSS and loss.mean:
+        return "better" if loss.mean < 0 else "worse"
+    return verdict_of(difference)
 
 
 class Point(Struct, frozen=True):

@@ -60,6 +60,10 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
             into.update({maker: figures} if figures else {})
     verdict = scoring.verdict(differences, len(view.config.makers))
     compared = ComparisonResult(comparison, verdict, differences) if comparison else None
+    if not differences and (book.is_withheld or not book.scheme.has_read_reports(view)):
+        compared = (
+            None  # An empty result would say that too few phones compared, and `release` would not ask.
+        )
     losses = {maker: figures.loss for maker, figures in makers.items()}
     after = trends.advance(known, book.base.version, losses, trends.PHONES, since)
     if book.settings.budget:

@@ -152,7 +152,7 @@ def draw_up(
             for at, usual in enumerate(policy.usual_norms(maker) or [0.0] * len(layers))
         )
 
-    asked = view.comparison
+    asked = view.comparison.for_phones() if view.comparison else None
     terms = Terms(
         cluster=cluster_of(view),
         model=model_ids.name_of(view.model),
@@ -162,7 +162,7 @@ def draw_up(
         base=view.round.base.manifest,
         recipe=settings.recipe,
         kit=kit.name if kit else "",
-        compared=(asked.candidate.manifest, asked.against.manifest) if asked else (),
+        compared=tuple(ref.manifest for ref in asked.versions) if asked else (),
         compared_precision=asked.precision if asked else "",
         holders=holders,
         bits=bits,

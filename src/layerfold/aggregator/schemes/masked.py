@@ -81,6 +81,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._judged: object = None
         self._rules: dict[int, Rule] = {}
         """Of the layers that this aggregator has released."""
+        self._has_shut_reports = False
         self._scores: dict[int, list[tuple[str, dict[int, Scores]]]] = {}
         """By slot: each bucket's maker and parts."""
         self._due_bits, _ = lengths.fitted(masks)
@@ -372,13 +373,18 @@ class MaskedScheme(Scheme[CellTotals]):
         async def gather(slot: int) -> None:
             async def read(shares: opening.Shares) -> list[tuple[str, dict[int, Scores]]]:
                 round, buckets = self._terms.round, keys.plan.buckets[slot]
+                sound = [one for one in buckets if one.flaw != "too_small"]
                 return opening.each_of(
-                    buckets, lambda one: (one.maker, opening.open_scores(round, slot, one, shares))
+                    sound, lambda one: (one.maker, opening.open_scores(round, slot, one, shares))
                 )
 
             self._scores[slot] = await keys.open(slot, self._view.is_ended, read)
+            self._has_shut_reports |= not all(found for _, found in self._scores[slot])
 
         await each([slot for slot in keys.plan.buckets if slot < 0 and slot not in self._scores], gather)
+
+    def has_read_reports(self, view: View) -> bool:
+        return bool(self._keys_to_open()) and not self._has_shut_reports
 
     def figures(
         self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None

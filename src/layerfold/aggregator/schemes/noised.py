@@ -181,6 +181,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             found = opening.each_of(
                 enough, lambda one: opening.open_figures(self._terms.round, terms.SCORES, one, shares)
             )
+            self._has_shut_reports = not all(found)
             return {
                 one.maker: (sums, len(one.weights)) for one, sums in zip(enough, found, strict=True) if sums
             }

@@ -52,12 +52,16 @@ class PrivateScheme(BudgetedScheme[Total], IntegerScheme):
         )
         return Released(replace(blank, total_hash=total_hash), noised)
 
+    def has_read_reports(self, view: View) -> bool:
+        """An earlier release may have noised other sums of them."""
+        return not view.round.was_sealed_at_upgrade
+
     def figures(
         self, sealed: Sealed, reports: Mapping[str, Sequence[bytes]], trends: Mapping[str, Trend] | None
     ) -> dict[str, list[Figures | None]] | None:
         if trends is None:  # Another publisher may find them, use other ranges, and the budget pay twice.
             return None
-        if sealed.view.round.was_sealed_at_upgrade:  # That release may have noised other sums of them.
+        if not self.has_read_reports(sealed.view):
             return {}
         # If the round ran before with other phones, equal figures would show that those had no scores.
         loss, comparison = sealed.view.config.loss, sealed.view.comparison

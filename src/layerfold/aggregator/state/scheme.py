@@ -323,6 +323,10 @@ class Scheme(ABC, Generic[TotalT]):
         `trends` are the makers' recent figures, or None if the last round's file was not found.
         """
 
+    def has_read_reports(self, view: View) -> bool:
+        """False if `figures` lacks some that enough phones sent."""
+        return True
+
     @abstractmethod
     def advance(self, receipts: Table) -> LearningState:
         """As far as the receipts decide it. This runs while the layers are reduced."""
