@@ -279,7 +279,9 @@ class Cluster:
         was_begun = hasattr(visit, "upload")
         if self.view.round.phase != "open":
             return
-        if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, was_begun, self.now_s):
+        goes_first = was_begun and server.admission.was_let_in(visit.applicant.phone)
+        if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, goes_first, self.now_s):
+            server.admission.let_in(self.book.number, visit.applicant.phone, self.now_s)
             visit.upload = server.load.let_upload_in(10**6)
             visit.backoff = visit.backoff if was_begun else None
             self._outside_s.append(self.now_s - visit.ready_s)

@@ -1,14 +1,15 @@
-# A phone can claim precedence at a full door (open)
+# A phone could claim precedence at a full door
 
 **Found by.** A reading of admission.
 
-**How it shows.** A phone that sends `Upload-Offset: 0` passes others at a full door, though it was never cut off.
+**How it showed.** A phone that sent `Upload-Offset: 0` passed others at a full door, though it was never cut off.
 
-**Why it has no fix.** Take two phones with tickets of the same age. One was let in by a server that then died, and the other only says so. The dead server stored nothing, since no write comes before a body is whole. So the next server has the same request and the same state in both cases, and must answer alike. The protocol promises the first precedence on any server, with that header alone.
+**Cause.** A server that died had stored nothing of the uploads that it had let in, so the next one had only the phone's word.
 
-**Why a new field does not help.** A signed note in `100 Continue` would tell them apart, but released clients would not return it, so it could not be required. A ticket could say that its phone knows of notes, and a liar would then pose as an older phone.
-Ranking notes above bare claims would leave a bare claim above every honest first upload, which is the fault. Writing each admission to the ledger would put a transaction before every body, just when commits are behind.
+**Fix.** Each beat names the phones that its server let in during the last 4 s, by a hash of 32 bits, and the leader's digest passes them on. Every server remembers them for the round, and believes the header only of those. Phones send what they always did.
 
-**The bound.** The link's door admits such uploads up to 1.5 times its limit, and that of commits four bursts early. A liar still needs a ticket, and is counted once.
+**Test.** `tests/simulation/test_greedy_phones.py::test_only_a_phone_that_really_was_cut_off_passes_a_full_door`. The model's two tests of resends now go by the beats too, with their limits unchanged.
 
-**Test.** An expected failure in `tests/known_issues/test_servers.py`.
+**Cost.** About 11 bytes in a beat for each such phone, 256 at most. A phone that was let in after its server's last beat, which is the last second or so, stands in line by its invitation. So does one whose next server started later.
+
+**Tries and wrong guesses.** We had written that no fix was possible, since a record of each admission would put a transaction before every body. It need not come before: a beat that is written anyway is soon enough. A signed note in `100 Continue` would have no gap, but released clients would not return it.

@@ -4,8 +4,6 @@ import pytest
 
 from benchmarks import soak
 from benchmarks.admission_model import LEAN, Cluster, WalkIns, play
-from layerfold.aggregator.admission.load import Load
-from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.support import spill
 from tests.kit.arrivals import SMALL
 from tests.kit.pressure import ROUND, Crowd, delay_commits
@@ -15,19 +13,6 @@ from tests.simulation.world import simulate
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("no server can tell a phone that was cut off elsewhere from one that only says so")
-def test_a_phone_cannot_pass_a_full_door_by_saying_that_it_was_cut_off():
-    load = Load(AggregatorSettings(storage=["unused"]))
-    load.plan(SMALL)
-    uploads = [load.let_upload_in(1000) for _ in range(100)]
-    load.observe(0, 100_000 / load.uploads.allowed_s * 0.9, 1, 1)
-    load.uploads.observe(100_000 / load.uploads.allowed_s * 0.9 * 3, 3)
-    uploads.append(load.let_upload_in(1000))
-    if load.has_room_for_upload(0, False, 4):
-        pytest.fail("the door should be shut")
-    assert not load.has_room_for_upload(0, True, 4)
 
 
 @known("bytes that the kernel has taken come back only with the connection, which has `idle_s`")

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from layerfold.protocol.messages import Receipt
 from layerfold.support.clock import now_s
 from tests.kit.pressure import nag
 from tests.simulation.loop import watched
@@ -41,5 +42,20 @@ def test_one_phone_that_is_kept_out_does_not_pass_for_a_line_of_them(monkeypatch
         watched(nag(server, [world.update("nagger")]))
         await asyncio.sleep(9)
         assert 10 < len(kept_out) <= 20
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("servers", [2, 6], ids=["by beats", "by the digest"])
+def test_only_a_phone_that_really_was_cut_off_passes_a_full_door(servers):
+    async def main(world):
+        *_, dying, full = await world.start(servers, **ROUND)
+        watched(dying.upload(cut := world.update("cut"), sending_s=60))
+        await asyncio.sleep(2)
+        dying.crash()
+        full.core.load.uploads.holds = lambda times_its_limit, _: times_its_limit <= 1
+        await asyncio.sleep(20)
+        assert await full.upload(world.update("liar"), offset="0") == "overloaded"
+        assert isinstance(await full.upload(cut, offset="0"), Receipt)
 
     simulate(main)

@@ -438,6 +438,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """Of a few phones that just came too soon: a keyed hash -> the seconds that it was told to wait."""
     winners: dict[int, float] = {}
     """The same of a few that were just invited."""
+    let_in: tuple[int, ...] = ()
+    """A hash of each phone that has just begun its upload here, the newest first."""
     check_ins_per_s: float = 0.0
     limit: Limit | None = None
     """Why it invites fewer phones than the round wants."""

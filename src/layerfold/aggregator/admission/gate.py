@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.draw import Draw
+from layerfold.aggregator.admission.entrants import Entrants
 from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
@@ -83,7 +84,7 @@ class _Round:
         self.book, self.seen_s = book, now_s
         self.joined_s = book.elapsed_s(now_s) - _CATCHING_UP_WINDOWS * window_s
         """By the round's clock. It is above 0 only for a process that came late."""
-        self.invitations = Invitations()
+        self.invitations, self.entrants = Invitations(), Entrants()
         self.invited: dict[str, float] = {}
         """Phone -> when this server invited it, by the round's clock."""
         self.offered: dict[str, float] = {}
@@ -191,6 +192,14 @@ class Admission:
     def invited_s(self, phone: str) -> float | None:
         return self._round.invited.get(phone) if self._round else None
 
+    def let_in(self, round_number: int, phone: str, now_s: float) -> None:
+        if (current := self._round) and current.book.number == round_number:
+            current.entrants.add(phone, now_s)
+
+    def was_let_in(self, phone: str) -> bool:
+        """By any server, in this round."""
+        return bool(self._round and phone in self._round.entrants)
+
     def counted(self, round_number: int, invited_s: float | None, now_s: float) -> None:
         """This server has counted a phone, whose ticket has that time."""
         if (current := self._round) and current.book.number == round_number and invited_s is not None:
@@ -222,6 +231,8 @@ class Admission:
     def beat(self, view: View, book: Book, now_s: float) -> Beat:
         """This server's part of a beat."""
         current, commits = self._follow(view, book, now_s), self._load.commits
+        if current.book.number == book.number:
+            current.entrants.hear(view.others.let_in)
         return Beat(
             round=current.book.number,
             process=self.process,
@@ -230,6 +241,7 @@ class Admission:
             fleet=self._returns.fleet.to_tell,
             early=self._returns.early,
             winners=self._returns.winners,
+            let_in=current.entrants.to_tell(now_s) if book.settings.invite_s else (),
             check_ins_per_s=round(self._returns.arriving_per_s, 1),
             limit=self._limit,
             trips=current.trips,

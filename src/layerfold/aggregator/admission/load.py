@@ -20,7 +20,7 @@ from layerfold.protocol.settings import RoundSettings
 _TRANSFER_SHARE = 0.25
 """Of `phone_s`, for a download or an upload on average."""
 _RESENDS_SENIORITY, _RESENDS_BYTES = 4.0, 1.5
-"""Any phone can say that it was cut off, so that takes it only so far past the doors."""
+"""A whole site's phones may be cut off at once, so that takes them only so far past the doors."""
 _RETRY_S = 2.5
 """A download that was kept out is told to come back after 2 s."""
 _LINE = 64

@@ -3,13 +3,17 @@
 import itertools
 from collections import Counter
 from collections.abc import Iterable
+from typing import TypeVar
 
 from msgspec import Struct
 
 from layerfold.protocol.records import Beat
 
+T = TypeVar("T")
+
 MOST_TOLD = 32
 """Of early phones, and of winners."""
+_MOST_LET_IN = 2048
 
 
 class Others(Struct, frozen=True, kw_only=True):
@@ -25,16 +29,17 @@ class Others(Struct, frozen=True, kw_only=True):
     """The most that any reports."""
     early: dict[int, float] = {}
     winners: dict[int, float] = {}
+    let_in: tuple[int, ...] = ()
     check_ins_per_s: float = 0.0
     committing: int = 0
     commits_s: float = 0.0
     """How many have committed of late, and the sum of what a commit takes each."""
 
 
-def _a_few(waits_s: Iterable[dict[int, float]]) -> dict[int, float]:
+def _a_few(told: Iterable[Iterable[T]], most: int) -> tuple[T, ...]:
     """From each in turn, so that no server's phones always go untold."""
-    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*(one.items() for one in waits_s)))
-    return dict(itertools.islice(filter(None, in_turn), MOST_TOLD))
+    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*told))
+    return tuple(itertools.islice(filter(None, in_turn), most))
 
 
 def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
@@ -62,8 +67,9 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
         trips_s=sum(beat.trips * beat.trip_s for beat in current),
         away=away,
         fleet=fleet,
-        early=_a_few(beat.early for beat in beats),
-        winners=_a_few(beat.winners for beat in beats),
+        early=dict(_a_few((beat.early.items() for beat in beats), MOST_TOLD)),
+        winners=dict(_a_few((beat.winners.items() for beat in beats), MOST_TOLD)),
+        let_in=_a_few((beat.let_in for beat in current), _MOST_LET_IN),
         check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
         committing=sum(beat.receipt_s > 0 for beat in beats),
         commits_s=sum(beat.receipt_s for beat in beats),

@@ -82,6 +82,7 @@ class Entrance:
             self._tries.note_kept_out(key, at_s)
             raise
         self._tries.note_let_in(key)
+        self._admission.let_in(*key, at_s)
         if attempt.sender.connection:
             self._arriving[key] = attempt
         self._open[attempt] = self._load.let_upload_in(attempt.total_bytes - attempt.offset_bytes)
@@ -90,13 +91,14 @@ class Entrance:
 
     def _require_room(self, attempt: Attempt, at_s: float) -> None:
         """The last check takes from the ration."""
-        load, was_begun = self._load, attempt.offset is not None
+        load = self._load
         if not self.room.has(1):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
         if self.threads_are_behind() and not load.uploads.is_hardly_used_by(load):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
+        was_begun = attempt.offset is not None and self._admission.was_let_in(attempt.key[1])
         has_paid = self._tries.was_let_in(attempt.key)
         if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, has_paid):
             raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
