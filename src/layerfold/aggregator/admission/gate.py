@@ -302,12 +302,13 @@ class Admission:
             current.invitations.catch_up(others, over_s, now_s - (elapsed_s - over_s if were_on_time else 0))
         current.invitations.hear(others, servers, now_s)
         trips = current.trips + others.trips
-        quota.reckon((current.trips_s + others.trips_s) / trips if trips else None, now_s)
+        limit, per_s = self._load.slowest_stage(seconds, now_s)
+        seen_s = (current.trips_s + others.trips_s) / trips if trips else None
+        quota.reckon(seen_s, now_s, has_line=now_s < self._load.has_line_until_s)
         current.offered = {phone: at_s for phone, at_s in current.offered.items() if now_s < at_s + _OFFER_S}
         window_s = min(seconds, 2 * self._window_s)  # It ends with a check-in, and those come in batches.
         places = quota.places(servers, len(current.offered), window_s)
         places = min(places, 1) if is_catching_up and quota.spread_s else places
-        limit, per_s = self._load.slowest_stage(seconds, now_s)
         if (most := per_s * window_s / settings.return_rate + self._odd_place) < places:
             places, self._odd_place = int(most), most % 1
             self._limit, self._limited_s, quota.was_held = limit, now_s, True

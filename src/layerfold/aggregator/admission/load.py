@@ -66,7 +66,7 @@ class Load:
         self.refusals = Counter[str]()
         """By reason, since the process started."""
         self._kept_out_by: Limit = "uploads"
-        self._download_kept_out_s = -math.inf
+        self._download_kept_out_s = self.has_line_until_s = -math.inf
         self._line = deque[float](maxlen=_LINE)
         """When the last phones that were kept out had been invited."""
 
@@ -99,6 +99,8 @@ class Load:
 
         A download follows its invitation at once, so that stage needs no forecast.
         """
+        if self._pace.kept_out:
+            self.has_line_until_s = now_s + 2 * _RETRY_S
         if self._kept_out_by == "commits" and self.commits.have_room_to_grow:
             self._pace.lift()
         per_s = self._pace.per_s(seconds)

@@ -78,8 +78,8 @@ class Quota:
         growth = min(1.0, room_s / 2 / trip_s) ** 2 if trip_s else 1.0
         return self._aim * (1 + growth) if self.is_cut else math.inf
 
-    def reckon(self, seen_s: float | None, now_s: float) -> None:
-        """`seen_s` is the mean trip of the phones that were counted."""
+    def reckon(self, seen_s: float | None, now_s: float, has_line: bool = False) -> None:
+        """`seen_s` is the mean trip of the phones that were counted. A line is of uploads, at this door."""
         book, invitations, settings = self._book, self._invitations, self._book.settings
         by_maker = {maker: invitations.ages(maker, now_s) for maker in invitations.by_maker}
         age_s = now_s - (invitations.first_s or now_s)
@@ -115,7 +115,7 @@ class Quota:
         target = progress * (self._aim + math.floor(_SPARE * self._aim))
         invited = invitations.total() + invitations.unheard
         at_work = busy
-        if self._aim < settings.goal or (trip_s or 0.0) > settings.phone_s:
+        if has_line or self._aim < settings.goal or (trip_s or 0.0) > settings.phone_s:
             busy = invited  # Those who are missing may be in a queue, which more would only lengthen.
         wanted = timetable.missing(target, settings.return_rate, book.counted, invited, busy)
         left_s = max(self._window_s, timetable.last_call_s(settings, trip_s or 0.0) - elapsed_s)
