@@ -89,6 +89,37 @@ async def test_callers_without_a_certificate_cannot_take_every_connection(tmp_pa
         await until(lambda: threading.active_count() <= threads + 3 + 8, timeout_s=5)
 
 
+@pytest.mark.parametrize("has_spoken", [False, True])
+def test_a_flood_from_another_address_pushes_out_no_slow_handshake(tmp_path, monkeypatch, has_spoken):
+    for module in ("storage.node.listener", "support.wire.stream"):
+        monkeypatch.setattr(f"layerfold.{module}.STRANGER_S", 600)
+    identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
+
+    def answer_a_stranger(stream, _):
+        while data := stream.recv(1):
+            stream.sendall(data)
+
+    with contextlib.ExitStack() as stack:
+        stack.callback((ports := Ports()).release)
+        at, credentials = ("127.0.0.1", ports.reserve()), Credentials.server(identity, require_peer=False)
+        stack.callback(Listener(at, credentials, answer_a_stranger, 4 * 64).close)
+
+        def call(host):
+            connected = socket.create_connection(at, 60, (host, 0))
+            return stack.enter_context(Stream(connected, Credentials.client(identity), at[0]))
+
+        def is_heard(stream):
+            stream.sendall(b"x")
+            return stream.recv(1) == b"x"
+
+        slow = call("127.0.0.1")
+        assert not has_spoken or is_heard(slow)
+        for _ in range(80):
+            one = call("127.0.0.2")
+            assert not has_spoken or is_heard(one)
+        assert is_heard(call("127.0.0.2")) and is_heard(slow)
+
+
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="needs IPv6")
 def test_every_address_includes_ipv4_whatever_the_hosts_default(monkeypatch):
     class OnlySixByDefault(socket.socket):

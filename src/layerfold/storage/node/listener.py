@@ -1,7 +1,7 @@
 """Accepts a storage node's connections, and gives each a thread once it has spoken.
 
 Callers that are silent, and those that have yet to show a certificate, are kept in two pools of their own. A
-full pool drops its oldest, so no number of them can keep out a caller that gets on with its handshake.
+full pool drops the oldest of the address that has most, so a flood pushes out only its own.
 """
 
 import contextlib
@@ -11,12 +11,11 @@ import socket
 import ssl
 import threading
 import time
-from collections import OrderedDict
 from collections.abc import Callable
-from typing import NamedTuple
 
 from layerfold.errors import LayerfoldError
 from layerfold.support import logs
+from layerfold.support.lobby import Caller, Lobby
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import STRANGER_S, Stream
 
@@ -35,11 +34,6 @@ Serve = Callable[[Stream, Callable[[], None]], None]
 """Gets a connection, and a function to call once the caller has shown its certificate."""
 
 
-class _Caller(NamedTuple):
-    host: str
-    since_s: float
-
-
 class Listener:
     def __init__(
         self, address: tuple[str, int], credentials: Credentials | None, serve: Serve, descriptors: int
@@ -47,8 +41,8 @@ class Listener:
         self._credentials, self._serve = credentials, serve
         self._most_silent = int(descriptors * DESCRIPTORS_SHARE)
         self._most = min(MAX_CONNECTIONS, self._most_silent)
-        self._silent = OrderedDict[socket.socket, _Caller]()
-        self._strangers: dict[Stream, None] = {}
+        self._silent = Lobby[socket.socket]()
+        self._strangers = Lobby[Stream]()
         self._served: set[Stream] = set()
         self._lock = threading.Lock()
         """Held to end another thread's connection, or its descriptor might be a new one's by then."""
@@ -72,7 +66,7 @@ class Listener:
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)  # This wakes the thread.
         self._thread.join()
-        for connection in (self._socket, *self._silent):
+        for connection in (self._socket, *self._silent.callers):
             connection.close()
         self._selector.close()
         with self._lock:
@@ -89,7 +83,7 @@ class Listener:
                     time.sleep(RETRY_S)
 
     def _turn(self) -> None:
-        ready = {key.fileobj for key, _ in self._selector.select(LOOK_S if self._silent else None)}
+        ready = {key.fileobj for key, _ in self._selector.select(LOOK_S if self._silent.callers else None)}
         for connection in ready - {self._socket}:
             assert isinstance(connection, socket.socket)
             self._start(connection)
@@ -97,30 +91,33 @@ class Listener:
             with contextlib.suppress(BlockingIOError, ConnectionError):
                 connection, address = self._socket.accept()
                 self._selector.register(connection, selectors.EVENT_READ)
-                self._silent[connection] = _Caller(address[0], time.monotonic())
-        while self._silent:
-            oldest, caller = next(iter(self._silent.items()))
-            if len(self._silent) <= self._most_silent and time.monotonic() < caller.since_s + STRANGER_S:
+                self._silent.add(connection, Caller(address[0], time.monotonic()))
+        while self._silent.callers:
+            oldest, caller = next(iter(self._silent.callers.items()))
+            if len(self._silent.callers) > self._most_silent:
+                oldest = self._silent.first_to_go()
+            elif time.monotonic() < caller.since_s + STRANGER_S:
                 break
             self._take(oldest)
             oldest.close()
 
-    def _take(self, connection: socket.socket) -> _Caller:
+    def _take(self, connection: socket.socket) -> None:
         self._selector.unregister(connection)
-        return self._silent.pop(connection)
+        self._silent.discard(connection)
 
     def _start(self, connection: socket.socket) -> None:
         with connection:
-            caller = self._take(connection)
+            caller = self._silent.callers[connection]
+            self._take(connection)
             if len(self._served) >= self._most or not _has_spoken(connection):
                 return
             stream = Stream(connection, self._credentials)
         with self._lock:
             self._served.add(stream)
             if self._credentials:
-                self._strangers[stream] = None
-            if len(self._strangers) > self._most * STRANGERS_SHARE:
-                del self._strangers[oldest := next(iter(self._strangers))]
+                self._strangers.add(stream, caller)
+            if len(self._strangers.callers) > self._most * STRANGERS_SHARE:
+                self._strangers.discard(oldest := self._strangers.first_to_go())
                 _end(oldest)
         try:
             threading.Thread(target=self._attend, args=[stream, caller.host], daemon=True).start()
@@ -131,7 +128,7 @@ class Listener:
     def _attend(self, stream: Stream, host: str) -> None:
         def recognise() -> None:
             with self._lock:
-                self._strangers.pop(stream, None)
+                self._strangers.discard(stream)
 
         try:
             self._serve(stream, recognise)
@@ -147,7 +144,7 @@ class Listener:
     def _forget(self, stream: Stream) -> None:
         with self._lock:
             self._served.discard(stream)
-            self._strangers.pop(stream, None)
+            self._strangers.discard(stream)
         stream.close()
 
 
