@@ -2,6 +2,7 @@
 
 import dataclasses
 import glob  # Unlike a Path's, it passes over a folder that is swept under it.
+import shutil
 
 import pytest
 
@@ -9,7 +10,7 @@ from layerfold.operator import copies
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.messages import Origin, VersionRef
-from layerfold.storage import connect, transactions
+from layerfold.storage import connect, pieces, transactions
 from tests.kit.several import contents, overview, phone, play, private
 from tests.storage.rig import until
 
@@ -164,3 +165,27 @@ async def test_a_release_of_adopted_weights_recalls_how_they_were_judged(cli, st
         await play(cluster, "default")
     await cli.text("adopt", "worse:0", "--name=default", "--yes")
     assert "worse for 1" in await cli.error("release", 4, "--name=default")
+
+
+@pytest.mark.parametrize(
+    "asked", [("trial:0", "--against=1"), ("1", "--precision=int8")], ids=["guest", "int8"]
+)
+async def test_an_emptied_node_is_ready_only_with_the_copies_that_a_comparison_needs(
+    cli, start_cluster, asked
+):
+    cli.use(cluster := await start_cluster(storage_nodes=3, ledger_nodes=1))
+    await play(cluster, "default")
+    await cli.text("release", "0", "--yes")
+    await cli.text("init", "--from=default:0", "--name=trial")
+    await cli.text("compare", *asked, "--name=default")
+
+    def copies(node):
+        return {pieces.blob_of(path.name) for path in node.data_dir.rglob("v2-*")}
+
+    needed = set().union(*map(copies, cluster.storage))
+    await (emptied := cluster.storage[0]).kill()
+    shutil.rmtree(emptied.data_dir)
+    emptied.data_dir.mkdir()
+    await emptied.start()
+    await emptied.ready()
+    assert needed and copies(emptied) == needed

@@ -1,11 +1,12 @@
 """Which blobs the ledger needs, and which it can never need again. No I/O."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
 from layerfold.protocol import formats, names, records
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.scores import Comparison
 from layerfold.storage.interfaces import Snapshot, under
 
 SUM_KEYS = (
@@ -56,10 +57,32 @@ class _WithKit(msgspec.Struct):
     kit: records.Kit | None = None
 
 
+class _WithComparison(msgspec.Struct):
+    comparison: Comparison | None = None
+
+
 def unlisted_kit(snapshot: Snapshot) -> list[str]:
     """One that was set in the open round, so that no version's entry names it yet."""
     kit = (snapshot.decoded(records.CONFIG, _WithKit) or _WithKit()).kit
     return [kit.name] if kit and number_in(kit.name) > published(snapshot) else []
+
+
+def unlisted_sides(snapshot: Snapshot, read: Callable[[str], Manifest | None]) -> list[str]:
+    """The copies that a waiting comparison needs. `read` gives a manifest, once this node has it."""
+    asked = (snapshot.decoded(records.CONFIG, _WithComparison) or _WithComparison()).comparison
+    if not asked or asked.round <= (latest := published(snapshot)):
+        return []
+    found = []
+    for ref in filter(None, (asked.candidate, asked.against, asked.stand_in)):
+        if number_in(ref.manifest) > latest:
+            found += [ref.manifest, *(_weights(manifest) if (manifest := read(ref.manifest)) else ())]
+    return [name for name in found if number_in(name) > latest]
+
+
+def _weights(manifest: Manifest) -> Iterator[str]:
+    layers = (file for layer in manifest.layers for file in layer.weights())
+    files = (*layers, manifest.frozen, manifest.learning, *manifest.assets.values())
+    return (file.name for file in files if file)
 
 
 def garbage_sums(held: Iterable[str], snapshot: Snapshot) -> list[str]:
@@ -103,10 +126,8 @@ def version_files(entry: records.VersionEntry, manifest: Manifest) -> Iterator[s
     if entry.has_scores and manifest.round and manifest.round.scores:
         yield manifest.round.scores.name
     if entry.has_weights:
-        layers = (file for layer in manifest.layers for file in layer.weights())
-        states = (layer.state for layer in manifest.layers if entry.has_state)
-        files = (*layers, *states, manifest.frozen, manifest.learning, *manifest.assets.values())
-        yield from (file.name for file in files if file)
+        yield from _weights(manifest)
+        yield from (layer.state.name for layer in manifest.layers if layer.state and entry.has_state)
     if entry.has_weights and entry.has_state and manifest.privacy:
         yield from (file.name for file in manifest.privacy.turns)
     if entry.has_state and entry.kit:

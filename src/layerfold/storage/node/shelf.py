@@ -9,6 +9,7 @@ from collections.abc import Collection
 import msgspec
 
 from layerfold.protocol import names, records
+from layerfold.protocol.messages import Manifest
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import garbage, paging, scopes
 from layerfold.storage.client.blobs import BlobClient
@@ -104,9 +105,11 @@ class Shelf:
             await self._read_entries(snapshot.revision_of(records.ROUND), pruned_revision)
         if sums is not None:
             progress |= await self._match_sums(sums, snapshot, models)
-            self._want_unlisted(self._stored(garbage.unlisted_kit(snapshot)))
+            await self._want_unlisted(snapshot)
         if has_versions:
             progress |= await self._match_versions()
+        if sums is not None and progress & self._unlisted:  # A manifest names more.
+            await self._want_unlisted(snapshot)
         self._take_stock()
         if not self.has_work and (self._pruned_revision == pruned_revision or self.catalogue.latest < 0):
             self.due_at = time.monotonic() + SWEEP_S
@@ -115,7 +118,15 @@ class Shelf:
     def _stored(self, own: Collection[str]) -> set[str]:
         return {names.scoped(name, self.scope) for name in own}
 
-    def _want_unlisted(self, files: set[str]) -> None:
+    def _held_manifest(self, name: str) -> Manifest | None:
+        try:
+            return decode_manifest(bytes(self._disk.load(names.scoped(name, self.scope))))
+        except (OSError, BadBlob):
+            return None
+
+    async def _want_unlisted(self, snapshot: Snapshot) -> None:
+        sides = await asyncio.to_thread(garbage.unlisted_sides, snapshot, self._held_manifest)
+        files = self._stored([*garbage.unlisted_kit(snapshot), *sides])
         self._wanted -= self._unlisted - files
         self.catalogue.changed.update(map(garbage.number_in, self._unlisted - files))
         self._unlisted = files
