@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import random
+import shutil
 import signal
 import sys
 from asyncio.subprocess import PIPE
@@ -326,3 +327,24 @@ async def test_a_model_that_is_added_during_a_drain_drains_too(start_cluster, ti
         await until(lambda: is_draining("default"))
         await cluster.add_model("de", tiny_checkpoint, tiny_settings)
         await until(lambda: is_draining("de"))
+
+
+async def test_an_aggregator_that_exits_for_a_ledger_that_went_back_logs_only_json(
+    start_cluster, tiny_checkpoint, tiny_settings, tmp_path
+):
+    cluster = await start_cluster()
+    [node], [aggregator] = cluster.storage, cluster.aggregators
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    await node.stop()
+    shutil.copytree(node.data_dir, copy := tmp_path / "copy")
+    await node.start()
+    await cluster.ready()
+    for goal in range(100, 140):
+        await cluster.operator.change_settings({"goal": goal})
+    await node.stop()
+    shutil.rmtree(node.data_dir)
+    copy.rename(node.data_dir)
+    await node.start()
+    await until(lambda: asyncio.sleep(0, not aggregator.running))
+    lines = list(map(json.loads, aggregator.log_path.read_text().splitlines()))
+    assert lines[-1]["event"] == "exiting" and "KeyError" not in str(lines)

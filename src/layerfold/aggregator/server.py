@@ -216,7 +216,7 @@ class _Outfitter:
     """Gives each model what it needs of the process to serve phones."""
 
     def __init__(self, host: Host, door: Door, open_files: int) -> None:
-        self._door, self._most_files = door, _most_uploads(open_files)
+        self._door, self._most_files, self._served = door, _most_uploads(open_files), host.served
         self.scratch, self.phones = ScratchDisk(_scratch_folder(host.settings)), Switchboard(host)
 
     @contextlib.contextmanager
@@ -238,8 +238,8 @@ class _Outfitter:
             yield
         if scope:
             bodies.spools.give_way()
-            if models[scope] is own:  # It may have been started afresh.
-                del models[scope]
+            if scope not in self._served:  # Or it was started afresh, or requests outlast it in a stop.
+                models.pop(scope, None)
 
 
 async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from layerfold.errors import Fatal
 from layerfold.support import clock, config, logs
 
 _M_ARENA_MAX = -8
@@ -52,7 +54,11 @@ def aggregator(
         ):
             await serve(loaded, cluster)
 
-    asyncio.run(run())
+    try:
+        asyncio.run(run())
+    except Fatal as error:
+        logs.event(logging.getLogger(__name__), "exiting", logging.ERROR, why=str(error))
+        raise typer.Exit(1) from None
 
 
 def register(app: typer.Typer) -> None:
