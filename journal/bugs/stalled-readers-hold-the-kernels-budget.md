@@ -13,7 +13,6 @@
 **Cost.** None that `experiments/download_costs.py` shows. In three runs side by side, on a busy machine, it gave 0.576, 0.536 and 0.496 core-s a GB, against 0.580, 0.535 and 0.495.
 A fast reader's first megabytes come in more steps, and on a lane that naps each may wait 20 ms.
 
-**What is left.** Readers that each take several megabytes and then stall, one after another, can still use it up. They must read about four times the budget in every `idle_s`, which is 150 Mbit/s. That is an expected failure in `tests/known_issues/test_servers.py`.
-Such a reader looks like any other until it stalls, so only cutting it off early would help. That would also cut phones in a tunnel, and many at once after a few seconds' outage, to save only processor time.
+**Readers that stall later.** Those that each took several megabytes first could still use it up. Such a reader looks like any other until it stalls, so only cutting it off helps. That is now done after a sixth of `idle_s`, but only if over three quarters of the budget are taken and the kernel holds over 256 KiB for this reader. A mere crowd has small shares, and a quiet server has room, so a phone in a tunnel is seldom cut, and then resumes. To keep the budget full, readers must now take about 900 Mbit/s, for 150. `tests/aggregator/test_door.py::test_a_reader_that_stalls_on_megabytes_gives_them_back_only_if_others_need_them` shows both cases.
 
 **Weighed, by arithmetic.** A share is a sixteenth of what is left. Dividing by the number of readers instead leaves 5.7% after a hundred, which is a share of 82 KB for the next.

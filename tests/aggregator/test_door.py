@@ -17,6 +17,7 @@ from layerfold.aggregator.http.answers import connection_of
 from layerfold.aggregator.http.download import Downloads, Found
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.support.tls import Identity
+from layerfold.support.wire.lanes import Figures, Lane
 from layerfold.trust.authority import Authority
 from tests.aggregator.connection import Connection
 from tests.kit.door import answer, ask, serving
@@ -33,6 +34,31 @@ async def test_a_phone_that_stops_reading_is_cut_off_after_the_idle_limit():
     async with serving(send, idle_s=0.2) as address:
         with ask(address, "GET /"):
             await asyncio.wait_for(ended.wait(), 20)
+
+
+@pytest.mark.parametrize("is_short", [False, True])
+async def test_a_reader_that_stalls_on_megabytes_gives_them_back_only_if_others_need_them(
+    monkeypatch, is_short
+):
+    monkeypatch.setattr("layerfold.support.wire.connection._LOOKS", 6000)
+    monkeypatch.setattr(Lane, "figures", lambda _: Figures(0.0, 0, 0, is_short * any(looks) * (140 << 20)))
+    ended, looks = asyncio.Event(), []
+
+    def is_wanted():
+        looks.append(has_read.done())
+        return sum(looks) < 20
+
+    async def send(request):
+        await connection_of(request).send([bytes(1 << 20)] * 180, is_wanted)
+        ended.set()
+        return web.Response()
+
+    async with serving(send, idle_s=600, memory_gb=8) as address:
+        with ask(address, "GET /") as phone, phone.makefile("rb") as file:
+            has_read = asyncio.create_task(asyncio.to_thread(file.read, 16 << 20))
+            await has_read
+            await asyncio.wait_for(ended.wait(), 60)
+    assert (sum(looks) < 20) == is_short
 
 
 @pytest.mark.parametrize("size_bytes", [1_500_000, 2_600_000])

@@ -31,11 +31,14 @@ _MAX_HELD_BYTES = 64 << 10
 _DIRECT_BYTES = 128 << 10
 """The most that the loop encrypts at once."""
 _SLOWEST_BYTES_S = 4096
+_HOARD_BYTES = 256 << 10
+"""A stalled reader with more in the kernel is cut off early if others need the room. It can resume."""
 _LOOKS = 6
 """At a send, in each `idle_s`."""
 _LINGER_S, _LINGER_SILENCE_S = 10.0, 2.0
 _LAST_DATA_MS, _ACKNOWLEDGED_BYTES = struct.Struct("52xI"), struct.Struct("120xQ")
-"""`tcpi_last_data_recv` and `tcpi_bytes_acked` in Linux's `tcp_info`."""
+_UNSENT_BYTES = struct.Struct("144xI")
+"""`tcpi_last_data_recv`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` in Linux's `tcp_info`."""
 
 
 class Owner(Protocol):
@@ -216,8 +219,15 @@ class Connection(asyncio.Transport):
             # The kernel may take nothing more until the peer has read a megabyte of what it holds.
             before_bytes, acknowledged_bytes = acknowledged_bytes, self._ask_kernel(_ACKNOWLEDGED_BYTES)
             moved_s = time.monotonic() if count or acknowledged_bytes > before_bytes else moved_s
-            if not is_wanted() or time.monotonic() - moved_s >= idle_s:
+            stalled_s = time.monotonic() - moved_s
+            is_in_the_way = (
+                stalled_s >= idle_s / _LOOKS and lane.is_short and self._unsent_bytes() > _HOARD_BYTES
+            )
+            if not is_wanted() or stalled_s >= idle_s or is_in_the_way:
                 return self.abort()
+
+    def _unsent_bytes(self) -> int:
+        return self._ask_kernel(_UNSENT_BYTES)
 
     async def _run(
         self, lane: Lane, job: Job, parts: Parts, patience_s: float, following_bytes: int = 0

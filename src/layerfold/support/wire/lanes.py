@@ -12,6 +12,8 @@ from layerfold.support.wire.hearing import Hearing
 
 Parts = Sequence[bytes | bytearray | memoryview]
 
+_SHORT_SHARE = 0.75
+
 
 class Job(IntEnum):
     """As in wire.h."""
@@ -44,7 +46,7 @@ class Lane:
     ) -> None:
         """The kernel holds bytes from and for slow peers, which saves wake-ups: `gathering_bytes` in all."""
         self.native, self._on_news = _wire.Lane(name, threads, niceness, gathering_bytes), on_news
-        self._hearing = hearing
+        self._hearing, self._most_gathering_bytes = hearing, gathering_bytes
         hearing.add(self.native.fileno(), self.collect)
 
     def start(
@@ -66,6 +68,11 @@ class Lane:
 
     def figures(self) -> Figures:
         return Figures(*self.native.figures())
+
+    @property
+    def is_short(self) -> bool:
+        """Of room in the kernel."""
+        return self.figures().gathering_bytes > _SHORT_SHARE * self._most_gathering_bytes
 
     def close(self) -> None:
         self._hearing.remove(self.native.fileno())
