@@ -34,7 +34,7 @@ All figures are from the model with lean files, as means of one to ten seeds. Th
 While scouts earned growth like any phone, a fifth gave 14%, and an older test fell under its limit.
 Letting the flight grow with the share of scouts that are back gave 49% at a fifth, but 59% at a half, and made sound rounds 9% longer. Growth by a quarter or a half after long trips left the worst seed at 64% and 61%.
 
-**A later try at the half, not kept.** Where trips are known, `experiments/half_a_cdn.patch` lets the flight pass what the schedule needed by only 0.3 for each phone that is back. From `experiments/half_a_cdn.py`:
+**A later try at the half, not kept.** Where trips are known, a patch let the flight pass what the schedule needed by only 0.3 for each phone that is back. From `experiments/half_a_cdn.py`:
 
 | The round after a calm one | As it is | With the patch |
 |---|---|---|
@@ -43,4 +43,15 @@ Letting the flight grow with the share of scouts that are back gave 49% at a fif
 | Phones become twice as slow: counted of 1,000, four seeds | 965 to 1,000 | 772 to 902 |
 | Three times as slow, one seed | 929 | 442 |
 
-Longer trips look the same from either cause, and need opposite answers. The patch only moves the loss to a round after a heavier recipe, and lengthens every sound one. The case is an expected failure in `tests/known_issues/test_servers.py`.
+We concluded that longer trips look the same from either cause. That was wrong.
+
+**The fix for the half.** Scouts find the link nearly empty, so the time by which half of them are back shows how slow this round's phones are by themselves. The flight is held to a multiple of what the schedule needs at that pace. With `experiments/half_a_cdn.py`, on ten seeds for the first row:
+
+| The multiple | 1 | 1.25 | 1.6 | 2 |
+|---|---|---|---|---|
+| The CDN falls to a half | 79% to 87% | 90% to 93% | 85% to 92% | 48% to 93% |
+| Nothing changes, s | 296 to 303 | 256 to 295 | 218 to 272 | 218 to 248 |
+| Twice as slow | 896 to 994 | 965 to 1,001 | 965 to 1,000 | 965 to 1,000 |
+| Three times as slow | 770 | 881 | 929 | 929 |
+
+It is 1.5, so a sound round behind a CDN can be somewhat longer. The test is `test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half`.

@@ -1,6 +1,6 @@
 """First rounds of the simulated cluster when commits are slow, by seed.
 
-python journal/experiments/commit_swings.py half|seven FIRST_SEED LAST_SEED [--trace]
+python journal/experiments/commit_swings.py half|seven|fixed FIRST_SEED LAST_SEED [--trace]
 """
 
 import sys
@@ -21,13 +21,19 @@ def traced(speed, *arguments):
     counted(speed, *arguments)
     one = speed.last
     print(f"{one.ended_s:.0f} #{id(speed) // 16 % 97} {one.updates}in{one.seconds:.1f}", end="")
-    print("L" * speed.is_linear + "F" * speed.is_flat + "p" * (one.fullness < 1), end="; ")
+    print(
+        "G" * speed.grows + "L" * speed.is_linear + "F" * speed.is_flat + "p" * (one.fullness < 1), end="; "
+    )
 
 
 async def main(world):
     servers = await world.start(2 if case == "half" else 1, **ROUND, aggregator={"commit_interval_s": 1.5})
     slow_s = now_s() + 25
-    delays = {"half": lambda n: 2 * n / NEEDED_PER_S, "seven": lambda _: 7 if now_s() > slow_s else 0.3}
+    delays = {
+        "half": lambda n: 2 * n / NEEDED_PER_S,
+        "fixed": lambda _: 7,
+        "seven": lambda _: 7 if now_s() > slow_s else 0.3,
+    }
     delay_commits(patch, servers, delays[case])
     crowd = Crowd(world)
     phones = (await world.published(1, within_s=150)).round.phones

@@ -1,6 +1,6 @@
 """The share of what a CDN carries that a round counts, once it has fallen. 99 is the old rule.
 
-git apply journal/experiments/half_a_cdn.patch && python journal/experiments/half_a_cdn.py LATER_GROWTH
+python journal/experiments/half_a_cdn.py SLACK
 """
 
 import sys
@@ -20,7 +20,7 @@ def second_round(seed, per_s, slowness=0.5):
     return play(cluster, crowds, 1)[0]
 
 
-flight._LATER_GROWTH, seeds = float(sys.argv[1]), range(20, 32)
+flight._SLACK, seeds = float(sys.argv[1]), range(20, 32)
 for part in 2, 3, 5:
     per_s = NEEDED_PER_S / part
     print(

@@ -5,6 +5,9 @@ import contextlib
 import functools
 import itertools
 from collections import Counter
+from types import SimpleNamespace
+
+import pytest
 
 from layerfold.aggregator.counting.commit import Committer
 from layerfold.aggregator.uploads.attempt import Attempt
@@ -14,6 +17,7 @@ from layerfold.support.clock import now_s
 from tests.kit.arrivals import invited_update
 from tests.kit.senders import Sender
 from tests.simulation.loop import watched
+from tests.simulation.world import simulate
 
 ROUND = {"goal": 600, "deadline_s": 100, "invite_s": 60, "phone_s": 30, "return_rate": 1}
 NEEDED_PER_S = 10
@@ -88,3 +92,17 @@ async def nag(server, updates, holding_s=0.0, expected=(Refusal,)):
             sender = Bodiless(update.body, sending_s=holding_s, awaits_continue=True)
             await server.core.uploads.take(Attempt(update.ticket, update.digest, "0", sender, now_s()))
         await asyncio.sleep(0.02)
+
+
+def first_round(servers, seconds_for, seed):
+    """With commits that take `seconds_for` their number of updates."""
+
+    async def main(world):
+        started = await world.start(servers, **ROUND, aggregator={"commit_interval_s": 1.5})
+        with pytest.MonkeyPatch.context() as patch:
+            delay_commits(patch, started, seconds_for)
+            crowd = Crowd(world)
+            phones = (await world.published(1, within_s=150)).round.phones
+        return SimpleNamespace(phones=phones, p99_s=crowd.p99_s())
+
+    return simulate(main, seed)

@@ -10,7 +10,7 @@ from layerfold.aggregator.admission import limits
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import SMALL
-from tests.kit.pressure import NEEDED_PER_S, ROUND, Crowd, delay_commits
+from tests.kit.pressure import NEEDED_PER_S, ROUND, Crowd, delay_commits, first_round
 from tests.simulation.world import simulate
 
 
@@ -370,3 +370,21 @@ def test_a_round_that_is_a_few_phones_short_when_every_server_restarts_fills_wit
     cluster.forget_beats()
     [late] = play(cluster, crowds, 1)
     assert late.counted >= SMALL.goal and late.seconds < 190 + outage_s + 90
+
+
+def test_commits_that_all_take_7_s_leave_a_round_most_of_its_phones():
+    assert first_round(1, lambda _: 7, seed=0).phones >= 0.8 * ROUND["goal"]
+
+
+def test_a_server_whose_commits_queue_behind_anothers_hears_that_they_grow():
+    assert first_round(2, lambda updates: updates / 5, seed=1).p99_s < 8
+
+
+def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
+    for seed in range(4):
+        vars(cluster := Cluster(SMALL, 2, seed)).update(
+            sizes_mb=LEAN, slowness=0.5, capacity_per_s={"cdn": 1000}
+        )
+        play(cluster, crowds := [WalkIns(cluster, 16)], 1)
+        cluster.capacity_per_s = {"cdn": (per_s := 1000 / 180 / 2)}
+        assert play(cluster, crowds, 1)[0].counted >= 0.75 * per_s * 275, seed

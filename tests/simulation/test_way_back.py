@@ -19,7 +19,8 @@ from tests.simulation.world import UNDECIDED, simulate
 
 CALM_PER_S = 4
 ROUND = {"goal": 600 * CALM_PER_S, "deadline_s": 700, "invite_s": 600, "phone_s": 30, "return_rate": 1}
-SEEDS = range(int(os.environ.get("LAYERFOLD_WAY_BACK_SEEDS", 8)))
+SEEDS = sorted({163, *range(*map(int, os.environ.get("LAYERFOLD_WAY_BACK_SEEDS", "8").split(":")))})
+"""That takes a count, or FIRST:END. In 163 a long line stands at the door."""
 
 
 class Scene:

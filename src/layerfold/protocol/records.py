@@ -392,6 +392,17 @@ Limit = Literal["downloads", "uploads", "commits", "trips", "starting"]
 """Only format 2 said "starting"."""
 
 
+class Room(Struct, frozen=True):
+    """What decides whether an aggregator could serve one more model. It is not stored."""
+
+    name: str
+    memory_bytes: int
+    memory_mb: int
+    sealed_url: str
+    taken_bytes: int
+    """The least that its models need."""
+
+
 class Beat(Struct, frozen=True, kw_only=True):
     """An incarnation's sign of life, with the counts that aggregators share."""
 
@@ -448,6 +459,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     trips: int = 0
     receipt_s: float = 0.0
     """What a commit has taken here of late, from its start to its receipts. 0 if there was none."""
+    commits_grow: bool = False
+    """Their time has been seen to grow with their updates."""
     open_uploads: int = 0
     refusals: dict[str, int] = {}
     trouble: str = ""

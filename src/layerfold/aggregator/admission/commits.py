@@ -68,8 +68,21 @@ class Commits:
         return None
 
     @property
+    def _grow(self) -> bool:
+        """In time, with their updates."""
+        return self.speed.grows or (self.speed.grows_elsewhere and self.are_long)
+
+    @property
+    def _proven_room(self) -> float:
+        """In updates, for commits that are nearly too long whatever they hold."""
+        is_long = self.speed.last.seconds >= _NEARLY_LONGEST_S
+        return self.speed.most_within(_LONGEST_S) if is_long and not self._grow else 0.0
+
+    @property
     def have_room_to_grow(self) -> bool:
-        return bool((promising := self.promising) and promising.seconds < _NEARLY_LONGEST_S)
+        if not (promising := self.promising):
+            return False
+        return promising.seconds < _NEARLY_LONGEST_S or self._proven_room >= 2 * promising.updates
 
     def _longest_wait_s(self, now_s: float) -> float:
         return now_s - next(iter(self.waiting.values()), now_s)
@@ -93,7 +106,7 @@ class Commits:
         turn_s = max(aim_s, min(promising.seconds + _RATION_S, _NEARLY_LONGEST_S) if promising else 0.0)
         has_stalled = self._longest_wait_s(now_s) > max(turn_s, self._interval_s) + _STALLED * turn_s
         # The next commit fills while this one is under way, so its duration would tell too late.
-        has_stalled |= len(self.waiting) * self.speed.update_s > _NEARLY_LONGEST_S
+        has_stalled |= self._grow and len(self.waiting) * self.speed.update_s > _NEARLY_LONGEST_S
         is_slow = last_s > (_LONGEST_S / 2 if promising else aim_s)
         # A line must not come in all at once, even when its cause has gone.
         is_rationed = is_slow or (last_s and now_s < self._kept_out_s + _LINE_S)
@@ -116,6 +129,7 @@ class Commits:
             latest_s = self.latest_s(-math.inf, now_s)
             most = self.speed.last.updates * _LONGEST_S / latest_s
             most = max(most, _FILLING_UPDATES if latest_s < _NEARLY_LONGEST_S else 1)
+            most = max(most, self._proven_room)
             return most / max(latest_s, self._interval_s, _NEARLY_LONGEST_S)
         recent = self.speed.recent
         seconds = recent[0].seconds + sum(

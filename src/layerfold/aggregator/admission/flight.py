@@ -18,6 +18,8 @@ _SCOUT_TRIPS = 0.8
 """The first scout is due after so many of the last round's trips. Any delay is taken to be the link's, which
 is then given as many phones as it would move in the longest trip."""
 _GROWTH, _EARLY_SHARE = 3, 0.015
+_SLACK = 1.5
+"""Over what the schedule needs at the scouts' pace. Further delay is a queue, which more would lengthen."""
 _LONG_SHARE, _LONGER = 0.6, 1.3
 """Trips are long when their median is over this share of the longest, and so many times the last round's."""
 
@@ -31,6 +33,8 @@ class Flight:
         if spread_s > settings.phone_s > 0:  # Or there is no time to grow.
             self._first = max(_FIRST_LEAST, aim * max(_FIRST_SHARE, last_trip_s / spread_s))
         self._scouts, self._were_long = self._first, False
+        self._per_s, self._needed = aim / max(1.0, spread_s), math.inf
+        """What the schedule needs at work, by the time that half of the scouts took."""
         if last_trip_s and self._first < math.inf:
             self._scouts = min(self._first, max(_LEAST_SCOUTS, _SCOUT_QUORUMS * settings.quorum))
         self._counted = deque([(0.0, 0)])
@@ -56,6 +60,8 @@ class Flight:
         if history[-1][1] < _EARLY_SHARE * self._first <= counted:
             # The first phones found the link empty, so they show how slow phones are by themselves.
             self._longest_s = max(self._longest_s, _GROWTH * age_s)
+        if self._last_trip_s and history[-1][1] < self._scouts / 2 <= counted:
+            self._needed = max(self._first, _SLACK * self._per_s * age_s)
         if counted > history[-1][1]:
             history.append((age_s, counted))
         while len(history) > 1 and history[1][0] < age_s - self._longest_s:
@@ -65,4 +71,5 @@ class Flight:
         if self._were_long:
             return max(self._first, counted - history[0][1])
         # Scouts found the link empty, so they show nothing of the room in it.
-        return self._first + _GROWTH * max(0.0, counted - (self._scouts if self._last_trip_s else 0))
+        earned = _GROWTH * max(0.0, counted - (self._scouts if self._last_trip_s else 0))
+        return min(self._needed, self._first + earned)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 _ENOUGH_BYTES, _RECENT_BYTES = 200e6, 2e9
 _RECENT_COMMITS, _ALIKE = 4, 1.2
+_JITTER_S = 0.1
 _LEAST_FLAT_S = 2.5
 """Shorter commits are alike too if they only queue behind those of other servers."""
 _CHEAPER, _MUCH_LARGER = 1.4, 4
@@ -31,6 +32,8 @@ class CommitSpeed:
         """The recent commits took the same time, though some had twice the updates of others."""
         self.is_linear = False
         """Time grows with updates though bytes do not, as on a busy processor, so size gains nothing."""
+        self.grows_elsewhere = False
+        """Small commits that queue behind such a server's take the same time whatever they hold."""
         self._cheap: dict[int, float] = {}
         """The seconds for one update, by the size of each full commit that was nearly the cheapest."""
         self.last_stored = 0.0, 0
@@ -42,10 +45,26 @@ class CommitSpeed:
         return self.recent[-1] if self.recent else Commit(0, 0.0, 0.0, -math.inf)
 
     @property
+    def grows(self) -> bool:
+        """Whether two full commits of unlike sizes were as cheap for each update."""
+        return bool(self._cheap) and max(self._cheap) > _CHEAPER * min(self._cheap)
+
+    @property
     def update_s(self) -> float:
-        """What one more adds to a full commit. It is 0 until two of unlike sizes were as cheap for each."""
-        sizes = self._cheap
-        return min(sizes.values()) if sizes and max(sizes) > _CHEAPER * min(sizes) else 0.0
+        """What each took in the last two commits, behind other servers' too. 0 unless the last was full."""
+        two = list(self.recent)[-2:]
+        return sum(one.seconds for one in two) / sum(one.updates for one in two) if self._cheap else 0.0
+
+    def most_within(self, seconds: float) -> float:
+        """The updates in a commit of that length, by the recent ones that took about as long as the last.
+
+        All of the difference in their times is put down to their sizes.
+        """
+        last_s = self.last.seconds
+        alike = (one for one in self.recent if last_s / _ALIKE < one.seconds < last_s * _ALIKE)
+        counts, _, took_s, _ = zip(*alike, strict=True)
+        more = (max(counts) - min(counts)) * (seconds - max(took_s)) / (max(took_s) - min(took_s) + _JITTER_S)
+        return float(min(max(counts) + more, max(counts) * max(2, max(counts) / min(counts))))
 
     @property
     def bytes_per_s(self) -> int:
@@ -65,6 +84,7 @@ class CommitSpeed:
         counts, _, seconds, _ = zip(*self.recent, strict=True)
         self.fixed_s = min(*seconds, math.inf if updates == 1 else self.fixed_s or math.inf)
         are_alike = len(seconds) == _RECENT_COMMITS and max(seconds) < _ALIKE * min(seconds)
+        are_alike &= not self.grows_elsewhere
         self.is_flat = min(seconds) > _LEAST_FLAT_S and are_alike and max(counts) >= 2 * min(counts)
         if fullness < 1 or self.is_flat:
             self._cheap, self.is_linear = {}, False

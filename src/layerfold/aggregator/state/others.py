@@ -34,6 +34,8 @@ class Others(Struct, frozen=True, kw_only=True):
     committing: int = 0
     commits_s: float = 0.0
     """How many have committed of late, and the sum of what a commit takes each."""
+    growing: int = 0
+    """How many have seen that time grow with the updates."""
 
 
 def _a_few(told: Iterable[Iterable[T]], most: int) -> tuple[T, ...]:
@@ -73,4 +75,5 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
         check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
         committing=sum(beat.receipt_s > 0 for beat in beats),
         commits_s=sum(beat.receipt_s for beat in beats),
+        growing=sum(beat.commits_grow for beat in beats),
     )
