@@ -30,7 +30,7 @@ Its resident memory at 1,000, 4,000 and 8,000 was 90.9, 93.4 and 95.6 MB before,
 | Its threads | 53 | 57 |
 
 So it still grows by about 3 kB a round, and the script's slope for the traced one was 6.3. It is not Python's objects. Pools of threads were still filling, and the gaps were still growing, for no known reason.
-The leader's entry for each kept version is the only store found that has no bound, and was too small to show. Nothing was changed, and `tests/known_issues/test_servers.py` has the soak as an expected failure that is not run. At a round every ten minutes, 3 kB is 160 MB a year.
+The leader's entry for each kept version is the only store found that has no bound, and was too small to show. Nothing was changed. At a round every ten minutes, 3 kB is 160 MB a year.
 
 **A third look.** With every `malloc` counted by its caller, no leak showed. What filled was bounded: SQLite's 2 MB of pages, the cache of files, and glibc's caches for each thread. Python 3.12 had [two](pools-gathered-idle-threads.md) [leaks](a-node-kept-the-names-of-versions.md) besides.
 One run then had rounds of a few phones, with TLS, one storage node on SQLite, and receipts kept for two minutes. Resident memory in MB:
@@ -51,6 +51,16 @@ The soak's readers ask for manifests at random, so the more versions there were,
 | After | 0.8 | 1.8 | 3.1 |
 
 Nothing changed in the last two, so their columns show the noise. What is left of the first is the size of the leader's entry for a version, which goes with its receipts after seven days. We did not trace it to that.
+
+**Traced.** `experiments/slow_growth.py 5000` counts objects by type in two real aggregators, and at round 2,500 shortens the receipts' retention to a minute. One run:
+
+| Anonymous memory, kB a round | Rounds 500 to 2,500 | 3,000 to 5,000 |
+|---|---|---|
+| The leader | 1.6 | 0.2 |
+| The other | 0.6 | 0.2 |
+
+The one type that grew was `VersionEntry`, in the leader, by one a round. 2,356 went at the change, and Python's blocks were level from then on. So the 1 or 2 kB are no leak: they stop after seven days, which is 1.5 MB at a round every ten minutes. The other aggregator's pools of threads were still filling in the first half.
+The last 0.2 kB is mostly in the C heap, as in the third look, and was not traced. It would be 10 MB a year, against the 400 MB that the plan keeps for a program of about 125.
 
 **Test.** `test_a_node_remembers_the_writes_of_the_open_round_and_not_of_every_round` in `tests/storage/test_repair.py`, and `tests/support/test_heap.py`. `test_a_nodes_memory_does_not_grow_with_the_versions_that_are_kept`, in the first, is for the entries, and `tests/simulation/test_file_cache.py` for the cache.
 
