@@ -48,9 +48,9 @@ The 45M model at or near its least, with 150 phones and downloads, one run each.
 
 ## What is outside it
 
-It is a plan and not a fence: a buffer that finds no gap is taken anyway, and counted in a metric. That stayed at 0 in every run of the large model. It will not when two peers die in one close,
-when a dead peer had a larger setting and so larger logs, or when many phones send float32 against the recipe. Connections' own buffers are not in the plan.
-`init` cannot see the aggregators' settings, so the refusal comes from each aggregator, before it joins.
+It is a plan and not a fence: a buffer that finds no gap is taken anyway, and counted in a metric. That stayed at 0 in every run of the large model. It will not when two peers die in one close.
+[Other cases](bugs/aggregators-passed-memory-gb.md) were mended later. Connections' own buffers are not in the plan.
+`init` asks the aggregators that are running, and each also judges for itself before it joins.
 
 ## The disks
 

@@ -1,4 +1,4 @@
-# An upgrade raises the masks' bits past memory (open)
+# An upgrade raises the masks' bits past memory
 
 **Found by.** A model testing the new masks.
 
@@ -8,6 +8,8 @@
 
 **How bad.** Rounds stop at a later restart, until `memory_gb` is raised.
 
-**Fix.** None yet.
+**Fix.** The least plan counts sums at the bits that the operator set. The cells that further bits add lie where a round's full cells do: in spare memory, which the plan sets aside early if it can, and else in scratch files under their checks. A masked log is also planned by the round's largest body, and no longer at 16 bits.
 
-**Test.** `tests/known_issues/scripts/upgrades/upgrade_raises_bits_past_memory.py`, an expected failure.
+**Test.** `tests/simulation/test_memory_plan.py::test_bits_that_a_round_takes_beyond_its_setting_need_no_more_memory`. The finder's script, from a real 0.5.0, now ends with the aggregator serving.
+
+**Cost.** Such a cluster folds up to a third of its cells through files until `memory_gb` is raised. That was not timed.

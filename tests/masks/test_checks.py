@@ -51,4 +51,4 @@ def test_a_file_that_changes_after_its_check_is_not_opened_and_no_other_is_made(
     assert opened == codes and not spill._room.lent
     with pytest.raises(Unavailable, match="scratch_dir"):
         total.codes([1])
-    assert (kept := spill.buffer(values)) and id(kept.obj) in spill._room.lent
+    assert (kept := spill.buffer(values)) and not spill.is_a_file(kept)

@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from layerfold.local import LocalCluster
 from layerfold.models import tensor_files
 from layerfold.operator import kits
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Refusal
 from layerfold.sim import shapes
+from tests.aggregator.phones import until
 
 
 async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers_that_were_taken(
@@ -61,4 +63,20 @@ async def test_init_and_kit_say_what_an_aggregator_has_no_room_for(cli, start_cl
     said = " ".join((await cli.text("init", "--from", "default:0", "--name", "twin", "--yes")).split())
     assert "It has no kit" in said and "memory_gb" in said and "does not serve" not in said
     tensor_files.save(path, {f"blocks.{n}.weight": np.ones((4, 4), np.float32) for n in range(2)}, {})
-    assert "does not serve" in " ".join((await cli.text("init", path, "--name", "third", "--yes")).split())
+    assert "memory_gb" in await cli.error("init", path, "--name", "third", "--yes")
+    assert "third" not in await cli.text("models", "list")
+
+
+async def test_a_first_model_that_is_too_large_is_refused_and_leaves_the_cluster_empty(cli, tmp_path):
+    async with LocalCluster(tmp_path / "cluster", 1, 1, aggregator_settings={"memory_gb": 0.6}) as cluster:
+        cli.use(cluster)
+        await until(OperatorClient(cluster.urls, "").is_alive)
+
+        def init(side):
+            tensors = {f"blocks.{n}.weight": np.ones((side, side), np.float32) for n in range(2)}
+            tensor_files.save(path := tmp_path / "model.safetensors", tensors, {})
+            return "init", path, "--yes"
+
+        assert "memory_gb" in await cli.error(*init(2000))
+        await cli.text(*init(4))
+        await cluster.ready()

@@ -6,8 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator import memory
+from layerfold.aggregator.counting.draft import Draft
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError
+from layerfold.support import spill
+from tests.kit import masked_world
+from tests.kit.masked_scenes import fates, fill
 from tests.simulation.world import counted, simulate
 
 
@@ -92,3 +96,54 @@ def test_a_change_must_fit_beside_another_models_open_round_though_its_next_is_c
     second.require_room([], {"gb": 2}, is_shared=False)
     with pytest.raises(LayerfoldError, match="not changed"):
         second.require_room([], {"gb": 4}, is_shared=False)
+
+
+def test_no_log_is_larger_than_the_smallest_aggregator_has_room_to_replay(monkeypatch):
+    grown, logs_bytes, finish = memory._grown, [], Draft.finish
+
+    def plan(memory_bytes, *wanted):
+        return grown(memory_bytes, *wanted)._replace(log_bytes=1 << 20 if memory_bytes > 2e9 else 1)
+
+    def noted(draft):
+        jobs = finish(draft)
+        logs_bytes.append(len(draft.log))
+        return jobs
+
+    monkeypatch.setattr(memory, "_grown", plan)
+    monkeypatch.setattr(Draft, "finish", noted)
+
+    async def main(world):
+        [large] = await world.start(servers=1, layers=8, aggregator={"memory_gb": 8})
+        world.log_chance = 1
+        await counted(large, world.update("a"))
+        assert logs_bytes.pop()
+        world._aggregator["memory_gb"] = 1
+        world.new_server(1)
+        await asyncio.sleep(10)
+        await counted(large, world.update("b"))
+        assert logs_bytes == [0]
+
+    simulate(main)
+
+
+@masked_world.simulated
+async def test_a_masked_round_stops_growing_when_it_has_neither_memory_nor_a_scratch_disk(world, monkeypatch):
+    monkeypatch.setattr(spill, "is_full", lambda: True, raising=False)
+    [server] = await world.start(servers=1, goal=100, quorum=3, deadline_s=60)
+    await world.terms()
+    await fill(world, 3, "a")
+    await asyncio.sleep(5)
+    assert await server.upload(world.update("more")) == "overloaded"
+    assert fates(await world.published(1, within_s=200)) == (True, 3, [])
+
+
+@masked_world.simulated
+async def test_bits_that_a_round_takes_beyond_its_setting_need_no_more_memory(world):
+    [server] = await world.start(
+        servers=1, layers=16, makers="abcd", masks=replace(masked_world.MASKS, bits=8, most_phones=74)
+    )
+    settings, foresee = server.core.settings, server.core.tracker.budget.foresee
+    book, as_set = foresee({}), foresee({})
+    as_set.scheme._due_bits = 8
+    assert book.scheme.sum_bytes(0) > as_set.scheme.sum_bytes(0)
+    assert memory.plan(settings, book).least_bytes == memory.plan(settings, as_set).least_bytes

@@ -12,7 +12,7 @@ from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import FileRef
-from layerfold.protocol.records import MOST_MODELS, Kit, Member
+from layerfold.protocol.records import MOST_MODELS, Kit, Member, Room
 from layerfold.support import pages, spill
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import wait_for_event
@@ -47,10 +47,13 @@ class Parts(NamedTuple):
     logs_at_once: int
     ahead_bytes: int
     """For old weights that are fetched before their layer's turn."""
+    cells_bytes: int
+    """For the masked sums that would else lie in scratch files from the start."""
 
 
 class _Needs(NamedTuple):
     sums_bytes: int
+    pooled_bytes: int
     wide_times: int
     layer_values: int
     body_bytes: int
@@ -65,7 +68,7 @@ class _Needs(NamedTuple):
         return min(self.sums_bytes, parts.commit_bytes + self.body_bytes) + _LOG_ROOM_BYTES
 
     def replay_bytes(self, parts: Parts) -> int:
-        return self.sums_bytes + 2 * parts.logs_at_once * self.log_bytes(parts)
+        return self.pooled_bytes + 2 * parts.logs_at_once * self.log_bytes(parts)
 
     def pool_bytes(self, parts: Parts) -> int:
         """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
@@ -73,7 +76,7 @@ class _Needs(NamedTuple):
         counting = (_BODIES_SHARE + 0.1) * parts.transfers_bytes + self.outsize_bytes + 3 * log_bytes
         a_value = _STEP_BYTES * parts.layers_at_once + _FETCH_BYTES * self.wide_times * parts.fetches_at_once
         always = (
-            self.wide_times * self.sums_bytes
+            self.wide_times * self.pooled_bytes
             + self.replay_bytes(parts)
             + parts.files_bytes
             + parts.ahead_bytes
@@ -83,7 +86,14 @@ class _Needs(NamedTuple):
     def total_bytes(self, parts: Parts) -> int:
         noise = self.is_noised * _NOISE_BYTES * parts.layers_at_once * self.layer_values
         sealed = self.has_sealed_files * parts.files_bytes
-        return _PROGRAM_BYTES + 2 * self.kernel_bytes + noise + sealed + self.pool_bytes(parts)
+        return (
+            _PROGRAM_BYTES
+            + 2 * self.kernel_bytes
+            + noise
+            + sealed
+            + parts.cells_bytes
+            + self.pool_bytes(parts)
+        )
 
 
 class Plan(NamedTuple):
@@ -96,7 +106,9 @@ class Plan(NamedTuple):
     borrowed_layers: int
     """So many more fit in the room of a replay, until one begins."""
     spare_bytes: int
-    """For a masked round's full cells."""
+    """For a masked round's full cells, and for sums that outgrow the recipe's type."""
+    loan_bytes: int = 0
+    """What those may borrow of a replay's room, if the scratch disk fails."""
 
 
 def training_files(book: Book) -> list[FileRef]:
@@ -111,13 +123,13 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
     sizes = sorted((layer.size for layer in book.base.layout.layers), reverse=True)
     sums_bytes, wire = sum(map(book.scheme.sum_bytes, range(len(sizes)))), book.settings.recipe.wire
     transfers_bytes, any_body_bytes = settings.memory_mb << 20, book.format.max_bytes
+    a_value_bytes = _WIRE_BYTES["masked" if book.scheme.has_terms else wire]
     needs = _Needs(
         sums_bytes,
+        sum(map(book.scheme.pooled_bytes, range(len(sizes)))),
         _WIDE_TIMES if book.scheme.has_wide_sums else 1,
         sizes[0],
-        int(
-            _WIRE_BYTES["masked" if book.scheme.has_terms else wire] * sum(sizes[: book.settings.max_layers])
-        ),
+        min(any_body_bytes, int(a_value_bytes * sum(sizes[: book.settings.max_layers]))),
         any_body_bytes * (any_body_bytes > _BODIES_SHARE * transfers_bytes),
         book.scheme.hides_lengths,
         bool(settings.sealed_url),
@@ -129,7 +141,7 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
     last_rounds_bytes = sum(file.size_bytes for file in training_files(book)[: len(sizes)])
     frozen_bytes = book.base.frozen.size_bytes if book.base.frozen else 0  # A release may have another.
     files_bytes = training_bytes + max(last_rounds_bytes, frozen_bytes - OLDER_FILES_BYTES, *files)
-    least = Parts(1, 1, min(sums_bytes, needs.body_bytes), one_body_bytes, files_bytes, 1, 0)
+    least = Parts(1, 1, min(sums_bytes, needs.body_bytes), one_body_bytes, files_bytes, 1, 0, 0)
     ample = Parts(
         # More than the cores, because a small layer spends most of its time waiting for the network.
         layers_at_once=min(12, max(6, 80_000_000 // sizes[0])),
@@ -139,6 +151,7 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
         files_bytes=max(files_bytes, training_bytes + _VERSIONS * sum(files)),
         logs_at_once=3,
         ahead_bytes=min(512 << 20, 2 * sum(files)),
+        cells_bytes=sums_bytes - needs.pooled_bytes,
     )
     common_bytes = _common_bytes(settings)
     own_bytes = needs.total_bytes(least) - common_bytes
@@ -176,7 +189,8 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
         needs.pool_bytes(parts),
         needs.total_bytes(least),
         borrowed,
-        memory_bytes - needs.total_bytes(parts),
+        max(0, memory_bytes - needs.total_bytes(parts)) + parts.cells_bytes,
+        needs.replay_bytes(parts) // 2,
     )
 
 
@@ -204,6 +218,17 @@ def _lack(settings: AggregatorSettings, needed_bytes: int) -> str | None:
         f"Rounds would need a memory_gb of {_enough_gb(settings, needed_bytes):g}, and "
         f"{settings.name} has {settings.memory_bytes / 1e9:.3g}"
     )
+
+
+def lack_in(room: Room, book: Book) -> str | None:
+    settings = AggregatorSettings(
+        storage=["unused"],
+        name=room.name,
+        memory_gb=room.memory_bytes / 1e9,
+        memory_mb=room.memory_mb,
+        sealed_url=room.sealed_url,
+    )
+    return _lack(settings, plan(settings, book).least_bytes + room.taken_bytes)
 
 
 class Budget:
@@ -237,6 +262,18 @@ class Budget:
 
     def plan(self, book: Book, kit_bytes: int) -> Plan:
         return plan(self._settings, book, kit_bytes, self._others_bytes())
+
+    def plan_for_logs(self, book: Book, kit_bytes: int, members: Iterable[Member]) -> Plan:
+        """The smallest aggregator may have to replay them."""
+        return plan(self._smallest(members), book, kit_bytes, self._others_bytes())
+
+    def room(self, members: Iterable[Member]) -> Room:
+        """Of the smallest aggregator, for one more model."""
+        settings = self._smallest(members)
+        taken_bytes = self._needed_bytes(settings, {}, False) - _common_bytes(settings)
+        return Room(
+            settings.name, settings.memory_bytes, settings.memory_mb, settings.sealed_url, taken_bytes
+        )
 
     def shortage(self, book: Book, kit_bytes: int) -> str | None:
         return shortage(self._settings, book, kit_bytes, self._others_bytes())
@@ -284,7 +321,10 @@ class Budget:
                 self._taken[other] = other.plan(*opened)
                 other.on_change(self._taken[other])
         pages.keep_at_most(sum(one.pool_bytes for one in self._taken.values()))
-        spill.after(sum(one.spare_bytes for one in self._taken.values()), self._settings.scratch_dir)
+        loan_bytes = sum(one.loan_bytes for one in self._taken.values())
+        spill.after(
+            sum(one.spare_bytes for one in self._taken.values()), self._settings.scratch_dir, loan_bytes
+        )
 
     def give_back(self) -> None:
         self._taken.pop(self, None)

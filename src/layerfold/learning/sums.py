@@ -12,6 +12,7 @@ from layerfold.learning import _kernel
 from layerfold.learning.fixed_point import Scaled
 from layerfold.protocol.update import Values
 from layerfold.support.pages import huge_buffer, recycled_buffer, recycled_zeros
+from layerfold.support.stash import Stash
 
 MOST_PARTS = 3
 _NARROW_LIMIT = 1 << 31
@@ -99,12 +100,12 @@ class RunningSum:
     into a third. So however many updates come, there are at most `MOST_PARTS`.
     """
 
-    def __init__(self, size: int, hides_lengths: bool = False) -> None:
-        self._hides_lengths = hides_lengths
+    def __init__(self, size: int, hides_lengths: bool = False, is_wide_planned: bool = True) -> None:
+        self._hides_lengths, self._is_wide_planned = hides_lengths, is_wide_planned
         self._size = size
         self._shift = 0
         self._narrow_bound = 0
-        self._wide: list[NDArray[np.int64]] = []
+        self._wide: list[Stash] = []
         self._wide_bound = 0
         self._unsaved = {0}
 
@@ -196,11 +197,11 @@ class RunningSum:
 
     def _empty_narrow(self) -> None:
         bound, narrow = self._narrow_bound << self._shift, self._narrow
-        self._wide = self._wide or [recycled_zeros(len(narrow), np.int64)]
+        self._wide = self._wide or [Stash(self._size, self._is_wide_planned)]
         if self._wide_bound + bound >= _WIDE_LIMIT:
             self._carry()
-        for block in blocks(len(narrow)):
-            self._wide[0][block] += narrow[block].astype(np.int64) << self._shift
+        for block, low in self._wide[0].to_change():
+            low += narrow[block].astype(np.int64) << self._shift
         self._wide_bound += bound
         self._unsaved.add(1)
         self._narrow[:], self._narrow_bound = 0, 0
@@ -208,20 +209,23 @@ class RunningSum:
     def _carry(self) -> None:
         """What is left fits beside any 32-bit part: one that is near the limit is a multiple of 2^32."""
         if len(self._wide) == 1:
-            self._wide.append(np.zeros_like(self._wide[0]))
-        low, high = self._wide
-        for block in blocks(len(low)):
-            high[block] += low[block] >> 32
-            low[block] &= (1 << 32) - 1
+            self._wide.append(Stash(self._size, is_planned=False))
+        for (_, low), (_, high) in zip(*(one.to_change() for one in self._wide), strict=True):
+            high += low >> 32
+            low &= (1 << 32) - 1
         self._wide_bound = (1 << 32) - 1
         self._unsaved.add(2)
 
     def whole(self) -> list[SumPart]:
         """Every part, in the order of their numbers. The next `add` changes them."""
-        wide = (SumPart(each.data.cast("B"), "<i8", 32 * place) for place, each in enumerate(self._wide))
-        return [SumPart(self._narrow.data.cast("B"), "<i4", self._shift), *wide]
+        return list(map(self._part, range(1 + len(self._wide))))
+
+    def _part(self, number: int) -> SumPart:
+        if number:
+            return SumPart(self._wide[number - 1].read().data.cast("B"), "<i8", 32 * (number - 1))
+        return SumPart(self._narrow.data.cast("B"), "<i4", self._shift)
 
     def parts(self) -> dict[int, SumPart]:
         """Those that may have changed since the last call, by number."""
-        whole, unsaved, self._unsaved = self.whole(), self._unsaved, {0}
-        return {number: whole[number] for number in sorted(unsaved)}
+        unsaved, self._unsaved = self._unsaved, {0}
+        return {number: self._part(number) for number in sorted(unsaved)}

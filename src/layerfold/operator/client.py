@@ -31,6 +31,7 @@ from layerfold.protocol.operator import (
 )
 from layerfold.protocol.receipts import Proof
 from layerfold.protocol.recipe import Precision, ReleasePrecision
+from layerfold.protocol.records import Room
 from layerfold.protocol.scores import Comparison, ComparisonResult
 from layerfold.protocol.shipping import Shipping
 from layerfold.protocol.weights import decode_manifest
@@ -95,6 +96,13 @@ class OperatorClient:
     async def lack_of_memory(self, kit_bytes: int) -> str | None:
         """Why some aggregator has no room for the model with a kit of that size."""
         return (await self._get(f"/v1/admin/room?kit_bytes={kit_bytes}", dict[str, str | None]))["lack"]
+
+    async def rooms(self, has_a_model: bool) -> list[Room]:
+        """Of the aggregators that are running, or of the smallest."""
+        if not has_a_model:
+            return [msgspec.convert(one["room"], Room) for one in await self._health() if "room" in one]
+        first = OperatorClient(self._urls, self._token, self._ssl_context, patience_s=self._patience_s)
+        return [await first._get("/v1/admin/room-left", Room)] if await self.is_alive() else []
 
     async def overview(self) -> Overview:
         return await self._get("/v1/admin/models", Overview)

@@ -2,18 +2,19 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import json
 
+from layerfold.aggregator import room
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import early_makers
 from layerfold.privacy import across_models
 from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
 from layerfold.storage import garbage, transactions
-from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.trust.seal import new_salt
 
 _ATTEMPTS = 20
@@ -29,6 +30,7 @@ class FirstRound:
     first_version: int = 0
     restore_revision: int = 0
     more_records: Mapping[str, bytes] = field(default_factory=dict)
+    rooms: Sequence[records.Room] = ()
 
     async def open(self, ledger: Ledger, blobs: Blobs, patience_s: float) -> VersionRef:
         ref, deadline, conflicts = None, None, 0
@@ -47,9 +49,11 @@ class FirstRound:
                 storage, config = _storage(snapshot), early_makers.added_to(self.config, snapshot)
                 blobs.use(storage)
                 ref = await self.write_files(storage)
+                puts = first_records(config, self.secrets, ref, self.service_age_s, self.first_version)
+                await room.require(self.rooms, ledger, blobs, snapshot, puts)
                 if rho := across_models.declared(None, config):
                     await blobs.put(garbage.declaration(ref.version + 1, rho), storage)
-                if await ledger.write(self._transaction(snapshot, config, ref)) is not None:
+                if await ledger.write(transactions.init(snapshot, {**puts, **self.more_records})) is not None:
                     return ref
                 conflicts += 1
             except Unavailable:
@@ -58,10 +62,6 @@ class FirstRound:
                     raise
                 await asyncio.sleep(0.2)
         raise Unavailable("the storage nodes kept changing while the model was written: try again")
-
-    def _transaction(self, snapshot: Snapshot, config: records.Config, ref: VersionRef) -> Transaction:
-        puts = first_records(config, self.secrets, ref, self.service_age_s, self.first_version)
-        return transactions.init(snapshot, {**puts, **self.more_records})
 
 
 def first_records(

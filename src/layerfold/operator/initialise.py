@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -49,6 +49,7 @@ async def initialise(
     *,
     patience_s: float = 10.0,
     model: str = "",
+    rooms: Sequence[records.Room] = (),
 ) -> VersionRef:
     """Publish version 0 and open round 1, or refuse if the cluster has a model. Safe to run again."""
     await asyncio.to_thread(checkpoint.check, config.settings.max_layers)
@@ -62,7 +63,7 @@ async def initialise(
         await blobs.put({ref.manifest: data}, storage)
         return ref
 
-    return await FirstRound(config, secrets, write_files).open(ledger, blobs, patience_s)
+    return await FirstRound(config, secrets, write_files, rooms=rooms).open(ledger, blobs, patience_s)
 
 
 async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint: Checkpoint) -> Manifest:

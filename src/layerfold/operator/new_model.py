@@ -3,12 +3,13 @@
 import asyncio
 import os
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import json
 from msgspec.structs import replace
 
+from layerfold.aggregator import room
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
 from layerfold.operator import first_model, kits, models, tokenizers
@@ -50,6 +51,10 @@ async def load(
 ) -> Loaded:
     """As the first model, or beside it. `named_keys` are makers' keys that it must trust."""
     first, notes = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config), []
+    try:
+        rooms = await aggregators.rooms(has_a_model=bool(first)) if name or not first else []
+    except LayerfoldError:
+        rooms = []  # It asks again at the end, and tells of a failure then.
     if first and name:
         if unknown := [maker for maker, key in named_keys if key not in first.makers.get(maker, {}).values()]:
             raise LayerfoldError(
@@ -60,7 +65,7 @@ async def load(
         if not has_new_tokenizer:
             assets = source.manifest.assets if isinstance(source, Source) else source.assets
             tokenizers.require_the_same((await models.read(ledger))[1], name, assets)
-        ref = await add_model(ledger, blobs, name, source, config)
+        ref = await add_model(ledger, blobs, name, source, config, rooms=rooms)
         own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
         if isinstance(source, Source) and (kit := source.config.kit):
             try:
@@ -76,7 +81,7 @@ async def load(
         assert isinstance(source, Checkpoint)
         check_seated(config.settings, len(config.holders))
         own_ledger, model = ledger, model_ids.of(name or "", "")
-        ref = await initialise(ledger, blobs, source, _held_unless_chosen(config), model=model)
+        ref = await initialise(ledger, blobs, source, _held_unless_chosen(config), model=model, rooms=rooms)
     if why := await _lack_of_memory(aggregators, 0):
         notes.append(f"Warning: an aggregator without the memory for this model does not serve it. {why}.")
     return Loaded(
@@ -124,6 +129,7 @@ async def add_model(
     config: records.Config,
     *,
     patience_s: float = 10.0,
+    rooms: Sequence[records.Room] = (),
 ) -> VersionRef:
     """Publish its version 0, and open its round 1. Safe to run again.
 
@@ -135,7 +141,7 @@ async def add_model(
     adding, deadline_s, conflicts = _Adding(ledger, blobs, name, source, config), None, 0
     while conflicts < models.ATTEMPTS:
         try:
-            if ref := await adding.attempt():
+            if ref := await adding.attempt(rooms):
                 return ref
             conflicts += 1
         except Unavailable:
@@ -184,7 +190,7 @@ class _Adding:
         """By the storage epoch that was read before its files were written."""
         self._ref: VersionRef | None = None
 
-    async def attempt(self) -> VersionRef | None:
+    async def attempt(self, rooms: Sequence[records.Room]) -> VersionRef | None:
         """None if something that it rested on has changed."""
         if self._scope is None:
             seen, _ = await models.read(self._ledger, records.CONFIG)
@@ -213,6 +219,7 @@ class _Adding:
             raise LayerfoldError(why)
         self._ref, _ = weights.sign_manifest(manifest, secrets)
         puts = first_records(config, secrets, self._ref)
+        await room.require(rooms, *scopes.of(self._ledger, self._blobs, scope), seen, puts)
         if held := listed.holds.get(self._name):
             puts[records.CHANNELS] = json.encode(dict.fromkeys(held, Channel(is_held=True)))
         change = transactions.add_model(seen, scope, puts)

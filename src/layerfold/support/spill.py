@@ -31,13 +31,25 @@ class _Room:
         """While there are any, no file is used."""
         self.lent: dict[int, int] = {}
         """The size of each buffer in memory. One may go at any moment, also while the lock is held."""
+        self.astray: dict[int, int] = {}
+        """The same of those that should be files. They borrow the pool's room for a replay."""
+        self.loan_bytes = float("inf")
 
 
 _room = _Room()
 
 
-def after(spare_bytes: float, folder: str | None) -> None:
-    _room.spare_bytes, _room.folder = spare_bytes, folder or ""
+def after(spare_bytes: float, folder: str | None, loan_bytes: float = 0) -> None:
+    _room.spare_bytes, _room.folder, _room.loan_bytes = spare_bytes, folder or "", loan_bytes
+
+
+def is_full() -> bool:
+    """The disk has failed, and the pool can lend no more."""
+    return sum(_room.astray.copy().values()) > _room.loan_bytes
+
+
+def is_a_file(view: memoryview) -> bool:
+    return isinstance(view.obj, _File)
 
 
 def distrust(why: str) -> None:
@@ -60,31 +72,32 @@ def avoided() -> Iterator[None]:
 
 def steady(view: memoryview) -> memoryview:
     """A file may give other bytes at each read. So what is checked, and then used, must be a copy."""
-    if not isinstance(view.obj, _File):
+    if not is_a_file(view):
         return view
     np.copyto(np.asarray(copy := pages.recycled_buffer(len(view))), np.asarray(view))  # It frees the GIL.
+    let_go([view])
     return copy
 
 
 def buffer(size_bytes: int) -> memoryview:
-    """A full disk costs memory, and no update."""
+    """Not cleared. A full disk costs no update."""
     with _room.lock:
         fits = sum(_room.lent.copy().values()) + size_bytes <= _room.spare_bytes
-        if fits or size_bytes < _LEAST_BYTES or _room.doubts:
-            return _in_memory(size_bytes)
+        if fits or size_bytes < _LEAST_BYTES:
+            return _noted(_room.lent, pages.huge_buffer(size_bytes))
     try:
-        with tempfile.TemporaryFile(dir=_room.folder or None) as file:
-            os.posix_fallocate(file.fileno(), 0, size_bytes)
-            return memoryview(_File(file.fileno(), size_bytes))
+        if not _room.doubts:
+            with tempfile.TemporaryFile(dir=_room.folder or None) as file:
+                os.posix_fallocate(file.fileno(), 0, size_bytes)
+                return memoryview(_File(file.fileno(), size_bytes))
     except OSError as error:
         logs.event(logger, "spill_failed", logging.WARNING, why=str(error))
-        return _in_memory(size_bytes)
+    return _noted(_room.astray, pages.recycled_buffer(size_bytes))
 
 
-def _in_memory(size_bytes: int) -> memoryview:
-    memory = pages.huge_buffer(size_bytes)
-    _room.lent[id(memory.obj)] = memoryview(memory.obj).nbytes
-    weakref.finalize(memory.obj, _room.lent.pop, id(memory.obj))
+def _noted(sizes_bytes: dict[int, int], memory: memoryview) -> memoryview:
+    sizes_bytes[id(memory.obj)] = memoryview(memory.obj).nbytes
+    weakref.finalize(memory.obj, sizes_bytes.pop, id(memory.obj))
     return memory
 
 

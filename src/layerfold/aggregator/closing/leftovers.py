@@ -46,7 +46,8 @@ class Leftovers:
         held = [await holdings.read(self._tracker.ledger, book, owner) for owner in owners]
 
         async def fetch(part: Part) -> None:
-            if part.dtype == "cells" and part.name not in self.parts and not self._me.retired.is_set():
+            has_room = not (self._me.retired.is_set() or spill.is_full())
+            if part.dtype == "cells" and part.name not in self.parts and has_room:
                 data = await self._tracker.blobs.get(part.name)
                 cells = await compute(self._me, len(data), seal.open, data, spill.buffer)
                 self.parts[part.name] = SumPart(cells, part.dtype, part.shift)

@@ -68,7 +68,11 @@ class Sums:
     def freeze(self, layer: int) -> Tagged:
         """Nothing is folded after this, so the parts need no copy."""
         self.is_frozen = True
-        return Tagged(self.counts[layer], self.layers[layer].whole() if layer in self.layers else [])
+        try:
+            return Tagged(self.counts[layer], self.layers[layer].whole() if layer in self.layers else [])
+        except Unavailable as error:  # Storage has all that the sum held.
+            self._me.retire(str(error))
+            raise
 
     def own_bytes(self, layer: int, updates: Sequence[Scaled]) -> float:
         """What a sum of only these would take. Not every scheme's sums can give one."""

@@ -52,7 +52,11 @@ async def _page(request: web.Request) -> web.Response:
 
 
 async def _health(request: web.Request) -> web.Response:
-    return json_answer({"alive": True, "public": request.app[HOST].settings.is_public})
+    host = request.app[HOST]
+    tracker = next(iter(host.served.values())).tracker
+    health = {"alive": True, "public": host.settings.is_public}
+    # The first `init` must know this, and before it no credential can be checked.
+    return json_answer(health if tracker.state else {**health, "room": tracker.budget.room([])})
 
 
 async def _readiness(request: web.Request) -> web.Response:
@@ -101,6 +105,7 @@ def _routes_of(aggregator: Aggregator) -> list[tuple[str, str, Handler]]:
         ("PATCH", "/v1/admin/settings", operators.settings),
         ("PATCH", "/v1/admin/retention", operators.retention),
         ("GET", "/v1/admin/room", operators.room),
+        ("GET", "/v1/admin/room-left", operators.room_left),
         ("GET", "/v1/admin/makers", operators.makers),
         ("PUT", "/v1/admin/makers/{maker}/keys/{key}", operators.add_key),
         ("PUT", "/v1/admin/makers/{maker}/only-key/{key}", operators.add_key),

@@ -42,6 +42,12 @@ def _may_waste_budget(old: RoundSettings, new: RoundSettings) -> bool:
     return before != after or new.quorum > old.quorum or bool(new.masking and not old.masking)
 
 
+def _every_member(request: web.Request) -> list[records.Member]:
+    """One that has no room for a model is a member only of others."""
+    trackers = (one.tracker for one in request.app[HOST].served.values())
+    return [each for one in trackers if one.state for each in one.state.view.members.values()]
+
+
 class OperatorRoutes:
     def __init__(self, aggregator: Aggregator) -> None:
         self._aggregator = aggregator
@@ -228,10 +234,11 @@ class OperatorRoutes:
         """`init` and `kit` write to storage themselves, so they must ask."""
         await caller(request, "operator")
         kit_bytes = whole_number(request.query.get("kit_bytes", "0"), "kit_bytes")
-        trackers = (one.tracker for one in request.app[HOST].served.values())
-        # One that has no room for this model is a member only of others.
-        members = [each for one in trackers if one.state for each in one.state.view.members.values()]
-        return json_answer({"lack": self._aggregator.tracker.budget.lack(members, kit_bytes)})
+        return json_answer({"lack": self._aggregator.tracker.budget.lack(_every_member(request), kit_bytes)})
+
+    async def room_left(self, request: web.Request) -> web.Response:
+        await bare_caller(request, "operator")
+        return json_answer(self._aggregator.tracker.budget.room(_every_member(request)))
 
     async def makers(self, request: web.Request) -> web.Response:
         state, _ = await bare_caller(request, "operator", "scorer", "viewer")

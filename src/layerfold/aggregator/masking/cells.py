@@ -5,6 +5,7 @@ replays and peers need not know of cells. Records may lie in scratch files, so n
 without a look at its check.
 """
 
+import math
 import os
 import threading
 from collections import Counter, defaultdict
@@ -118,10 +119,17 @@ class _Records:
 class CellSums:
     """Each maker's newest cell is in the pool. The others seldom change, and grow with the round."""
 
-    def __init__(self, values: int, bits: int, makers: int) -> None:
+    def __init__(self, values: int, bits: int, makers: int, pooled_bytes: float = math.inf) -> None:
+        """Newest cells beyond `pooled_bytes` lie where the older ones do."""
+
+        def allocate(size_bytes: int) -> memoryview:
+            nonlocal pooled_bytes
+            pooled_bytes -= size_bytes // record_bytes * (record_bytes - _LABEL_BYTES)
+            return (pages.recycled_buffer if pooled_bytes >= 0 else spill.buffer)(size_bytes)
+
         self._bits, self._makers = bits, makers
         self._record_bytes = record_bytes = _LABEL_BYTES + arithmetic.code_bytes(values, bits)
-        self._newest = _Records(record_bytes, pages.recycled_buffer)
+        self._newest = _Records(record_bytes, allocate)
         self._older = _Records(record_bytes, spill.buffer)
         self._newest_cells: dict[int, int] = {}
         self._held = defaultdict[int, Held](Held)
@@ -133,6 +141,7 @@ class CellSums:
             self._held[counted.cell] = held = checks.together([self._held[counted.cell], added], self._bits)
             _label(record)[:] = counted.cell, held.phones
             arithmetic.fold(record[_LABEL_BYTES:], values[0][0], self._bits)
+            spill.let_go([record])
 
     def _record(self, cell: int) -> memoryview:
         if cell in self._older.by_cell:

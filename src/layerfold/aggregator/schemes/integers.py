@@ -11,7 +11,7 @@ class IntegerScheme(Scheme[Total]):
         return self.hides_lengths or self.settings.recipe.wire != "int4"
 
     def new_sum(self, layer: int) -> RunningSum:
-        return RunningSum(self.base.layout.layers[layer].size, self.hides_lengths)
+        return RunningSum(self.base.layout.layers[layer].size, self.hides_lengths, self.has_wide_sums)
 
     def new_total(self, layer: int) -> Total:
         return Total(self.base.layout.layers[layer].size)

@@ -85,6 +85,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._scores: dict[int, list[tuple[str, dict[int, Scores]]]] = {}
         """By slot: each bucket's maker and parts."""
         self._due_bits, _ = lengths.fitted(masks)
+        self._least_bits = masks.bits
 
     @property
     def _terms(self) -> _Terms:
@@ -260,7 +261,7 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def new_sum(self, layer: int) -> CellSums:
         makers = len(self._terms.round.terms.makers)
-        return CellSums(self.base.layout.layers[layer].size, self.mask_bits, makers)
+        return CellSums(self.base.layout.layers[layer].size, self.mask_bits, makers, self.pooled_bytes(layer))
 
     def can_merge(self, updates: Sequence[Scaled]) -> bool:
         return len({one.counted.cell for one in updates}) < len(updates)
@@ -283,6 +284,11 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def sum_bytes(self, layer: int) -> int:
         return self._makers * arithmetic.code_bytes(self.base.layout.layers[layer].size, self.mask_bits)
+
+    def pooled_bytes(self, layer: int) -> int:
+        """By the bits that the operator set. A release that takes more must not need more memory."""
+        bits = min(self._least_bits, self.mask_bits)
+        return self._makers * arithmetic.code_bytes(self.base.layout.layers[layer].size, bits)
 
     def committed(self, receipts: Sequence[Receipt]) -> None:
         for receipt in receipts:

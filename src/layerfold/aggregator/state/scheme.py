@@ -278,6 +278,10 @@ class Scheme(ABC, Generic[TotalT]):
         """About what a sum takes to store."""
         return 4 * self.base.layout.layers[layer].size
 
+    def pooled_bytes(self, layer: int) -> int:
+        """How much of that must be in memory."""
+        return self.sum_bytes(layer)
+
     def committed(self, receipts: Sequence[Receipt]) -> None:
         """This aggregator's, as `check` gave them. It must not wait."""
 

@@ -17,6 +17,7 @@ from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Key
 from layerfold.aggregator.uploads.tries import Tries
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support import spill
 from layerfold.support.clock import now_s
 from layerfold.support.fair_room import FairRoom
 from layerfold.support.sharing import wait_for_event
@@ -98,10 +99,22 @@ class Entrance:
         if self.threads_are_behind() and not load.uploads.is_hardly_used_by(load):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
+        if spill.is_full() and self._can_do_without_more_cells(at_s):
+            load.keep_out("commits")
+            raise Refusal(
+                Reason.OVERLOADED, "this server's memory is full, and its scratch disk has failed", 5
+            )
         was_begun = attempt.offset is not None and self._admission.was_let_in(attempt.key[1])
         has_paid = self._tries.was_let_in(attempt.key)
         if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, has_paid):
             raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
+
+    def _can_do_without_more_cells(self, at_s: float) -> bool:
+        """Only a close frees them, and it would drop the buckets that are left too small."""
+        if not ((state := self._tracker.state) and (book := state.book).scheme.has_terms):
+            return False
+        is_waiting = book.is_due(at_s) and (book.lacking or book.wanted_phones())
+        return state.view.round.phase == "open" and book.is_enough and not is_waiting
 
     def note_in_hand(self, attempt: Attempt) -> None:
         self.end_arrival(attempt)

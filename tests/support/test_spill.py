@@ -1,0 +1,42 @@
+"""What has no room in the plan goes to files, and only borrows memory if the disk fails."""
+
+import numpy as np
+import pytest
+
+from layerfold.errors import Unavailable
+from layerfold.learning import fixed_point
+from layerfold.learning.sums import RunningSum
+from layerfold.protocol.learning_settings import MAX_WEIGHT
+from layerfold.support import pages, spill
+
+MEGABYTE, VALUES = 1 << 20, 300_000
+
+
+@pytest.fixture(autouse=True)
+def own_room(monkeypatch):
+    monkeypatch.setattr(spill, "_room", spill._Room())
+    monkeypatch.setattr(pages, "_pool", pages._Pool())
+
+
+def test_beside_a_failed_disk_cells_borrow_from_the_pool_until_it_says_that_it_is_full(tmp_path):
+    spill.after(MEGABYTE, str(tmp_path / "missing"))
+    held = [spill.buffer(MEGABYTE // 2) for _ in range(6)]
+    assert sum(spill._room.lent.values()) <= MEGABYTE and not pages.overflow_bytes() and spill.is_full()
+    held.clear()
+    assert not spill.is_full()
+
+
+def test_a_sum_that_outgrows_the_plan_is_exact_in_a_sealed_file_and_damage_shows(tmp_path):
+    spill.after(0, str(tmp_path))
+    planned, unplanned = RunningSum(VALUES), RunningSum(VALUES, is_wide_planned=False)
+    (delta := np.zeros(VALUES, np.float32))[[0, -1]] = 1.4, -1.4
+    update = fixed_point.scale(0, [(delta.data.cast("B"), VALUES, 1.0)], MAX_WEIGHT, 1.99)
+    while len(planned.whole()) < 3:
+        planned.add(update)
+        unplanned.add(update)
+    assert planned.whole() == unplanned.whole() and not spill._room.lent
+    file = unplanned._wide[0]._memory
+    assert spill.is_a_file(file) and bytes(16) not in bytes(file)
+    file[-1] ^= 1
+    with pytest.raises(Unavailable, match="scratch_dir"):
+        unplanned.parts()
