@@ -54,4 +54,4 @@ We concluded that longer trips look the same from either cause. That was wrong.
 | Twice as slow | 896 to 994 | 965 to 1,001 | 965 to 1,000 | 965 to 1,000 |
 | Three times as slow | 770 | 881 | 929 | 929 |
 
-It is 1.5, so a sound round behind a CDN can be somewhat longer. The test is `test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half`.
+On ten other seeds 1.5 gave 70% once, and 1.35 gave 87% to 93%, so it is 1.35. **That lengthens a sound round behind a CDN,** here from 219 to 238 s, to 244 to 280 s. The test is `test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half`.

@@ -10,7 +10,8 @@ from layerfold.operator import copies
 from layerfold.privacy.accounting import epsilon_of
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.messages import Origin, VersionRef
-from layerfold.storage import connect, pieces, transactions
+from layerfold.storage import connect, transactions
+from layerfold.storage.coding import pieces
 from tests.kit.several import contents, overview, phone, play, private
 from tests.storage.rig import until
 
@@ -180,7 +181,7 @@ async def test_an_emptied_node_is_ready_only_with_the_copies_that_a_comparison_n
     await cli.text("compare", *asked, "--name=default")
 
     def copies(node):
-        return {pieces.blob_of(path.name) for path in node.data_dir.rglob("v2-*")}
+        return {pieces.blob_of(path.name) for path in node.data_dir.rglob("v[2-9]-*")}
 
     needed = set().union(*map(copies, cluster.storage))
     await (emptied := cluster.storage[0]).kill()

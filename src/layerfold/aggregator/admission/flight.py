@@ -18,7 +18,7 @@ _SCOUT_TRIPS = 0.8
 """The first scout is due after so many of the last round's trips. Any delay is taken to be the link's, which
 is then given as many phones as it would move in the longest trip."""
 _GROWTH, _EARLY_SHARE = 3, 0.015
-_SLACK = 1.5
+_SLACK = 1.35
 """Over what the schedule needs at the scouts' pace. Further delay is a queue, which more would lengthen."""
 _LONG_SHARE, _LONGER = 0.6, 1.3
 """Trips are long when their median is over this share of the longest, and so many times the last round's."""
