@@ -19,7 +19,7 @@ def nodes(*states):
     """A state is "ready", "waiting" or a fault."""
     return [
         NodeHealth(name, "", state == "ready", state, fault=None if state in ("ready", "waiting") else state)
-        for name, state in zip("abc", states, strict=True)
+        for name, state in zip("abcd", states, strict=False)
     ]
 
 
@@ -29,6 +29,8 @@ def nodes(*states):
         ("waiting down down", "Start b, c. If the data is gone for good, start the nodes empty and run"),
         ("ready down down", "has no majority. Start b, c."),
         ("waiting waiting down", "declare-lost c` loses nothing"),
+        ("waiting waiting waiting down", "declare-lost d` loses nothing"),
+        ("waiting waiting down down", "start the nodes empty and run `layerfold nodes declare-lost c d`"),
         ("waiting empty empty", "good, run `layerfold nodes declare-lost b c`"),
         ("waiting down stranger", "has the address of c: stop it. Start b, c."),
         ("stranger stranger stranger", "restart the aggregators"),

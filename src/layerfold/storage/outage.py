@@ -144,7 +144,7 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
             f"Rounds have stopped, and {kind} {knowing[0].name} says: {knowing[0].detail}. "
             f"Start {', '.join(down)}, since going on without could lose receipts."
         )
-    if lost == sorted(down) and len(down) < majority(len(nodes)):
+    if lost == sorted(down) and len(nodes) - len(down) >= majority(len(nodes)):
         return (
             f"Once the ledger has stopped, it waits for every {kind}. Start {', '.join(down)}, or go "
             f"on without: `layerfold nodes declare-lost {' '.join(down)}` loses nothing beside sound disks."
