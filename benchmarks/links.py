@@ -45,6 +45,8 @@ class Case(NamedTuple):
     sites: bool = True
     fault: str = ""
     beat_bytes: int = 0
+    only_reads: bool = False
+    """After one blob of each writer's."""
     commit_limit_s: float = 4.0
     ledger_limit_s: float = 2.0
     """For the slowest 1%."""
@@ -59,6 +61,9 @@ CASES = {
     "thin": Case(writers=2, blob_mb=5, every_s=0, storage_mbit=15, sites=False, commit_limit_s=5),
     "full": FULL._replace(sites=False),
     "crowd": FULL._replace(sites=False, writers=32, blob_mb=2, storage_mbit=25, beat_bytes=1500),
+    "readers": FULL._replace(
+        sites=False, writers=32, blob_mb=1, storage_mbit=25, beat_bytes=1500, only_reads=True
+    ),
     "full-sites": FULL,
     "one-slow": FULL._replace(sites=False, fault="one-slow"),
     "one-down": FULL._replace(sites=False, fault="one-down"),
@@ -96,6 +101,8 @@ async def write(urls: list[str], identity: Identity, case: Case, me: int, end: f
             data[:16] = os.urandom(16)
             name = names.version_file(1, "state", data).name  # No node sweeps an unpublished version's.
             await timed("commit", lambda name=name: commit(name, data))
+            while case.only_reads and time.time() < end:
+                await timed("read", read_some)
             await asyncio.sleep(began + case.every_s - time.time())
 
     async with connect(urls, identity) as cluster:
@@ -170,6 +177,7 @@ async def measure(name: str, count: int, seconds: float, scratch: Path) -> bool:
         start < began + wait_s < start + seconds for result in results for began, wait_s in result["commit"]
     )
     passed = figures["commit_s"][1] <= case.commit_limit_s and figures["ledger_s"][1] <= case.ledger_limit_s
+    figures |= {"reads": len(waits["read"])}
     figures |= {"mb_per_s": round(done * case.blob_mb / seconds, 1), "complaints": complaints // 2}
     print(
         json.dumps(

@@ -17,6 +17,8 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)
 - [A rescue begins with one voter](rescue-from-one-voter.md)
 - [A restart in good order is a pause](farewell.md)
+- [Restarting etcd under a node that runs on](restart-in-place.md)
+- [Histories that look the same to the ledger](necessary-waits.md)
 
 ## Counting and closing
 

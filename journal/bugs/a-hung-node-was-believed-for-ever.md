@@ -7,6 +7,6 @@
 - **Fix.** Its answer says that it hangs once a trial write is 20 s overdue, and the start-up rule and `nodes replace` then take it for silent. The time runs from when the write was due, so a loop that is stuck counts too.
   The rule itself is unchanged: its model already has a member that is frozen and silent. `status` names `declare-lost` for this wait.
 - **Not taken.** Withdrawing only its report. Other nodes would take it to run no member, and so to be no candidate, which is unsafe from five nodes up.
-- **What remains.** Until the hung node is retired or replaced, an empty etcd that asks it first for the members exits. So `nodes add` can still wait for it.
+- **Later.** `nodes add` [could still wait for it](no-node-joined-beside-a-frozen-or-hung-one.md).
 - **Test.** `test_a_node_whose_disk_hangs_is_waited_for_like_a_dead_one`, in `tests/storage/test_sound_majority.py`.
 - **Cost.** None.

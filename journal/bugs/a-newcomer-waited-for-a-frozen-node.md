@@ -9,6 +9,7 @@
 - **A freeze after that look** still made two of four, until the node was resumed, stopped or retired. A newcomer that finds a member frozen, or whose own etcd hangs in its start, is now a *guest*:
   it raises the epoch, refills and sweeps through the others' ledger, as a node without a member does, until its own serves. It is not ready meanwhile, and still names the frozen node.
   `test_writes_go_on_when_a_node_freezes_just_as_another_joins` in `tests/storage/test_joining.py` has both moments, and both failed without that.
+- **Since then** [a node joins beside a frozen member](no-node-joined-beside-a-frozen-or-hung-one.md), and there are no guests.
 - **Cost.** One call to each member's peer port before such a step. It takes time to tell a frozen member from a slow one: in two runs on busy cores, the next round closed 21 s and 22 s after the freeze.
 - **Tries and wrong guesses.** All on paper. Having the command take the newcomer off the list again does nothing if the command was killed. Making every newcomer a guest would set its refill against its ledger's catching up.
   The first plan let a guest note the epoch on its disk as any node does, but the start-up rule reads that note as how far the node's own log has come.

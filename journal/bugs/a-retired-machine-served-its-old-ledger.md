@@ -12,4 +12,4 @@
 - **A try that failed.** The note was first taken in the voter's look. A node that only stores blobs never gets there, and the test's second case showed it.
 - **Test.** `test_an_image_of_a_former_voter_is_told_and_remembers`, in `tests/storage/test_old_lists.py`.
 - **Cost.** One attempt to connect each second, from each node to each former voter. Not measured. Names are now looked up on threads of their own, since a retired host's may never resolve.
-- **What remains.** An image that nobody can call is exactly the cluster as it once was. That includes one whose certificate authority has since been replaced: it can believe no caller.
+- **What remains.** An image that nobody can call is exactly the cluster as it once was. That includes one whose certificate authority has since been replaced: it can believe no caller. [No fix is possible](../necessary-waits.md#a-restored-machine-that-nobody-can-call), and it is an expected failure in `tests/known_issues/test_storage.py`.

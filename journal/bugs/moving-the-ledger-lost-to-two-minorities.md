@@ -14,6 +14,10 @@ A second look found no way round that. Call the voters that survive, less those 
 Only 2 or 4 storage nodes and four machines never fall below 1, so every cluster has a way with no stop: go to four nodes first. The command does not insist on it, since five nodes would then outlast one loss in place of two for the whole move.
 Learners change nothing, since they too are promoted one at a time. Several members on each host would add slack, but the first extra vote costs the same step. What is left is to copy the stopped ledger to a new etcd cluster, which is a second rescue, and was not built.
 
+A third try wrote a joint change straight into etcd's log, since its Raft library has those (`experiments/joint_change.py`). etcd 3.5.30 runs on with an ordinary entry written that way, and panics on this one: "unknown entry type".
+Nor can the half that is left go on by itself. If the other half is silent, it may only be cut off, and would decide the same. If it is back and empty, its disks may only be unmounted, while one that answers was put back from a copy: one loss, and the same bytes.
+So that wait is necessary. `status` used to offer `declare-lost` alone there, which the command refuses while half of the nodes are silent. It now says to start them empty first (`tests/storage/test_outage.py`).
+
 **Test.** `tests/storage/test_changes.py` tries every largest minority at every step, for 1 to 15 storage nodes. `test_no_other_order_of_steps_makes_a_move_safer` searches every order of adding and removing one voter, backward steps included. The command refuses exactly the moves that have no safe order, and its own order has the fewest steps at which an allowed loss stops rounds. That is none for four nodes and four machines, one for three or six nodes, and two for five.
 
 **Cost.** Most moves now take several commands, and a large cluster runs on six storage nodes meanwhile. At a few steps two minorities are half of the voters, and rounds wait for `declare-lost`.

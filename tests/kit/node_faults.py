@@ -70,11 +70,16 @@ async def fill(rig, key_of):
 
 
 @contextlib.asynccontextmanager
-async def only_node_with_little_room(tmp_path, monkeypatch):
+async def only_node_with_little_room(tmp_path, monkeypatch, free_mib):
     async with Rig(tmp_path, 1) as rig, one_node_in_this_process(rig, rig.nodes[0]):
         await rig.ready()
         await History(rig).publish()
-        monkeypatch.setattr(disk.Disk, "free_bytes", lambda _: 100 << 20)
+
+        def free_bytes(_):
+            spare_files = len(list(rig.nodes[0].data.glob("etcd/member/wal/*.tmp")))
+            return free_mib + 64 * (1 - spare_files) << 20
+
+        monkeypatch.setattr(disk.Disk, "free_bytes", free_bytes)
         await rig.nodes[0].says("the disk is full")
         yield rig
 

@@ -1,18 +1,20 @@
 """What is still wrong with the storage nodes."""
 
-import signal
 from functools import partial
 
 import pytest
 
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import membership, roles, salvage
-from tests.kit.node_faults import heir, only_node_with_little_room
+from layerfold.storage import connect, membership, roles, salvage
 from tests.kit.node_lists import named, risks, walk
 from tests.storage import model
 from tests.storage.rig import Node, Rig, until
+
+
+class OldLedger(Exception):
+    pass
 
 
 @pytest.mark.xfail(reason="two minorities are half of the voters at a step that no order avoids", strict=True)
@@ -22,15 +24,26 @@ def test_no_allowed_loss_stops_the_ledger_while_it_moves():
     assert not any(risks(step, machines) for step in walk(start, partial(roles.toward, machines=machines)))
 
 
-@pytest.mark.xfail(strict=True, raises=LayerfoldError, reason="its etcd would have to start again")
-async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_path, monkeypatch):
-    async with only_node_with_little_room(tmp_path, monkeypatch) as rig:
-        await membership.replace(rig.cluster, "s0", "s0", (await heir(rig)).url, 60)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just what a power cut would have left")
 def test_no_snapshot_of_a_disk_loses_a_write_under_start_without_silent_s():
     assert model.Model(terms=1, restarts=2, mishap="frozen", passes_over="any copy").check()[1] is None
+
+
+@pytest.mark.xfail(strict=True, raises=OldLedger, reason="it is just the cluster as that once was")
+async def test_a_restored_machine_that_no_node_can_call_serves_no_old_ledger(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        put_back = (first := rig.nodes[0]).copy_disk()
+        rig.nodes.append(heir := Node(rig, "s1"))
+        heir.start()
+        await until(heir.info)
+        await membership.replace(rig.cluster, first.name, heir.name, heir.url, 120)
+        await rig.set({"x": b"1"})
+        heir.kill()
+        put_back()
+        first.start([first])
+        async with connect([first.url]) as old_client:
+            if not (await until(lambda: old_client.ledger.read("x"))).entries:
+                raise OldLedger
 
 
 @pytest.mark.xfail(strict=True, raises=LayerfoldError, reason="it is published once each node has a piece")
@@ -40,15 +53,3 @@ async def test_one_disk_has_all_of_a_fresh_version_beside_ledger_nodes(tmp_path)
         await rig.blobs.put({name: data}, await rig.storage())
         for node in rig.nodes[:3]:
             await salvage.Directories([node.data]).get(name)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=Unavailable, reason="an empty etcd asks every member, with no time limit"
-)
-async def test_a_node_joins_beside_a_frozen_one(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
-        rig.nodes[0].signal(signal.SIGSTOP)
-        rig.nodes.append(new := Node(rig, "s3"))
-        new.start()
-        await until(new.info)
-        await membership.add(rig.cluster, new.name, new.url, 60)

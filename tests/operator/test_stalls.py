@@ -436,17 +436,6 @@ async def settings_that_list_later_nodes(case):
     await case.start(nodes[1:])
 
 
-@cause("frozen", storage_nodes=5)
-async def a_frozen_member_beside_an_emptied_node(case):
-    emptied, frozen, *_ = case.cluster.storage
-    frozen.pause()
-    await emptied.kill()
-    emptied.data_dir.rename(emptied.directory / "lost")
-    await emptied.start()
-    await case.first_node_says("waiting for storage-1, frozen")
-    frozen.resume()
-
-
 @cause("its address leads to NAME", **THREE)
 async def an_address_that_leads_to_another_node(case):
     first, second, _ = case.cluster.storage

@@ -151,7 +151,7 @@ class Model(NamedTuple):
     has_rival: bool = False
     """It begins with a leader, and a candidate of the next term."""
     mishap: str = ""
-    """Once, a member is "frozen", or its database is "damaged"."""
+    """Once, a member is "frozen" or "restarted in place", or its database is "damaged"."""
     passes_over: str = ""
     """Nodes have `start_without_silent_s`. Disks are "sound" or "emptied", or one is put back from a copy:
     "any copy", or a "dated copy", between whose taking and each other node's last run there was a commit."""
@@ -334,6 +334,8 @@ class Model(NamedTuple):
             yield "resume", changed(state, i, phase="running")
         elif self.mishap == "frozen" and node.phase == "running" and not state.mishaps:
             yield "freeze", changed(once, i, phase="frozen")
+        elif self.mishap == "restarted in place" and node.phase == "running" and not state.mishaps:
+            yield "restart in place", changed(once, i, campaign=(), leads=False)
         elif self.mishap == "damaged" and not state.mishaps:
             yield "a bit flips", changed(once, i, is_damaged=True)
 
@@ -652,7 +654,6 @@ BROKEN = [
     Model(rule="any leader", terms=1, restarts=1, mishap="damaged"),
     Model(rule="the disk's list wins", terms=1, restarts=0, grown_from=1),
     Model(rule="any guide", terms=1, restarts=0, grown_from=1, old_settings=True),
-    Model(rule="no fence", size=5, terms=1, restarts=1, mishap="frozen"),
     Model(rule="an idle fence", size=5, terms=1, restarts=1),
     Model(rule="no listening", terms=1, restarts=0, grown_from=1, old_settings=True, others_run=True),
     Model(rule="terms alone rank", size=5, terms=1, restarts=0, grown_from=2, old_settings=True),

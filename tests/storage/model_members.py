@@ -21,6 +21,7 @@ from layerfold.storage.node.etcd import votes as voting
 from tests.storage.model_plants import PLANTS
 
 NO_LOG = -1
+SILENT = "dead", "frozen"
 
 
 class Disk(NamedTuple):
@@ -40,9 +41,12 @@ class Disk(NamedTuple):
 class Node(NamedTuple):
     disk: Disk = Disk()
     phase: str = "waiting"
-    """Also "starting", while it joins anew, "running", "serving" and "dead"."""
+    """Also "starting", while it joins anew, "running", "serving", "frozen" and "dead"."""
     has_no_vote: bool = False
     copy: tuple = ()
+    farewell: tuple = ()
+    """Under that rule: its disk when it stopped in good order, and how many witnesses noted that."""
+    is_witness: bool = False
 
     @property
     def runs(self):
@@ -69,7 +73,14 @@ def changed(state, i, **changes):
 
 
 def stopped(state, i, **changes):
-    return changed(state, i, phase="waiting", has_no_vote=False, **changes)
+    return changed(state, i, phase="waiting", has_no_vote=False, is_witness=False, **changes)
+
+
+def without_notes(state):
+    """A start takes back every note of a farewell that it can reach."""
+    for j, one in enumerate(state.nodes):
+        state = changed(state, j, is_witness=False) if one.is_witness and one.phase != "frozen" else state
+    return state
 
 
 class Model(NamedTuple):
@@ -80,6 +91,8 @@ class Model(NamedTuple):
     losses: int = 1
     """Beyond a minority, only those that leave a sign."""
     rule: str = "ours"
+    pauses: bool = False
+    """etcd may restart in place. A node may freeze, and be declared lost while no disk has forgotten."""
 
     @property
     def founders(self):
@@ -145,8 +158,11 @@ class Model(NamedTuple):
         node, members, end = state.nodes[i], self.members(state.history), len(state.history)
         disk, me = node.disk, (i, node.disk.serial)
         if node.phase == "waiting":
-            yield from self.first_way(state, i, leaders)
-            yield from self.second_way(state, i)  # A quorum may be out of its reach.
+            # A quorum may be out of its reach.
+            ways = *self.first_way(state, i, leaders), *self.second_way(state, i), *self.by_farewell(state, i)
+            yield from ((words, without_notes(after) if after != state else after) for words, after in ways)
+        elif node.phase == "frozen":
+            yield "thaw", changed(state, i, phase="serving")
         elif node.phase == "dead":
             yield "come back empty", stopped(state, i)
         elif node.phase == "starting":
@@ -197,11 +213,12 @@ class Model(NamedTuple):
     def second_way(self, state, i):
         nodes = {j: state.nodes[j] for j in self.listed(state)}
         names = {j: "wins ties" if j == i else str(j) for j in nodes}
-        reports = {names[j]: self.report(state, j) for j, one in nodes.items() if one.phase != "dead"}
+        reports = {names[j]: self.report(state, j) for j, one in nodes.items() if one.phase not in SILENT}
         if voting.would_lead_alone(reports[names[i]], reports.values()):
             yield "count as empty", changed(state, i, length=NO_LOG, applied=0)
             return
         gone = {names[j] for j, one in nodes.items() if one.disk.length == NO_LOG and not one.runs}
+        gone |= {names[j] for j, one in nodes.items() if one.phase == "frozen" and not state.losses}
         # One that was spared, and then started as an empty voter, is one more lost disk until it has a log.
         bare = sum(one.disk.length == NO_LOG and not one.disk.learner for one in nodes.values())
         for word in {frozenset(), frozenset(gone)}:
@@ -217,6 +234,27 @@ class Model(NamedTuple):
                 yield from ((words, after) for after in self.starts(state, i))
         if "one of four" in self.rule and nodes[i].disk.length != NO_LOG and self.has_two_witnesses(state, i):
             yield "start beside two that ran on", changed(state, i, phase="running")
+
+    def by_farewell(self, state, i):
+        """The rule of journal/farewell.md."""
+        node, witnesses = state.nodes[i], sum(one.is_witness and one.runs for one in state.nodes)
+        if node.farewell == (node.disk, witnesses):
+            yield "start by its farewell", changed(state, i, phase="running")
+
+    def pausing(self, state, i):
+        node, others = state.nodes[i], [j for j, one in enumerate(state.nodes) if one.runs and j != i]
+        yield "restart in place", changed(state, i, phase="running")
+        if node.copy and state.losses < self.losses and self.rule == "in place on any disk":
+            lossy = state._replace(losses=state.losses + 1, has_hidden_loss=True)
+            yield "restart in place on the copy", changed(lossy, i, phase="running", disk=node.copy, copy=())
+        if not any(one.phase in SILENT for one in state.nodes):
+            yield "freeze", changed(state, i, phase="frozen")
+        is_first = not any(one.farewell for one in state.nodes)
+        if self.rule == "farewell" and is_first and len(others) + 1 >= majority(self.size):
+            state = stopped(state, i, farewell=(node.disk, len(others)))
+            for j in others:
+                state = changed(state, j, is_witness=True)
+            yield "stop in good order", state
 
     def report(self, state, i):
         node = state.nodes[i]
@@ -260,8 +298,9 @@ class Model(NamedTuple):
 
     def mishaps(self, state, i):
         node, lossy = state.nodes[i], state._replace(losses=state.losses + 1)
-        if node.phase == "dead":
+        if node.phase in SILENT:
             return
+        yield from self.pausing(state, i) if self.pauses and node.phase == "serving" else ()
         yield "stop", stopped(state, i)
         if state.losses == self.losses:
             return
@@ -323,6 +362,9 @@ SOUND = [
     Model(losses=2),
     Model(4, added=1, entries=3),
     Model(4, entries=3),
+    Model(pauses=True),
+    Model(4, added=1, entries=3, pauses=True),
+    Model(4, entries=3, pauses=True),
 ]
 
 if __name__ == "__main__":

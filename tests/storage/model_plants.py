@@ -40,6 +40,10 @@ def guides_of_any_history(_, others):
     return [info for info in running if not any(info.follows < one.follows for one in running)]
 
 
+def only_learners_may_outvote(voters, reports, lost, may_outvote=startup._may_outvote):
+    return [name for name in may_outvote(voters, reports, lost) if reports[name].learner]
+
+
 PLANTS = {
     "deaf to new names": [
         patch.object(hearing, "ask", ask_as_0_4_0),
@@ -51,12 +55,12 @@ PLANTS = {
     "any guide": [patch.object(Listing, "outgrows", lambda *_: False)],
     "no listening": [patch.object(outgrown, "LISTEN_S", 0)],
     "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda _: False)],
-    "no fence": [patch.object(joining._Start, "_fence", lambda *_: False)],
     "no log, no disk": [patch.object(startup, "_not_awaited", awaiting_a_log_that_was_given_up)],
     "any history": [patch.object(joining._Start, "_possible_guides", guides_of_any_history)],
     "any learner's word": [patch.object(votes, "believed", dict)],
     "every listed node votes": [patch.object(votes, "still_counted", lambda voters, *_: voters)],
     "a learner may run on": [patch.object(startup, "_may_outvote", lambda *_: [])],
+    "a removed member may run on": [patch.object(startup, "_may_outvote", only_learners_may_outvote)],
     # No release did this. It shows that the fence is needed.
     "an idle fence": [patch.object(joining._Start, "_fence", lambda *_: True)],
     # Nor these, which are weaker forms of `start_without_silent_s`.

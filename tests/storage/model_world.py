@@ -374,5 +374,5 @@ class World:
     def _nothing(self, *_, **__):
         return None
 
-    require_usable_machine = remove = move_leader = become_guest = has_new_database = _nothing
+    require_usable_machine = remove = move_leader = has_new_database = _nothing
     last_change_ns = glance = delete_set_aside = log_stop = _nothing

@@ -123,8 +123,16 @@ async def test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_n
             assert await rig.storage() == storage
 
 
+async def test_the_only_node_is_replaced_under_its_name_with_little_room(tmp_path, monkeypatch):
+    async with only_node_with_little_room(tmp_path, monkeypatch, 17) as rig:
+        old, new = rig.nodes[0], await heir(rig)
+        await membership.replace(rig.cluster, "s0", "s0", new.url, 120)
+        assert (await rig.storage()).nodes == {"s0": new.url}
+        assert new.blobs().keys() >= old.blobs().keys()
+
+
 async def test_the_only_node_is_replaced_under_another_name_when_it_might_not_restart(tmp_path, monkeypatch):
-    async with only_node_with_little_room(tmp_path, monkeypatch) as rig:
+    async with only_node_with_little_room(tmp_path, monkeypatch, 10) as rig:
         old, new = rig.nodes[0], await heir(rig)
         with pytest.raises(LayerfoldError, match="give the new node another name"):
             await membership.replace(rig.cluster, "s0", "s0", new.url, 60)

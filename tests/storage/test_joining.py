@@ -1,5 +1,7 @@
 """An empty node on its way to a vote."""
 
+import asyncio
+import contextlib
 import signal
 
 import psutil
@@ -11,6 +13,7 @@ from layerfold.storage.messages import Report
 from layerfold.storage.node.datadir import MEMORY_FILE, read_memory
 from layerfold.storage.node.etcd import startup
 from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.settings import address
 from tests.kit.node_faults import one_node_in_this_process
 from tests.storage.rig import Node, Rig, a_sum, until
 from tests.storage.versions import History, encode
@@ -42,17 +45,48 @@ async def test_writes_go_on_when_a_node_freezes_just_as_another_joins(tmp_path, 
                 monkeypatch.setattr(EtcdAdmin, "add_learner", add_and_freeze)
             await rig.set({records.STORAGE: encode(storage), records.RESHAPED: b"{}"})
             await until(lambda: psutil.Process(frozen.process.pid).status() == psutil.STATUS_STOPPED)
-            await until(is_stored, 45)  # The hung etcd is given up only after 60 s.
+            await until(is_stored, 45)
             await history.publish()
             await until(lambda: new.blobs().keys() >= history.needed())
-            assert not await new.is_ready()
-            assert not read_memory(new.data).epoch, "or its log would pass for one that knows today's members"
+            await rig.ready(new)
 
             frozen.signal(signal.SIGCONT)
             await rig.ready()
             await until(lambda: read_memory(new.data).epoch)
             rig.nodes[1].kill()
             await history.publish()
+
+
+@pytest.mark.parametrize("fault", ["is frozen", "lists old members"])
+async def test_a_node_is_added_beside_a_member_that(tmp_path, fault):
+    """One whose disk hangs answers from its memory. etcd asks the first address first."""
+    async with Rig(tmp_path, 3) as rig, contextlib.AsyncExitStack() as stack:
+        bad = min(rig.nodes, key=lambda node: node.url)
+        if fault == "is frozen":
+            bad.signal(signal.SIGSTOP)
+        else:
+            peer = address((await bad.info()).peer_url)
+            reader, writer = await asyncio.open_connection(*peer)
+            writer.write(b"GET /members HTTP/1.0\r\n\r\n")
+            old_answer = await reader.read()
+            writer.close()
+            bad.kill()
+
+            async def answer(reader, writer):
+                with contextlib.closing(writer):
+                    if b"/members " in await reader.read(4096):
+                        writer.write(old_answer)
+
+            async def listen():
+                with contextlib.suppress(OSError):  # Its etcd may have yet to die.
+                    return await asyncio.start_server(answer, *peer)
+
+            stack.callback((await until(listen)).close)
+        rig.nodes.append(new := Node(rig, "s3"))
+        new.start()
+        await until(new.info)
+        await membership.add(rig.cluster, new.name, new.url, 90)
+        await rig.set({"x": b"1"})  # Three of four must vote.
 
 
 @pytest.mark.parametrize("lost", ["its disk", MEMORY_FILE])

@@ -1,7 +1,6 @@
 import asyncio
 import json
 import os
-import signal
 import time
 from functools import partial
 from unittest.mock import Mock
@@ -304,14 +303,18 @@ def close_peer_ports(monkeypatch):
     monkeypatch.setattr(asyncio, "open_connection", Mock(side_effect=ConnectionRefusedError))
 
 
-async def test_no_node_is_listed_that_a_frozen_one_would_keep_from_joining(tmp_path, monkeypatch):
+async def test_no_node_is_renamed_whose_restart_would_wait_for_a_frozen_one(tmp_path, monkeypatch):
     async with Rig(tmp_path, 3) as rig:
         close_peer_ports(monkeypatch)
-        before, frozen = await rig.storage(), rig.nodes[0]
-        await (new := newcomer(rig, "s3")).says("not in the cluster")
-        frozen.signal(signal.SIGSTOP)
-        with pytest.raises(LayerfoldError, match="no node can join while s0 is frozen"):
-            await membership.add(rig.cluster, "s3", new.url, 25)
+        before, old = await rig.storage(), rig.nodes[2]
+        rig.nodes.append(new := Node(rig, old.name))
+        new.data = rig.directory / "heir"
+        new.start([node for node in rig.nodes if node is not old])
+        await new.says("not in the cluster")
+        [etcd] = psutil.Process(rig.nodes[0].process.pid).children()
+        etcd.suspend()
+        with pytest.raises(LayerfoldError, match=r"too few nodes are caught up \(s0"):
+            await membership.replace(rig.cluster, old.name, old.name, new.url, 25)
         assert await rig.storage() == before
 
 

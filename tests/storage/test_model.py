@@ -66,7 +66,6 @@ def test_the_model_breaks_weaker_rules(model):
         (OLD_SETTINGS, "any guide", "a sound log is given up"),
         (OLD_SETTINGS._replace(others_run=True), "no listening", "an old ledger says ready"),
         (OLD_SETTINGS._replace(size=5, restarts=0, grown_from=2), "terms alone rank", "wait for each other"),
-        (Model(size=5, terms=1, restarts=1, mishap="frozen"), "no fence", "wait for each other"),
         (Model(size=5, terms=1, restarts=1), "an idle fence", "a second leader"),
         (Model(size=5, terms=1, restarts=2, has_rival=True), "a spent vote", "overwrites a committed entry"),
     ],
@@ -79,7 +78,6 @@ def test_the_model_breaks_weaker_rules(model):
         "old settings",
         "old settings beside nodes that run",
         "two with old settings",
-        "frozen",
         "fence",
         "rival",
     ],
@@ -89,8 +87,13 @@ def test_the_steps_hold_where_earlier_decisions_failed(model, planted, how_it_fa
     assert how_it_fails in model._replace(rule=planted).check()[1][-1]
 
 
+def test_a_node_of_five_comes_back_beside_a_frozen_one():
+    assert Model(size=5, terms=1, restarts=1, mishap="frozen").check()[1] is None
+
+
 A_THIRD = model_members.Model(added=1, entries=3, losses=2)
 A_FOURTH = model_members.Model(4, added=1, entries=2)
+PAUSES = model_members.Model(entries=1, pauses=True)
 
 
 @pytest.mark.parametrize("model", [A_THIRD, A_FOURTH, model_members.Model()], ids=["third", "fourth", "anew"])
@@ -98,6 +101,11 @@ def test_no_order_of_events_breaks_the_start_up_rule_while_members_change(model)
     states, counter_example = model.check()
     assert counter_example is None
     assert states > 50_000
+
+
+def test_a_restart_in_place_loses_nothing_beside_old_disks_and_a_node_that_was_declared_lost():
+    assert PAUSES.check()[1] is None
+    assert Model(restarts=1, mishap="restarted in place").check()[1] is None
 
 
 def test_no_old_disk_loses_a_write_while_one_node_grows_to_three():
@@ -111,6 +119,9 @@ def test_no_old_disk_loses_a_write_while_one_node_grows_to_three():
         A_THIRD._replace(rule="a learner may run on"),
         A_FOURTH._replace(rule="every listed node votes"),
         model_members.Model(4, entries=3, rule="one of four"),
+        PAUSES._replace(rule="farewell"),
+        PAUSES._replace(rule="in place on any disk"),
+        PAUSES._replace(rule="a removed member may run on"),
     ],
     ids=lambda model: model.rule,
 )

@@ -131,7 +131,7 @@ async def test_an_old_disk_with_old_settings_is_told_before_it_starts(tmp_path, 
             monkeypatch.setattr(outgrown, "LISTEN_S", 0)
 
         async def note_the_start(hands, how):
-            launched.append(len(how.peer_urls))
+            launched.append(how)
             await launch(hands, how)
 
         monkeypatch.setattr(outgrown, "LISTEN_S", 600)  # Until the call, however loaded the machine.
@@ -141,7 +141,7 @@ async def test_an_old_disk_with_old_settings_is_told_before_it_starts(tmp_path, 
         serving = asyncio.create_task(serve(load(StorageSettings, tmp_path / "s0.toml", {})))
         try:
             await until(lambda: launched)
-            assert told and launched[0] == 3
+            assert told and launched[0].empty_as, "it first starts after a barrier, and not on its old log"
             await rig.ready()
         finally:
             serving.cancel()

@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from layerfold.protocol import records
 from layerfold.storage import membership, messages, outage, roles
-from layerfold.storage.node import state
+from layerfold.storage.node import refill, serving, state
 from layerfold.storage.node.etcd import child, database, joining, links
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember
 from tests.kit.node_faults import one_node_in_this_process, overwrite, value_at
 from tests.storage import model, model_world
 from tests.storage.rig import Node, Rig, until
-from tests.storage.versions import encode
+from tests.storage.versions import History, encode
 
 
 async def newcomer(rig, name, beside):
@@ -57,6 +57,32 @@ async def test_a_node_whose_disk_hangs_is_waited_for_like_a_dead_one(tmp_path, m
         await until(names_the_command)
         await membership.declare_lost(rig.cluster, ["s0"])
         await rig.ready(restarted, other)
+
+
+async def test_a_node_that_cannot_call_the_others_is_not_ready_and_holds_up_no_change(tmp_path, monkeypatch):
+    async with Rig(tmp_path, 4, ledger_nodes=1) as rig:
+        cut = set()
+
+        class CutPeers(serving.Peers):
+            async def survey(self, nodes, *more):
+                return await super().survey({n: url for n, url in nodes.items() if url not in cut}, *more)
+
+        async def fetch(*arguments, fetch=refill.Refill._fetch):
+            return None if cut else await fetch(*arguments)
+
+        monkeypatch.setattr(serving, "Peers", CutPeers)
+        monkeypatch.setattr(refill.Refill, "_fetch", fetch)
+        async with one_node_in_this_process(rig, ill := rig.nodes[0]):
+            await rig.ready()
+            cut.update(node.url for node in rig.nodes[1:4])
+            with monkeypatch.context() as in_pieces:
+                in_pieces.setattr("layerfold.storage.client.blobs._is_for_each", lambda *_: False)
+                await History(rig).publish(layer_bytes=200_000)
+            await ill.says("it cannot copy what it lacks: no answer from s1, s2, s3")
+            assert not await ill.is_ready()
+            await membership.retire(rig.cluster, "s3", 90)
+            cut.clear()
+            await rig.ready(ill)
 
 
 async def test_a_member_that_exits_at_each_start_is_passed_over(tmp_path, monkeypatch):

@@ -176,10 +176,6 @@ async def test_beside_a_silent_member_an_emptied_node_catches_up_before_it_votes
         silent.signal(signal.SIGSTOP)
         emptied.wipe()
         emptied.start()
-        await emptied.says("waiting for s1, frozen")
-        psutil.Process(silent.process.pid).children()[
-            0
-        ].resume()  # Its etcd, but not the node that speaks for it.
         await rig.ready(emptied)
         assert await value_at(emptied, "x") == b"1"
         after = {member.name: member.id for member in await admin.members()}

@@ -1,4 +1,4 @@
-"""Writers on a full link take turns. What that does for the ledger: `python -m benchmarks.links crowd`."""
+"""Blobs on a full link take turns. What that does for the ledger: `python -m benchmarks.links crowd`."""
 
 import asyncio
 import contextlib
@@ -12,8 +12,9 @@ from unittest.mock import Mock
 import pytest
 
 from layerfold.storage import messages, pacing
-from layerfold.storage.node import turns
+from layerfold.storage.node import server, turns
 from layerfold.trust.authority import Authority
+from tests.kit.node_faults import one_node_in_this_process
 from tests.storage.rig import Rig, a_sum, until
 
 
@@ -74,6 +75,33 @@ async def test_a_real_node_stores_writes_that_wait_for_their_turns(tmp_path, mon
         blobs = {a_sum(data): memoryview(data) for data in map(os.urandom, [500_000] * 20)}
         await asyncio.gather(*(link.put({name: data}, []) for name, data in blobs.items()))
         assert {name: path.read_bytes() for name, path in rig.nodes[0].blobs().items()} == blobs
+
+
+async def test_readers_wait_for_their_turns_and_are_then_served(tmp_path, monkeypatch):
+    identity = Authority.open_or_create(tmp_path / "tls").issue("node", ["127.0.0.1"])
+    blobs = {a_sum(data): memoryview(data) for data in map(os.urandom, [500_000] * 8)}
+    sending, told, may_end = [], set(), threading.Event()
+    send, tell = server._Handler._send_files, server._Handler._tell
+
+    def send_later(*arguments):
+        sending.append(arguments)
+        may_end.wait(100)
+        send(*arguments)
+
+    rig = Rig(tmp_path, 1, identity, ledger="sqlite")
+    async with rig, one_node_in_this_process(rig, rig.nodes[0]):
+        await rig.ready()
+        await (link := rig.peers.at(rig.nodes[0].url).link).put(blobs, [])
+        monkeypatch.setattr(pacing, "is_far", lambda _: True)
+        monkeypatch.setattr(turns, "STALLED_BYTES_PER_S", 0)
+        monkeypatch.setattr(server._Handler, "_send_files", send_later)
+        monkeypatch.setattr(server._Handler, "_tell", lambda to, status: (tell(to, status), told.add(to)))
+        reads = asyncio.gather(*(link.get(name, True, Mock()) for name in blobs))
+        await until(lambda: len(sending) + len(told) == len(blobs))
+        at_once = len(sending)
+        may_end.set()
+        assert [answer.sound for answer in await reads] == [dict([one]) for one in blobs.items()]
+        assert at_once == turns.FEWEST
 
 
 async def test_the_pacer_watches_until_the_kernel_has_sent_everything_and_no_longer():

@@ -98,9 +98,9 @@ def replace(
 ) -> None:
     """Swap a node for one at another address. A new disk at the same address needs no command.
 
-    An old node that works leaves last, unless it holds the ledger with under 128 MiB free.
+    An old node that works leaves last, unless it holds the ledger with under 16 MiB free.
     If the name stays, the old node restarts as NAME.leaving, so the others must be a majority or all up.
-    If it is the only node, it needs 128 MiB free, and the new one's `nodes` must list it as "NAME.leaving".
+    If it is the only node, it needs 16 MiB free, and the new one's `nodes` must list it as "NAME.leaving".
     """
     from layerfold.storage import membership
 

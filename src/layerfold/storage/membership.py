@@ -296,9 +296,6 @@ class _Change:
                 await _introduce(self.cluster, name, url)
             except Unavailable as error:
                 raise Unavailable(f"{name}: {error}") from None
-        # One that is listed and cannot join would only raise the size of a majority.
-        if new.voters.items() - old.voters.items() and (frozen := await _frozen(self.cluster, guide)):
-            raise Unavailable(f"no node can join while {min(frozen)} is frozen: resume, stop or retire it")
         if not (revision := await ledger.write(transactions.begin_change(epoch, old, retired))):
             return False
         if not (self.has_checked or set(old.nodes.values()) <= set(new.nodes.values())):
@@ -333,14 +330,11 @@ class _Change:
         # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
         able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
         awaited = able.union(url for _, url in self.newcomers.items() & old.everyone.items())
-        if awaited - able - whole and whole & voting and voting != set(old.voters.values()):
-            # A newcomer waits for a frozen member to go, so that cannot wait for the newcomer.
-            frozen = await _frozen(self.cluster, at[min(whole & voting)])
-            urls = {old.voters.get(name) or old.voters.get(roles.leaving(name)) for name in frozen}
-            awaited = awaited if urls <= voting else able
         done = whole | full - awaited
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:
             # Its etcd restarts. If the others are no majority, the start-up rule then waits for every node.
+            if guides := done & voting:  # A node whose etcd has just frozen still says ready.
+                done -= {old.voters.get(name) for name in await _frozen(self.cluster, at[min(guides)])}
             awaited |= voting if len(done & voting - renamed) < messages.majority(len(voting)) else set()
         if awaited - done or any(len(done & s) < messages.majority(len(s)) for s in (storing, voting)):
             behind = (name for name, url in old.everyone.items() if url not in done)

@@ -18,6 +18,7 @@ DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it
 LEAD = "/v1/lead"  # POST: the caller has no leader, so take the lead if that reaches more members
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
+ETCD_ID = "/v1/etcd-id"  # GET: the number by which its member's log names their etcd cluster
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import logging
 import math
+import select
 import socket
 import struct
 import threading
@@ -37,6 +38,8 @@ SPAN_BYTES, BEST_KEPT, LEAST_OF_BEST, LASTING_TICKS = 1e6, 0.9, 0.85, 15
 for it loses its share to its neighbour, and goes on losing packets. So the limit stays near the best rate
 over a span of bytes, which fades with each span, and with each tick once a link has stayed full."""
 UNLIMITED_FROM_BYTES_PER_S = 2e9
+TURN_BYTES = 64 << 10
+"""A smaller transfer never waits for a turn."""
 _SO_MAX_PACING_RATE = 47
 _TCP_INFO = struct.Struct("=68x I 48x Q 20x I 16x Q 24x Q Q")
 """Of Linux's `tcp_info`, since 4.19."""
@@ -65,6 +68,22 @@ def counts_of(connection: socket.socket) -> Counts:
 
 def received_bytes(connection: socket.socket) -> int:
     return _read(connection, _RECEIVED)[0]
+
+
+def acknowledged_bytes(connection: socket.socket) -> int:
+    return counts_of(connection).acknowledged_bytes
+
+
+def drain(connection: socket.socket, limit_s: float) -> None:
+    """Wait until the kernel has delivered what it holds, or the other end speaks or hangs up."""
+    (poll := select.poll()).register(connection, select.POLLIN)
+    for _ in range(int(limit_s / SHORT_QUEUE_S)):
+        if not any(_read(connection, _OUTSTANDING)) or poll.poll(1000 * SHORT_QUEUE_S):
+            return
+
+
+def may_crowd(connection: socket.socket, size_bytes: int) -> bool:
+    return size_bytes >= TURN_BYTES and is_far(connection)
 
 
 class Limit:
@@ -107,13 +126,13 @@ class Limit:
 
 
 class Crowding:
-    """Whether a writer asks one node for a turn (`node/turns.py`). It does until it knows better."""
+    """Whether blobs from one host to another take turns (`node/turns.py`). They do until more is known."""
 
     def __init__(self) -> None:
         self.word: str | None = messages.LINK_IS_UNKNOWN
 
     def observe(self, before: Counts, after: Counts, waited_s: float) -> None:
-        """Of one write, which waited so long for its turn."""
+        """Of one transfer, which waited so long for its turn."""
         sent_bytes, busy_s = after.sent_bytes - before.sent_bytes, (after.busy_us - before.busy_us) / 1e6
         queue_s = (after.round_trip_us - after.least_round_trip_us) / 1e6
         is_full = after.resent_bytes - before.resent_bytes > FULL_LOSS * sent_bytes or queue_s > LONG_QUEUE_S

@@ -29,8 +29,6 @@ MAX_IDLE = 12
 CONNECTION_BYTES = 64 << 30
 """It is not used again after this. TLS allows one AES-GCM key 389 GB, and OpenSSL never changes it."""
 LARGE_BYTES = 1 << 20
-TURN_BYTES = 64 << 10
-"""A smaller write never waits for a turn."""
 _REASON_BYTES = 4096
 
 
@@ -93,7 +91,7 @@ class Link:
             raise
 
     def _post(self, channel: Channel, headers: dict[str, object], body: Sequence[memoryview]) -> None:
-        may_crowd = sum(map(len, body)) >= TURN_BYTES and pacing.is_far(channel.stream)
+        may_crowd = pacing.may_crowd(channel.stream, sum(map(len, body)))
         before = pacing.counts_of(channel.stream) if may_crowd else None
         if word := may_crowd and self._crowding.word:
             headers[messages.TURN_HEADER] = word
@@ -118,7 +116,7 @@ class Link:
         def fetch(channel: Channel) -> Answer:
             wanted = {messages.WANT_HEADER: "any" if may_be_whole else "pieces"}
             self._ask(channel, f"GET {messages.BLOBS}/{blob}", wanted)
-            head = channel.read_head(is_request=False)
+            head = _after_waiting(channel)
             if head.status in (messages.ABSENT, messages.SURELY_ABSENT):
                 _words(channel, head)
                 return Answer({}, False, head.status == messages.SURELY_ABSENT)
@@ -208,11 +206,16 @@ class _Broken(Unavailable):
     pass
 
 
+def _after_waiting(channel: Channel) -> Head:
+    while (head := channel.read_head(is_request=False)).status == messages.KEEP_WAITING:
+        pass
+    return head
+
+
 def _wait_for_turn_s(channel: Channel) -> float:
     began_s = time.monotonic()
-    while (head := channel.read_head(is_request=False)).status != messages.GO_ON:
-        if head.status != messages.KEEP_WAITING:
-            raise Unavailable(_words(channel, head))
+    if (head := _after_waiting(channel)).status != messages.GO_ON:
+        raise Unavailable(_words(channel, head))
     return time.monotonic() - began_s
 
 

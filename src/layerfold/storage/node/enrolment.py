@@ -23,13 +23,12 @@ _FOLLOWED = *listing.KEYS, records.ROUND
 
 
 class Enrolment:
-    """Good while the node's role stays the same. A voter that is no guest reads only its own member."""
+    """Good while the node's role stays the same. A voter reads only its own member."""
 
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers, self._role = state, peers, self._role_of(state)
-        self._is_guest = state.is_voter and state.is_guest
         self._sees_rescue = False
-        own = state.settings.url if state.is_voter and not self._is_guest else None
+        own = state.settings.url if state.is_voter else None
         self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint))
 
     def _own_endpoint(self) -> str:
@@ -38,8 +37,8 @@ class Enrolment:
         return state.settings.etcd_client_url if is_own else ""
 
     @staticmethod
-    def _role_of(state: NodeState) -> tuple[bool, bool, bool]:
-        return state.is_voter, state.holds_blobs, state.is_guest
+    def _role_of(state: NodeState) -> tuple[bool, bool]:
+        return state.is_voter, state.holds_blobs
 
     @property
     def is_current(self) -> bool:
@@ -70,18 +69,17 @@ class Enrolment:
             raise Unavailable(records.UNFINISHED_RESCUE)  # This node's list may be newer than the ledger's.
         self._peers.use(read.map)
         state.listing = read  # Whatever else it has heard may be of a history that a rescue left behind.
-        if not self._is_guest:  # The start-up rule takes a voter's epoch to say how far its own log has come.
-            known_urls = memory.known_urls or frozenset(state.settings.map.everyone.values())
-            left = set(memory.listing.map.voters.values()).difference(read.map.voters.values())
-            with contextlib.suppress(OSError):  # A full disk needs its sweep most.
-                state.data.remember(
-                    nodes=read.map.nodes,
-                    ledger_nodes=read.map.ledger_nodes,
-                    known_urls=known_urls.union(read.map.everyone.values()),
-                    left_urls=memory.former_voters | left,
-                    heard=None,
-                    **read.newness._asdict(),
-                )
+        known_urls = memory.known_urls or frozenset(state.settings.map.everyone.values())
+        left = set(memory.listing.map.voters.values()).difference(read.map.voters.values())
+        with contextlib.suppress(OSError):  # A full disk needs its sweep most.
+            state.data.remember(
+                nodes=read.map.nodes,
+                ledger_nodes=read.map.ledger_nodes,
+                known_urls=known_urls.union(read.map.everyone.values()),
+                left_urls=memory.former_voters | left,
+                heard=None,
+                **read.newness._asdict(),
+            )
         state.require_membership()
 
     async def follow_only(self) -> None:

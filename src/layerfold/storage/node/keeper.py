@@ -12,6 +12,7 @@ from layerfold.storage import garbage, roles, scopes
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.messages import majority
 from layerfold.storage.node.disk import Folder
 from layerfold.storage.node.enrolment import Enrolment
 from layerfold.storage.node.shelf import NEWS, SWEEP_S, Shelf, sweep
@@ -24,6 +25,8 @@ QUIET_SHARE, QUIETEST_POLL_S = 0.2, 8.0
 """Reads are this share of the time since the last news apart. A new version's files bring one sooner."""
 BUSY_S = 8.0
 """After one change another is likely: a close follows its beginning."""
+STUCK_S = 5.0
+"""A node that has copied nothing of what it lacks for this long looks whom it can call."""
 
 
 async def keep(state: NodeState, peers: Peers) -> None:
@@ -44,13 +47,14 @@ class _WentBack(Exception):
 
 class Keeper:
     def __init__(self, state: NodeState, peers: Peers, enrolment: Enrolment) -> None:
-        self._state, self._disk = state, state.disk
+        self._state, self._disk, self._peers = state, state.disk, peers
         self._enrolment, self._ledger = enrolment, enrolment.ledger
         self._blobs = BlobClient(peers, without=state.settings.url)
         self._shelves: dict[str, Shelf] = {}
         self._models, self._models_revision = records.Models(), -1
         self._latest: dict[str, int] = {}
         self._news, self._busy_until, self._read_at, self._litter_at = 0, 0.0, 0.0, 0.0
+        self._reach_due_s = time.monotonic() + STUCK_S
         self._rescue_revisions: set[int] = set()
         state.doubts_folders, state.whole_through = True, {}
 
@@ -129,7 +133,20 @@ class Keeper:
         if any(shelf.has_work for shelf in self._shelves.values()):
             self._busy_until = time.monotonic() + BUSY_S
         self._report(news.revision_of(records.STORAGE))
+        lacks_blobs = any(shelf.missing > len(shelf.refill.lost) for shelf in self._shelves.values())
+        await self._report_reach(is_stuck=lacks_blobs and not has_more)
         return has_more
+
+    async def _report_reach(self, is_stuck: bool) -> None:
+        """Any half of the nodes can give every blob. With fewer it cannot do its part, so it is not ready."""
+        state = self._state
+        if is_stuck and time.monotonic() < self._reach_due_s:
+            return
+        others = {name: url for name, url in state.nodes.items() if is_stuck and url != state.settings.url}
+        silent = sorted(others.keys() - await self._peers.survey(others))
+        words = f"it cannot copy what it lacks: no answer from {', '.join(silent)}"
+        state.say("reach", words if len(silent) >= majority(len(state.nodes)) else "")
+        self._reach_due_s = time.monotonic() + STUCK_S
 
     def _list(self, news: Snapshot) -> None:
         self._models, self._models_revision = scopes.models(news), news.revision_of(records.MODELS)

@@ -19,7 +19,7 @@ from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
 from layerfold.storage.node.disk import BadBlob, WrongBytes
-from layerfold.storage.node.etcd.folder import read_roll
+from layerfold.storage.node.etcd.folder import cluster_id, read_roll
 from layerfold.storage.node.listener import Listener
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
@@ -119,6 +119,8 @@ class _Handler:
             self._reply_json(state.has_sound_tree())
         elif self.path == messages.ROLL:
             self._reply_json(read_roll(state.data))
+        elif self.path == messages.ETCD_ID:
+            self._reply_json(cluster_id(state.data))
         elif self.path == messages.PUBLISHED:
             self._reply_json(state.disk.published())
         elif self.path == messages.DECLARED:
@@ -217,9 +219,10 @@ class _Handler:
             )
         if want == "pieces" and blob in sizes:
             return self._reply(messages.HAS_WHOLE, b"it has the whole blob")
-        self._send_files(state, sizes)
+        keep_waiting = partial(self._tell, messages.KEEP_WAITING)
+        with _on_the_wire(), state.read_turns.take(self.connection, sum(sizes.values()), keep_waiting):
+            self._send_files(state, sizes)
 
-    @_on_the_wire()
     def _send_files(self, state: NodeState, sizes: Mapping[str, int]) -> None:
         headers = {messages.BATCH_HEADER: messages.describe_batch(sizes)}
         headers |= {messages.CAUGHT_UP_HEADER: "1"} if state.synced_epoch else {}

@@ -25,7 +25,7 @@ from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
-from layerfold.storage.node.turns import Turns
+from layerfold.storage.node.turns import ReadTurns, Turns
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
 
@@ -96,8 +96,6 @@ class NodeState:
         """What it followed when it last served, if it still has that log."""
         self.is_attached = False
         """It has no share of the ledger, and has found its cluster's."""
-        self.is_guest = False
-        """Its member cannot get a vote for now, so it uses the others' ledger, and stores blobs."""
         self.cut_off_from: list[str] = []
         """Running members that its etcd member cannot call."""
         self.takes_writes = False
@@ -123,11 +121,11 @@ class NodeState:
         self._lock = threading.Lock()
         self._touched: set[Folder] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
-        self._obstacles = dict.fromkeys(("member", "space", "ledger", "blobs", "loops"), Obstacle())
+        self._obstacles = dict.fromkeys(("member", "space", "ledger", "reach", "blobs", "loops"), Obstacle())
         self._obstacles["member"] = self._obstacles["blobs"] = Obstacle("starting")
         self._disk_failure = (Obstacle(), 0.0)
         self._elsewhere: dict[str, tuple[str, float]] = {}
-        self.turns = Turns()
+        self.turns, self.read_turns = Turns(), ReadTurns()
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
         self.metrics.free_bytes.set_function(disk.free_bytes)
@@ -165,7 +163,7 @@ class NodeState:
 
     @property
     def has_ledger(self) -> bool:
-        return self.serving or self.is_attached or self.is_guest
+        return self.serving or self.is_attached
 
     @property
     def is_settled(self) -> bool:
@@ -176,7 +174,7 @@ class NodeState:
         self.launched_in, self.report = launched_in, report
 
     def set_serving(self, serving: bool) -> None:
-        self.serving, self.is_guest = serving, self.is_guest and not serving
+        self.serving = serving
         if serving:
             self.served_history = self.data.memory.follows
 
@@ -197,17 +195,10 @@ class NodeState:
 
     def require_membership(self) -> None:
         if not self.is_member:
-            self.takes_writes, self.is_guest, self.synced_epoch = False, False, 0
+            self.takes_writes, self.synced_epoch = False, 0
             self.say("blobs", "starting")
             name, url = self.settings.name, self.settings.url
             raise Unavailable(f"not in the cluster: it joins after `layerfold nodes add {name} {url}`")
-
-    def become_guest(self, is_learner: bool) -> None:
-        """For a node that has passed the barrier and cannot vote. A blob's majority counts it already."""
-        if self.holds_blobs and not self.data.memory.in_rescue:
-            # From now on it believes no other cluster.
-            self.data.remember(formed=True, learner=is_learner or self.data.memory.learner)
-            self.is_guest = True
 
     def has_sound_tree(self, reads_disk: bool = False) -> bool:
         return self.passes(partial(self.watch.look, folder.database_of(self.data), reads_disk))
@@ -354,9 +345,15 @@ class NodeState:
         mending = (
             Obstacle(f"mending {self.mending_blobs} blobs", "mending") if self.mending_blobs else Obstacle()
         )
-        others = (one for part, one in self._obstacles.items() if part != "blobs")
+        others = (one for part, one in self._obstacles.items() if part not in ("reach", "blobs"))
         # A disk that takes nothing is why a refill does not end.
-        in_order = [*others, self._disk_trouble(), self._obstacles["blobs"], mending]
+        in_order = [
+            *others,
+            self._disk_trouble(),
+            self._obstacles["reach"],
+            self._obstacles["blobs"],
+            mending,
+        ]
         obstacle, cause = next((one for one in in_order if one.words), Obstacle())
         return messages.NodeInfo(
             name=settings.name,
@@ -384,7 +381,7 @@ class NodeState:
             report=self.report,
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
             free_bytes=self._room_bytes(),
-            is_out_of_reserve=not self._room_bytes(RESERVE_BYTES // 2),
+            is_out_of_reserve=not (self._room_bytes() or self._room_bytes(folder.restart_bytes(self.data))),
             fault=self._fault(),
             cause=cause,
             date=time.time(),

@@ -1,17 +1,19 @@
-"""Lets a crowd of writers onto a full link a few at a time, so that the ledger's packets get through.
+"""Lets a crowd of blobs onto a full link a few at a time, so that the ledger's packets get through.
 
 TCP keeps four packets in flight on each connection however many are lost, and a hundred connections overflow
 a thin link's queue with those alone. Only the node sees them all. See journal/full-storage-links.md.
 """
 
 import contextlib
+import functools
+import socket
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from layerfold.storage import messages
+from layerfold.storage import messages, pacing
 
 FEWEST = 2
 """One keeps the link busy while the other syncs. Four already slow the ledger."""
@@ -19,6 +21,8 @@ CUT, GROWTH = 0.8, 0.25
 LOOK_S = 1.0
 STALLED_BYTES_PER_S = 8000
 """A writer that sends less, for whatever reason, is not what fills the link."""
+REMEMBERED_READERS = 1024
+DRAIN_S = 60.0
 
 
 @dataclass(eq=False)
@@ -72,3 +76,26 @@ class Turns:
             self._sending.append(turn := self._waiting.popleft())
             turn.seen_bytes, turn.seen_s = turn.arrived_bytes(), now_s
             turn.has_come.set()
+
+
+class ReadTurns:
+    """The link's other direction. Here the node sends, so it keeps each host's word itself."""
+
+    def __init__(self) -> None:
+        self._turns = Turns()
+        self._crowding_of = functools.lru_cache(REMEMBERED_READERS)(lambda _host: pacing.Crowding())
+
+    @contextlib.contextmanager
+    def take(self, to: socket.socket, size_bytes: int, keep_waiting: Callable[[], None]) -> Iterator[None]:
+        if not pacing.may_crowd(to, size_bytes):
+            yield
+            return
+        crowding, before = self._crowding_of(to.getpeername()[0]), pacing.counts_of(to)
+        asked_s, arrived_bytes = time.monotonic(), functools.partial(pacing.acknowledged_bytes, to)
+        with contextlib.ExitStack() as turn:
+            if word := crowding.word:
+                turn.enter_context(self._turns.take(word, arrived_bytes, keep_waiting))
+            waited_s = time.monotonic() - asked_s
+            yield
+            pacing.drain(to, DRAIN_S)
+        crowding.observe(before, pacing.counts_of(to), waited_s)

@@ -190,6 +190,14 @@ def blame(status: int, last_words: str) -> Blame:
     return "folder" if was_removed or _OF_THE_FOLDER.search(words) else "unknown"
 
 
+class Written(NamedTuple):
+    """How far a member has written a file of its log, by the kernel's word and not the disk's."""
+
+    path: Path
+    inode: os.stat_result
+    size_bytes: int
+
+
 class Etcd:
     def __init__(self, process: asyncio.subprocess.Process) -> None:
         self._process = process
@@ -209,6 +217,21 @@ class Etcd:
     @property
     def last_words(self) -> str:
         return self._cause or " ".join(self._last_lines)
+
+    def written(self) -> Written | None:
+        """Of the newest file. None if that is unknown, as it is without Linux."""
+        own, logs_open = Path(f"/proc/{self._process.pid}"), dict[Path, Path]()
+        try:
+            for descriptor in list((own / "fd").iterdir()):
+                with contextlib.suppress(FileNotFoundError):  # A connection has just ended.
+                    if ".wal" in (path := descriptor.readlink()).name:  # " (deleted)" may follow.
+                        logs_open[path] = descriptor
+            descriptor = logs_open[path := max(logs_open, key=lambda path: path.name)]
+            offset = (own / "fdinfo" / descriptor.name).read_text().split()[1]
+            return Written(path, descriptor.stat(), int(offset))
+        except (OSError, ValueError) as error:
+            logs.event(log, "ledger_unread", logging.WARNING, reason=str(error))
+            return None
 
     async def stop(self) -> None:
         """SIGTERM first, so that a leader hands over."""

@@ -10,17 +10,20 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
+from layerfold.errors import Unavailable
 from layerfold.storage.etcd_releases import Release
 from layerfold.storage.messages import Position, Roll
 from layerfold.storage.node import page_cache
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.etcd import database, roll, wal
+from layerfold.storage.node.etcd.child import Written
 from layerfold.support import files, logs
 
 log = logging.getLogger(__name__)
 
 _LOG_FILE_BYTES = 64 << 20
 _SLACK_BYTES = 12 << 20
+_GROWTH_BYTES = 4 << 20
 _CHUNK_BYTES = 1 << 20
 _APPLIED_AHEAD_S = 1.0
 
@@ -30,6 +33,12 @@ def make_room(data: DataDir) -> int:
     for unused in data.etcd.glob("member/wal/*.tmp"):
         unused.unlink()
     return _SLACK_BYTES + _LOG_FILE_BYTES * (1 if any(data.etcd.glob("member/wal/*.wal")) else 2)
+
+
+def restart_bytes(data: DataDir) -> int:
+    """What must be free beside a member that runs. The file that it keeps for its next log is given back."""
+    has_spare = any(data.etcd.glob("member/wal/*.tmp"))
+    return _SLACK_BYTES + _GROWTH_BYTES + (0 if has_spare else _LOG_FILE_BYTES)
 
 
 def require_writable(data: DataDir) -> None:
@@ -94,6 +103,13 @@ def delete_both(data: DataDir) -> None:
     delete_set_aside(data)
 
 
+def cluster_id(data: DataDir) -> int:
+    try:
+        return wal.identity_in(data.etcd).cluster
+    except (OSError, LookupError, ValueError) as error:
+        raise Unavailable(f"its log does not name its etcd cluster: {error}") from None
+
+
 def fence(data: DataDir, barrier: Position) -> None:
     wal.fence(data.etcd, barrier)
 
@@ -129,6 +145,15 @@ def can_stand_alone(data: DataDir) -> bool:
     """Whether the database is sound, and the log holds all that it has applied. Either may be copied."""
     applied, position = database.applied_entry(database_of(data)), wal.whole_position(data.etcd)
     return applied is not None and position is not None and applied <= position.entry
+
+
+def has_all(data: DataDir, written: Written) -> bool:
+    """Whether a stopped member's disk has what it wrote. Files may have been put back while it ran."""
+    path = data.etcd / "member/wal" / written.path.name
+    if not (path.exists() and os.path.samestat(path.stat(), written.inode)):
+        return False
+    page_cache.drop([path])
+    return wal.whole_bytes(path) >= written.size_bytes > 0 and can_stand_alone(data)
 
 
 def has_damaged_log(data: DataDir) -> bool:

@@ -12,7 +12,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import messages
 from layerfold.storage.client.peers import Down, Peers
 from layerfold.storage.messages import NodeInfo, Roll
-from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep
+from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep, wal
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
@@ -33,6 +33,8 @@ class Ending(NamedTuple):
     words: str
     blame: child.Blame | None = None
     """If etcd has exited."""
+    written: child.Written | None = None
+    """If it has only to read its TLS files again."""
 
 
 class Hands:
@@ -138,6 +140,8 @@ class Hands:
         state.metrics.etcd_starts.inc()
         self._data.remember(etcd_line=child.installed()[:2])
         self._inspection.before_start(is_founder=bool(launch.founding_token))
+        if launch.empty_as:
+            await asyncio.to_thread(wal.begin, self._data.etcd, launch.empty_as)
         copies = stack.enter_context(certificates.copies_of(self._tls.current())) if self._tls else None
         identity, descriptors = (copies.identity, copies.descriptors) if copies else (None, ())
         command = child.command(
@@ -150,7 +154,7 @@ class Hands:
         stack.callback(self.ending.cancel)
 
     async def _until_it_ends(self, process: child.Etcd, copies: certificates.Copies | None) -> Ending:
-        following = asyncio.create_task(self._follow_tls(copies))
+        following = asyncio.create_task(self._follow_tls(process, copies))
         try:
             await asyncio.wait([process.exited, following], return_when=asyncio.FIRST_COMPLETED)
         finally:
@@ -160,7 +164,7 @@ class Hands:
         status, words = process.exited.result(), process.last_words
         return Ending(f"etcd exited with {status}: {words}", child.blame(status, words))
 
-    async def _follow_tls(self, copies: certificates.Copies | None) -> Ending:
+    async def _follow_tls(self, process: child.Etcd, copies: certificates.Copies | None) -> Ending:
         """etcd reads its certificate and key for each connection, and the authority only when it starts."""
         if not (self._tls and copies):
             return await asyncio.Future()
@@ -171,7 +175,8 @@ class Hands:
                 self._tls.catch_up()
         except OSError as error:
             return Ending(str(error))
-        return Ending("the cluster has a new certificate authority")
+        written = await asyncio.to_thread(process.written)
+        return Ending("the cluster has a new certificate authority", written=written)
 
     async def has_usable_disk(self) -> bool:
         try:
@@ -180,10 +185,14 @@ class Hands:
             return False
         return True
 
-    async def halt(self, same_life: bool = False) -> None:
-        state, self.ending = self._state, None
-        state.serving = False
+    async def pause(self) -> None:
+        """Stop etcd, and go on saying that the member runs, so that it keeps its place."""
+        self._state.serving, self.ending = False, None
         await self._running.aclose()
+
+    async def halt(self, same_life: bool = False) -> None:
+        state = self._state
+        await self.pause()
         state.report, state.life = None, state.life if same_life else secrets.token_hex(8)
 
     async def log_stop(self, cause: str) -> None:

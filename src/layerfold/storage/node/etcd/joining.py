@@ -10,7 +10,7 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup, votes
+from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup, votes, wal
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -111,9 +111,16 @@ class _Start:
         self._announce("starting" if launch.begins_rescue else "running", generation)
         return Next(Launching(self._wait.record, launch))
 
-    def _beside(self, members: list[EtcdMember]) -> Launch:
+    def _on_its_log(self) -> Launch:
+        return Launch({self._name: self._peer_url})
+
+    def _empty_among(self, members: list[EtcdMember], cluster_id: int) -> Launch:
         me = own_member(members, self._peer_url)
-        return Launch({self._name if m is me else f"{m.id:x}": m.peer_urls[0] for m in members})
+        assert me
+        return self._on_its_log()._replace(empty_as=wal.Identity(me.id, cluster_id))
+
+    def _cluster_id(self, guide: NodeInfo) -> int:
+        return self._turn.do(Hands.call, guide.url, messages.ETCD_ID, None, int)
 
     # The first way in.
 
@@ -186,7 +193,7 @@ class _Start:
         if not self._none_may_stand(members) and (me.is_learner or not self._fence(guide)):
             return Next(Queueing(self._wait, guide, members, state.is_rescue, joins_anew=True))
         turn.remember(learner=me.is_learner)
-        return self._launch(self._beside(members))
+        return self._launch(self._on_its_log())
 
     def _take_lists(self, snapshot: Snapshot, guide: NodeInfo) -> None:
         read, heard = listing.Listing.read(snapshot), self._me.listing
@@ -229,10 +236,7 @@ class _Start:
         return is_whole
 
     def start_empty(self, state: Queueing) -> Next:
-        """An empty etcd asks each peer's version with no time limit, and answers none until it is done.
-
-        So empty members start one at a time, and never beside a peer that accepts calls and holds them.
-        """
+        """Empty members start one at a time, since each moves the lead or changes the members."""
         turn, members, others = self._turn, state.members, hearing.survey(self._turn)
         me = own_member(members, self._peer_url)
         self._give_way(others)
@@ -241,12 +245,9 @@ class _Start:
             self._since_barrier_s < TURN_S and any(joining)
         ):
             return Next(state, POLL_S / 2)
-        # `_join_anew` removes every learner, and a retired one may have no name by which others would.
-        if frozen := self._frozen([one for one in members if not (one.is_learner and state.joins_anew)]):
-            turn.node(NodeState.become_guest, is_learner=not me or me.is_learner)
-            raise frozen
+        cluster_id = self._cluster_id(state.guide)
         if not me or state.joins_anew:
-            return self._join_anew(state, others)
+            return self._join_anew(state, others, cluster_id)
         self._set_folder_aside()
         if me.name:
             serving = [name for name, info in others.items() if info.serving]
@@ -254,9 +255,9 @@ class _Start:
             running = [name for name, info in others.items() if info.running]
             turn.etcd(state.guide.ledger_url, EtcdAdmin.move_leader, members, sound, running)
         turn.remember(learner=me.is_learner)
-        return self._launch(self._beside(members))
+        return self._launch(self._empty_among(members, cluster_id))
 
-    def _join_anew(self, state: Queueing, others: Survey) -> Next:
+    def _join_anew(self, state: Queueing, others: Survey, cluster_id: int) -> Next:
         """As a learner. One node at a time, or the voters left would be a minority of the nodes."""
         turn, url = self._turn, state.guide.ledger_url
         turn.etcd(url, EtcdAdmin.ping)
@@ -274,7 +275,8 @@ class _Start:
                 turn.etcd(url, EtcdAdmin.remove, member)
         turn.remember(may_vote=False)
         self._set_folder_aside()  # Not sooner: while it has a vote, that would be one more lost disk.
-        return self._launch(self._beside(turn.etcd(url, EtcdAdmin.add_learner, self._peer_url)))
+        members = turn.etcd(url, EtcdAdmin.add_learner, self._peer_url)
+        return self._launch(self._empty_among(members, cluster_id))
 
     def _give_way(self, others: Survey) -> None:
         if first := [name for name, info in others.items() if info.starting and name < self._name]:
@@ -313,23 +315,21 @@ class _Start:
         # One that is declared lost may be unable to stop.
         self._stop([others[name] for name in stale if not (name in self._excused and others[name].serving)])
         if self._own_position and not self._is_broken:
-            return self._launch(Launch({self._name: self._peer_url}), current)
+            return self._launch(self._on_its_log(), current)
         # It starts empty, under its old identity, beside logs that have every write.
         if not running:
             raise Blocked("waiting for a node that has a ledger to start")
         members = self._members(others)
         if self._wait.has_no_vote:
             raise Blocked("it has no vote yet, so the others must make the ledger's majority")
-        heard = {info.peer_url for info in others.values()}
-        if frozen := self._frozen([one for one in members if heard.isdisjoint(one.peer_urls)]):
-            raise frozen
+        cluster_id = self._cluster_id(others[self._me.shuffled(list(running))[0]])
         # One that has run on may remember this member's vote and log.
         self._stop(
             [i for i in others.values() if i.serving or (i.running and not (i.report and i.report.position))]
         )
         self._set_folder_aside()
         turn.remember(learner=False, follows=max((others[name].follows for name in running), key=len))
-        return self._launch(self._beside(members), current)
+        return self._launch(self._empty_among(members, cluster_id), current)
 
     def _begin_rescue(self) -> Next:
         log = self._wait.log
@@ -340,7 +340,7 @@ class _Start:
             raise Blocked("another node must begin the rescue")
         self._turn.remember(in_rescue=True, rescued_from=began_from)
         self._turn.disk(folder.commit_all, began_from)
-        return self._launch(Launch({self._name: self._peer_url}, begins_rescue=True))
+        return self._launch(self._on_its_log()._replace(begins_rescue=True))
 
     def _found(self, others: Survey) -> Next:
         storage = self._me.listing.map
@@ -480,11 +480,6 @@ class _Start:
         if len(me.voters) > 1 and (life := hearing.who_answers(self._turn, others)) != me.life:
             closed = f"the other nodes cannot call {me.settings.url}: open it, or use this host's settings"
             raise Blocked(hearing.twin_words(me) if life else closed)
-
-    def _frozen(self, members: list[EtcdMember]) -> Blocked | None:
-        peers = {one.peer_urls[0]: one.name for one in members if self._peer_url not in one.peer_urls}
-        stuck = listed(peers[url] or url for url in self._turn.do(Hands.frozen, list(peers)))
-        return Blocked(f"waiting for {stuck}, frozen, to resume, stop or be retired") if stuck else None
 
     def _leave_a_lost_history(self, others: Survey) -> None:
         if not (self._wait.log.position or self._wait.log.unreadable):

@@ -83,7 +83,6 @@ class Member:
             reached=node.reached,
             is_copy=node.is_copy,
             serving=node.serving,
-            is_guest=node.is_guest,
             is_settled=node.is_settled,
             is_doubted=node.is_doubted,
             is_asked_to_stop=node.life_to_end == node.life,

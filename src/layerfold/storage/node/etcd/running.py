@@ -130,8 +130,6 @@ class _Watch:
         elif self._me.now_s - state.progressed_s > CATCH_UP_S:
             raise _MustStop("its etcd member did not join the others", replaces=True)
         if memory.learner and voting:
-            if not me.is_guest and turn.do(Hands.frozen, [self._peer_url]):
-                turn.node(NodeState.become_guest, is_learner=True)  # A member froze just as it started.
             url = max(me.shuffled(voting), key=lambda info: info.serving).ledger_url
             if (own := own_member(turn.etcd(url, EtcdAdmin.members), self._peer_url)) and own.is_learner:
                 self._ask_for_vote(url, own)

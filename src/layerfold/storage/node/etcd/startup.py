@@ -163,10 +163,14 @@ def _has_log(report: Report) -> bool:
 
 
 def _may_outvote(voters: Collection[str], reports: Mapping[str, Report], lost: Collection[str]) -> list[str]:
-    """Learners that run and may have a vote. Beside one, a bare majority could do without its best log."""
-    running = (name for name, one in reports.items() if one.phase == "running" and name not in lost)
-    asked = sorted(name for name in running if reports[name].learner and not reports[name].is_spared)
-    return asked if len(voters) % 2 == 0 else []
+    """Members that run with no place, and may have a vote. Beside one, the best log might not be needed.
+
+    Those are learners, and one that started empty under an identity whose removal an old log lacks.
+    """
+    running = {name: one for name, one in reports.items() if one.phase == "running" and name not in lost}
+    asked = [name for name, one in running.items() if one.learner and not one.is_spared]
+    empty = {name for name, one in running.items() if not (one.learner or one.position or one.roll)}
+    return sorted(empty.difference(voters).union(asked if len(voters) % 2 == 0 else ()))
 
 
 def _is_spared(report: Report) -> bool:

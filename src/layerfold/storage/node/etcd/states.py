@@ -14,6 +14,7 @@ from typing import NamedTuple
 from layerfold.storage.listing import Newness
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Roll
 from layerfold.storage.node.etcd.admin import EtcdMember
+from layerfold.storage.node.etcd.wal import Identity
 
 Survey = Mapping[str, NodeInfo]
 BROKEN = 2
@@ -55,6 +56,8 @@ class Launch(NamedTuple):
     peer_urls: Mapping[str, str]
     founding_token: str | None = None
     begins_rescue: bool = False
+    empty_as: Identity | None = None
+    """For a member that joins with no folder."""
 
 
 class Stop(NamedTuple):

@@ -14,6 +14,7 @@ from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.states import (
     Attached,
     Joining,
+    Launch,
     Launching,
     Next,
     Record,
@@ -91,10 +92,23 @@ def _attach(turn: Turn) -> Next:
     return Next(Attached(), RETIRED_S)
 
 
+def _has_only_paused(turn: Turn, state: Stopping) -> bool:
+    """A member that provably forgot nothing needs no start-up rule. See journal/restart-in-place.md."""
+    written = turn.me.ending.written if turn.me.ending and not state.stop else None
+    if not (written and state.was_judged) or turn.me.memory.in_rescue or turn.me.has_damaged_folder:
+        return False
+    turn.do(Hands.pause)
+    turn.do(Hands.require_usable_machine)
+    return turn.disk(folder.has_all, written)
+
+
 def _stop(turn: Turn, state: Stopping) -> Next:
     record, ending = state.record, turn.me.ending
     stop = state.stop or Stop(Obstacle(ending.words if ending else ""))
     turn.say(*stop.why)
+    if _has_only_paused(turn, state):
+        turn.do(Hands.log_stop, stop.why.words)
+        return Next(Launching(record, Launch({turn.me.name: turn.me.settings.etcd_peer_url})))
     turn.do(Hands.halt, stop.same_life)
     if ending and ending.blame and not state.was_judged:
         blame = ending.blame if turn.do(Hands.has_usable_disk) else "machine"

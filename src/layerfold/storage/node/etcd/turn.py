@@ -37,7 +37,6 @@ class Me(NamedTuple):
     reached: Reached | None = None
     is_copy: bool = False
     serving: bool = False
-    is_guest: bool = False
     is_settled: bool = False
     is_doubted: bool = False
     is_asked_to_stop: bool = False

@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from layerfold.storage.messages import Position
+from layerfold.support import files
 
-_ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
+_IDENTITY, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 1, 2, 3, 4, 5
 _SECTOR_BYTES = 512
 _FENCE_TERMS, _ATTEMPT_TERMS, _RESCUE_TERMS = 1 << 10, 1 << 24, 1 << 52
 """A rescue must pass every fence that its log has missed."""
@@ -23,6 +24,13 @@ class Change(NamedTuple):
     kind: int
     member_id: int
     context: bytes
+
+
+class Identity(NamedTuple):
+    """etcd's own numbers."""
+
+    member: int
+    cluster: int
 
 
 class Tail(NamedTuple):
@@ -47,6 +55,10 @@ def whole_position(folder: Path) -> Position | None:
     log = newest.read_bytes()
     ends = itertools.chain([log[: _whole_part(log)[0]]], map(Path.read_bytes, reversed(older)))
     return next(filter(None, map(_end_of, ends)), None)
+
+
+def whole_bytes(path: Path) -> int:
+    return _whole_part(path.read_bytes())[0]
 
 
 def sound_position(folder: Path) -> Position | None:
@@ -107,6 +119,32 @@ def tail_after(folder: Path, snapshot: Position) -> Tail:
     return Tail(end, committed, changes)
 
 
+def identity_in(folder: Path) -> Identity:
+    """It is the second record of every file. `LookupError` or `ValueError` if that is missing or damaged."""
+    with max((folder / "member/wal").glob("*.wal")).open("rb") as file:
+        first, second = map(_fields, itertools.islice(_records(memoryview(file.read(_SECTOR_BYTES))), 2))
+    if second[0] != {1: _IDENTITY, 2: _crc32c(second[1], first[0][2])}:
+        raise LookupError("the head of its log is damaged")
+    numbers = _fields(second[1])[0]
+    return Identity(numbers[1], numbers[2])
+
+
+def begin(folder: Path, identity: Identity) -> None:
+    """Write the log with no entry that an empty etcd would, once it had asked every peer.
+
+    It waits for a frozen peer with no time limit, and exits if the first to answer has an old list of
+    members. On this log it asks nobody, and waits for the leader's call.
+    """
+    path, log, checksum = folder / f"member/wal/{0:016x}-{0:016x}.wal", b"", 0
+    named = b"\x08%b\x10%b" % (_as_varint(identity.member), _as_varint(identity.cluster))
+    for kind, payload in ((_CHECKSUM, b""), (_IDENTITY, named), (_SNAPSHOT, b"\x08\0\x10\0")):
+        log += _framed(kind, payload, checksum := _crc32c(payload, checksum))
+    for directory in reversed(path.parents[:3]):
+        directory.mkdir(0o700)
+        files.sync_directory(directory.parent)
+    files.write(path, log)
+
+
 def commit_all(folder: Path, began_from: Position) -> None:
     """Note in the log that all of it is committed, and move to a term that no other member has reached.
 
@@ -133,11 +171,14 @@ def _move_on(folder: Path, term: int, committed: int = 0) -> None:
         term, committed = max(term, noted.get(1, 0) + 1), committed or noted.get(3, 0)
         file.truncate(size_bytes)
         state = b"\x08%b\x18%b" % (_as_varint(term), _as_varint(committed))
-        record = b"\x08%c\x10%b\x1a%c%b" % (_STATE, _as_varint(_crc32c(state, checksum)), len(state), state)
-        padding = -len(record) % 8
-        header = len(record).to_bytes(7, "little") + bytes([padding and 0x80 | padding])
-        os.pwrite(file.fileno(), header + record + bytes(padding), size_bytes)
+        os.pwrite(file.fileno(), _framed(_STATE, state, _crc32c(state, checksum)), size_bytes)
         os.fsync(file.fileno())
+
+
+def _framed(kind: int, payload: bytes, checksum: int) -> bytes:
+    record = b"\x08%c\x10%b\x1a%c%b" % (kind, _as_varint(checksum), len(payload), payload)
+    padding = -len(record) % 8
+    return len(record).to_bytes(7, "little") + bytes([padding and 0x80 | padding]) + record + bytes(padding)
 
 
 def _last_state(log: memoryview) -> dict[int, int]:
