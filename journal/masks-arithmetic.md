@@ -50,3 +50,4 @@ from a volatile, once for each call, and costs nothing. GCC 12 at `-O0`, `-O2`, 
 
 Memcheck cannot run AVX-512 or, here, ARM code, and does not see instructions whose time varies. So no secret meets a division, a square root or a subnormal number: the clip uses Newton's steps, and tiny values become zero first.
 All those builds, and one for arm64 under QEMU, give the same bits. Nothing ran on a phone.
+[`experiments/arm_branches.sh`](experiments/arm_branches.sh) traces the arm64 builds under QEMU. At `-O3` and `-Os`, three sets of secrets ran the same blocks in the same order, and a planted branch showed. That says nothing of addresses, or of AVX-512.

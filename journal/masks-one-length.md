@@ -72,3 +72,8 @@ The second also has the other fixes made until then, among them the check of mas
 | Plain, after | 81, 82, 102 | 4.9, 5.1, 7.4 | 14, 15, 19 | 4.2 |
 | Masked, before | 190, 143, 152 | 9.1, 8.5, 9.9 | 37, 28, 29 | 7.5 |
 | Masked, after | 282, 266, 376 | 13.7, 15.0, 18.1 | 57, 57, 77 | 11.2 |
+
+## The long study again
+
+With phones spread more evenly over the blocks, 2,000 rounds took the narrow model from 5.0110 to 4.0921 without masks, 4.1161 at 12 bits and 4.1433 at 11. That is 97.4% and 94.4% of the gain, on one seed.
+After round 600 the worst rise of a maker's loss was 0.0071, 0.0047 and 0.0073. So the worst maker drifts no more under the default, though seven of the nine rose further than they did without masks, by up to 0.0021.
