@@ -4,7 +4,7 @@
 
 [Failures are hidden](bugs/a-private-turn-could-fail-by-its-text.md), but the operator writes the kit, and sees when the upload comes. A graph whose work grows with a token would spell that token in seconds.
 
-[Such a kit](experiments/kit_timing/signal_by_time.py) was run on a crowded machine. These are the seconds from the kit's download to the upload, as a front end saw them:
+[Such a kit](../tests/known_issues/run_kit_timing.py) was run on a crowded machine. These are the seconds from the kit's download to the upload, as a front end saw them:
 
 | The token | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 |
 |---|---|---|---|---|---|---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-# A manifest confirms a guess at one phone (open)
+# A manifest confirmed a guess at one phone
 
 **Found by.** A model running other testers' leads.
 
@@ -15,6 +15,9 @@
 | Either, against a rival that adds Q - 1 phones which send zeros | It needs no hash. The published step was most like the right guess in 3 runs of 3. |
 
 So both would stop only a reader that cannot enrol Q - 1 phones, and any maker can. Neither was kept. A budget is what protects a phone from other phones.
-Left to try, for a reader with one phone: hash a layer below Q together with its receipts' signatures, which auditors have and others cannot guess. That changes every auditor's program.
 
-**Test.** `tests/known_issues/scripts/privacy/manifest_confirms_a_guess_at_one_phone.py`, an expected failure.
+**Fix.** A layer below Q states no `total_hash`. Its `keyed_hash` is of that hash and the digests of all the round's receipts, which auditors have and no phone can guess. Signatures were the first idea, but they change with the cluster's key.
+
+**Test.** `tests/trust/test_lone_phone.py`. The simulation, the chaos checker and the audit recompute the new hash.
+
+**Cost.** Every auditor's program needs two more lines. As the table shows, only a budget stops a rival with Q - 1 phones.

@@ -56,7 +56,11 @@ def check_version(
         elif phones:
             check_grid(layer, outcome.clip, counted)
             packed = (exact % 2**64).astype("<u8").tobytes()
-            assert outcome.total_hash == blake3(packed).hexdigest(), f"layer {layer}'s total"
+            due = blake3(packed).hexdigest(), UNSET
+            if phones < record.quorum and outcome.keyed_hash:  # Earlier releases' versions have none.
+                keyed = " ".join([due[0], *sorted(receipt.digest for receipt, _ in counted)])
+                due = None, blake3(keyed.encode()).hexdigest()
+            assert (outcome.total_hash, outcome.keyed_hash) == due, f"layer {layer}'s total"
         if reverted_to:
             older = reverted_to.layers[layer]
             afresh = replace(older, state=None, steps=0, age=older.known_age or UNSET)

@@ -118,7 +118,7 @@ def sent_layers(receipt, manifest, history, data, report):
         )
 
 
-def check_total(where, stated, parts, count, report):
+def check_total(where, stated, parts, count, receipts, report):
     """Returns the layer's mean."""
     total, exact, coarse = np.zeros(count, np.int64), np.zeros(count), np.zeros(count)
     report.require(
@@ -146,6 +146,9 @@ def check_total(where, stated, parts, count, report):
     mine = {"phones": len(parts), "weight": weight, "total_hash": None}
     if parts:
         mine["total_hash"] = formats.file_hash(total.astype("<i8").tobytes())
+    if parts and "keyed_hash" in stated and not stated["applied"]:
+        keyed = " ".join([mine["total_hash"], *sorted(receipt["digest"] for receipt in receipts)])
+        mine |= {"total_hash": None, "keyed_hash": formats.file_hash(keyed.encode())}
     report.require(stated | mine == stated, "totals", where, stated, "not", mine)
     if not parts:
         return np.zeros(count, F32)
@@ -258,7 +261,7 @@ def check_versions(history, data, report):
                     check_private_total(where, new, stated, parts[index], count, noise, report),
                 )
             else:
-                mean = check_total(where, stated, parts[index], count, report)
+                mean = check_total(where, stated, parts[index], count, receipts, report)
             if target is not None:
                 older = manifests[target]["layers"][index]
                 due, after = older | {"state": None, "steps": 0, "age": age_of(older)}, {"age": 0} | after

@@ -15,12 +15,14 @@ import numpy as np
 import pytest
 import torch
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from onnx import TensorProto, helper, numpy_helper
 
 from benchmarks.phone_task import RUNTIME
 from layerfold.client.training import Trainer
 from layerfold.errors import Unavailable
 from layerfold.kit.making import make_kit
 from layerfold.masks import vouchers
+from layerfold.models import tensor_files
 from layerfold.operator import kits, rekey
 from layerfold.operator import settings as operator_settings
 from layerfold.protocol import tokens
@@ -55,6 +57,32 @@ def model():
     return SimpleNamespace(
         checkpoint=checkpoint, kit=kit, trainer=Trainer(module, checkpoint.layout, loss, rate=EXACT.rate)
     )
+
+
+def kit_with(nodes, **constants):
+    """With one more graph, from the tokens `i0` to as many numbers `o0`. It has the constant `shape` too."""
+    parts = dict(tensor_files.decode(model().kit))
+    plan, number = json.loads(parts["plan"].tobytes()), sum(name.startswith("forward/") for name in parts)
+    shape = [plan["sequences"], plan["window"]]
+    used = {name for node in nodes for name in node.input}
+    constants |= {"shape": np.int64(shape)}
+    graph = helper.make_graph(
+        nodes,
+        "more",
+        [helper.make_tensor_value_info("i0", TensorProto.INT64, shape)],
+        [helper.make_tensor_value_info("o0", TensorProto.FLOAT, shape)],
+        [
+            numpy_helper.from_array(np.asarray(value), name)
+            for name, value in constants.items()
+            if name in used
+        ],
+    )
+    added = helper.make_model(graph, opset_imports=[helper.make_opsetid("", 18)], ir_version=9)
+    step = {"kind": "graph", "graph": number, "inputs": [None], "outputs": [len(plan["slots"])]}
+    plan["blocks"][0].append(step)
+    plan["slots"].append(shape[0] * shape[1])
+    more = {"plan": json.dumps(plan).encode(), f"forward/{number}": added.SerializeToString()}
+    return tensor_files.encode(parts | {name: np.frombuffer(data, np.uint8) for name, data in more.items()})
 
 
 def loss_of(tensors, texts=TEXTS):

@@ -1,13 +1,11 @@
 """Open bugs in privacy. The README lists them."""
 
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from layerfold.client import Client, NotPrivate
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
-from tests.kit.several import phone, private
+from tests.kit.several import private
 from tests.trust.callers import model_of
 
 
@@ -26,12 +24,3 @@ async def test_max_epsilon_outlasts_a_reinstall(start_cluster, tiny_checkpoint, 
     await model_of(cluster, 1)
     with pytest.raises(NotPrivate):
         await take_part("de")
-
-
-@pytest.mark.xfail(reason="auditors need that hash to check that the update was counted once")
-async def test_no_manifest_can_confirm_a_guess_at_one_phones_update(start_cluster, tiny_settings):
-    cluster = await start_cluster(replace(tiny_settings, goal=3))
-    for layer in 0, 1, 1:
-        async with phone(cluster) as client:
-            await client.submit(await client.invitation(Profile(2)), {layer: np.ones(72, np.float32)}, 1)
-    assert (await model_of(cluster, 1)).manifest.round.layers[0].total_hash is None

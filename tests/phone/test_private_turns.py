@@ -7,10 +7,9 @@ import time
 
 import numpy as np
 import pytest
-from onnx import TensorProto, helper, numpy_helper
+from onnx import helper
 
 from layerfold.client.unseen import padding_s
-from layerfold.models import tensor_files
 from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end, recording
 from tests.kit import apps
@@ -22,24 +21,11 @@ SETTINGS = {"goal": 20, "privacy": BudgetSettings(epsilon=8, rounds=12, layers=2
 SOUND, SECRET, FOREIGN = ([[[1, 2, 3, token, 5, 6]]] for token in (4, 100, apps.SHAPE.words))
 
 
-def failing_from(token, kit):
-    """With one more graph, which looks every token up in a table of that length."""
-    parts = dict(tensor_files.decode(kit))
-    plan, number = json.loads(parts["plan"].tobytes()), sum(name.startswith("forward/") for name in parts)
-    shape = [plan["sequences"], plan["window"]]
-    graph = helper.make_graph(
-        [helper.make_node("Gather", ["table", "i0"], ["o0"])],
-        "short",
-        [helper.make_tensor_value_info("i0", TensorProto.INT64, shape)],
-        [helper.make_tensor_value_info("o0", TensorProto.FLOAT, shape)],
-        [numpy_helper.from_array(np.zeros(token, np.float32), "table")],
+def failing_from(token):
+    """A kit that looks every token up in a table of that length."""
+    return apps.kit_with(
+        [helper.make_node("Gather", ["table", "i0"], ["o0"])], table=np.zeros(token, np.float32)
     )
-    model = helper.make_model(graph, opset_imports=[helper.make_opsetid("", 18)], ir_version=9)
-    step = {"kind": "graph", "graph": number, "inputs": [None], "outputs": [len(plan["slots"])]}
-    plan["blocks"][0].append(step)
-    plan["slots"].append(shape[0] * shape[1])
-    more = {"plan": json.dumps(plan).encode(), f"forward/{number}": model.SerializeToString()}
-    return tensor_files.encode(parts | {name: np.frombuffer(data, np.uint8) for name, data in more.items()})
 
 
 def report_of(phone):
@@ -48,7 +34,7 @@ def report_of(phone):
 
 async def test_a_failure_in_training_scoring_or_comparing_shows_only_to_the_app(phone_in):
     cluster, first = await phone_in(SETTINGS)
-    await apps.publish_kit(cluster, failing_from(100, apps.model().kit))
+    await apps.publish_kit(cluster, failing_from(100))
     await cluster.operator.end_round(1)
     await model_of(cluster, 1)
     await cluster.operator.compare(1, against=0, precision="bfloat16")

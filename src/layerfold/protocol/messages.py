@@ -289,7 +289,7 @@ class LayerOutcome(Struct, frozen=True):
     clip: float
     unit_exponent: int
     total_hash: str | None
-    """None when no phone trained the layer."""
+    """None when no phone trained the layer, or fewer than `quorum` without masks."""
     rate: float = 0.0
     """The rate that the server optimiser stepped with."""
     lost: int = 0
@@ -305,6 +305,9 @@ class LayerOutcome(Struct, frozen=True):
     dropped: tuple[Dropped, ...] | UnsetType = UNSET
     grid_exponent: int | None = None
     """Packed updates were rounded to multiples of 2 to this power. None if the round had no such grid."""
+    keyed_hash: str | UnsetType = UNSET
+    """Below `quorum`, with no masks or budget, it [stands for](docs/reference/tensors.md#arithmetic)
+    `total_hash`, by which anyone could test a guess at so few phones' text."""
 
     @property
     def toward_quorum(self) -> int:

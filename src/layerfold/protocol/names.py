@@ -94,6 +94,11 @@ def digest(data: Bytes) -> str:
     return blake3(data).hexdigest()
 
 
+def keyed_hash(total_hash: str, digests: Iterable[str]) -> str:
+    """Only someone who has the `digests` of all of a round's receipts can check it."""
+    return digest(" ".join([total_hash, *sorted(digests)]).encode())
+
+
 def hasher_for(name: str) -> blake3 | xxh3_128:
     """The length of the hash that ends a name says which it is."""
     return xxh3_128() if len(name.rpartition(".")[2]) == 32 else blake3()

@@ -71,7 +71,9 @@ def check_sums(reading, history, data, report, before_the_grid=()):
                 noise = functools.partial(noise_of, manifests, number, index, history, data)
                 check_private_total(where, manifest, stated, parts[index], size_of(layer), noise, report)
             else:
-                mean = check_total(where, stated, parts[index], size_of(layer), report)
+                mean = check_total(
+                    where, stated, parts[index], size_of(layer), history.counted[number], report
+                )
             if stated["applied"]:
                 before, after = (manifests[n]["layers"][index] for n in (number - 1, number))
                 if mean is not None:  # Up to 0.5.0, a private step left the age at `steps`.

@@ -105,7 +105,7 @@ def check_unhonoured(output, history, data, report):
                 parts[index].append((entry, arrays))
     for index, layer in enumerate(manifest["layout"]["layers"]):
         where, stated = f"version {number} layer {index}", manifest["round"]["layers"][index]
-        check_total(where, stated, parts[index], size_of(layer), report)
+        check_total(where, stated, parts[index], size_of(layer), receipts.values(), report)
         due = sum(place == index for _, place in lost), len(parts[index]) >= manifest["round"]["quorum"]
         report.require((stated["lost"], stated["applied"]) == due, "unhonoured", where, stated, "not", due)
     report.seen["receipts given up"] = len(named)

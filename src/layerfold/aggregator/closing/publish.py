@@ -22,6 +22,7 @@ from layerfold.protocol.messages import (
     CountedLayer,
     FileRef,
     LayerFiles,
+    LayerOutcome,
     Manifest,
     Receipt,
     RoundRecord,
@@ -37,6 +38,17 @@ from layerfold.support.clock import now_s
 from layerfold.trust.seal import new_salt
 
 logger = logging.getLogger(__name__)
+
+
+def _keyed_below(quorum: int, outcomes: tuple[LayerOutcome, ...], book: Book) -> tuple[LayerOutcome, ...]:
+    thin = {one.total_hash for one in outcomes if one.total_hash and one.phones < quorum}
+    digests = sorted(book.receipts.whole().digests) if thin else []
+    return tuple(
+        msgspec.structs.replace(one, total_hash=None, keyed_hash=names.keyed_hash(one.total_hash, digests))
+        if one.total_hash and one.phones < quorum
+        else one
+        for one in outcomes
+    )
 
 
 def _given_up(book: Book, results: Mapping[int, records.Reduced]) -> list[tuple[Receipt, list[CountedLayer]]]:
@@ -86,6 +98,8 @@ def version_files(
         )
         for layer, count in enumerate(honoured)
     )
+    if not (book.settings.budget or scheme.has_terms):
+        outcomes = _keyed_below(quorum, outcomes, book)
     if book.is_withheld:
         outcomes = tuple(msgspec.structs.replace(one, applied=False) for one in outcomes)
     spent, loss = None, view.config.loss

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
+from layerfold.protocol import names
 from layerfold.protocol.messages import Manifest, Receipt
 
 Fate = Literal["plain", "vanish", "vanish_sending", "late", "cut", "lost_receipt", "duplicate"]
@@ -100,6 +101,8 @@ def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping
         )
     kept = Counter(one.layer for receipt in applied(manifest, outcomes) for one in receipt.layers)
     for index, layer in enumerate(record.layers):
+        if (due := hashes.get(index)) and layer.keyed_hash:
+            due = names.keyed_hash(due, (receipt.digest for receipt in receipts))
         is_shut = layer.opened == 0 and not layer.applied
         weights = [one.weight for receipt in receipts for one in receipt.layers if one.layer == index]
         if (layer.phones, layer.weight) != (len(weights), sum(weights)):
@@ -109,7 +112,7 @@ def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping
             )
         elif not is_shut and layer.opened not in (UNSET, kept[index]):
             problems.append(f"layer {index} has phones that are neither opened nor in a dropped bucket")
-        elif layer.total_hash != hashes.get(index) and not (is_shut or manifest.is_private):
+        elif (layer.keyed_hash or layer.total_hash) != due and not (is_shut or manifest.is_private):
             problems.append(f"layer {index}'s total is not the sum of what was sent")
         if layer.applied != (kept[index] >= record.quorum and manifest.reverted_to is None):
             problems.append(

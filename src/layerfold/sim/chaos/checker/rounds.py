@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
+from blake3 import blake3
 
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest, Receipt, RoundRecord
@@ -92,7 +93,7 @@ class Audit:
         if not outcome.ended and max(due) < self._settings["quorum"]:
             yield Violation("quorum", f"{name} was published with no layer at quorum")
         for index, total in enumerate(totals):
-            yield from self._layer(before, after, index, total)
+            yield from self._layer(before, after, index, total, receipts)
 
     def _revert(self, after: Manifest) -> Iterator[Violation]:
         name, source, reverts = f"version {after.version}", after.reverted_to, self._history.reverts
@@ -130,12 +131,19 @@ class Audit:
                 yield Violation("counted_once", f"{name} has a weight of {counted.weight}")
             totals[counted.layer].add(values, counted.weight, *scaling)
 
-    def _layer(self, before: Manifest, after: Manifest, index: int, total: Total) -> Iterator[Violation]:
+    def _layer(
+        self, before: Manifest, after: Manifest, index: int, total: Total, receipts: Sequence[Receipt]
+    ) -> Iterator[Violation]:
         assert after.round is not None
         name, outcome = f"layer {index} of version {after.version}", after.round.layers[index]
         stated = outcome.phones, outcome.weight, outcome.unit_exponent, outcome.total_hash
         is_withheld = self._history.privacy and total.phones < self._settings["quorum"]
         total_hash = None if is_withheld else total.hash()
+        if total_hash and total.phones < self._settings["quorum"] and not self._buckets:
+            keyed = " ".join([total_hash, *sorted(receipt.digest for receipt in receipts)])
+            if outcome.keyed_hash != blake3(keyed.encode()).hexdigest():
+                yield Violation("counted_once", f"{name} has a keyed hash that its receipts do not give")
+            total_hash = None
         recomputed = total.phones, total.weight, arithmetic.unit_exponent(outcome.clip), total_hash
         if stated != recomputed and not self._buckets:
             yield Violation(
