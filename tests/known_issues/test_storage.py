@@ -4,10 +4,8 @@ from functools import partial
 
 import pytest
 
-from layerfold.errors import LayerfoldError
-from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import connect, membership, roles, salvage
+from layerfold.storage import connect, membership, roles
 from tests.kit.node_lists import named, risks, walk
 from tests.storage import model
 from tests.storage.rig import Node, Rig, until
@@ -44,12 +42,3 @@ async def test_a_restored_machine_that_no_node_can_call_serves_no_old_ledger(tmp
         async with connect([first.url]) as old_client:
             if not (await until(lambda: old_client.ledger.read("x"))).entries:
                 raise OldLedger
-
-
-@pytest.mark.xfail(strict=True, raises=LayerfoldError, reason="it is published once each node has a piece")
-async def test_one_disk_has_all_of_a_fresh_version_beside_ledger_nodes(tmp_path):
-    async with Rig(tmp_path, 3, ledger_nodes=1) as rig:
-        name = names.version_file(1, "weights", data := bytes(1 << 20)).name
-        await rig.blobs.put({name: data}, await rig.storage())
-        for node in rig.nodes[:3]:
-            await salvage.Directories([node.data]).get(name)

@@ -14,6 +14,7 @@ from safetensors.numpy import save_file
 
 from layerfold.cli import control
 from layerfold.errors import LayerfoldError
+from layerfold.models import Checkpoint
 from layerfold.operator import models, restore
 from layerfold.operator.backup import Backup
 from layerfold.operator.coming_back import Shown, with_later
@@ -339,3 +340,88 @@ async def test_rounds_that_are_paid_for_are_not_called_unpaid(cli, budgets, rest
     found = await overview(cli)
     assert [(one["state"], one["is_unsettled"]) for one in found["models"]][1] == ("paused", False)
     assert not found["privacy"]["unsettled"]
+
+
+async def test_a_restore_says_what_each_model_came_back_with(cli, pair, start_cluster):
+    older = (await cli.json("backup", "backup"))["index"]
+    await cli.text("settings", "--name=de", "--set=quorum=3", *BUDGET)
+    await cli.text("backup", "backup")
+    cli.use(await start_cluster(checkpoint=None))
+    first, _, second = (await cli.text("restore", older)).partition("And for de")
+    assert "quorum 2, no privacy budget" in first and "quorum 3, a budget of epsilon 8" in second
+
+
+def lose_frozen_weights(cluster, manifest):
+    folder = "_".join(filter(None, ["v0", model_ids.scope_of(manifest.model or "")]))
+    next(cluster.storage[0].data_dir.glob(f"blobs/{folder}/*{manifest.frozen.name[-64:]}")).unlink()
+
+
+@pytest.mark.parametrize("how", ["rescue", "restore"])
+async def test_a_broken_first_model_waits_for_weights_and_then_keeps_no_broken_version(
+    cli, pair, restored, how
+):
+    await play(cluster := pair, "default")
+    lose_frozen_weights(pair, await pair.operator.manifest())
+    if how == "rescue":
+        await rescue(cli, pair)
+    else:
+        await cli.error("backup", "safe")
+        cluster = await restored(Backup(Path("safe")).path)
+    word = "--last-version=1", "--without-privacy"
+    await cli.text("resume", "--name=de", *word)
+    assert "init --from" in await cli.error("resume", "--name=default", *word)
+    assert "init --from" in (await cluster.operator.status()).waiting_for
+    assert "--name default`" in await cli.text("init", "--from=de:latest", "--name=default")
+    await cli.text("resume", "--name=default", *word)
+    for command in "release", "revert":
+        await cli.error(command, 1, "--name=default", "--yes")
+    await cli.text("backup", "new")
+    assert any(Path("new/files").glob("v1-receipts*"))
+
+
+async def test_an_only_model_that_comes_back_broken_can_be_given_weights(
+    cli, start_cluster, restored, tiny_checkpoint, tiny_settings
+):
+    cli.use(old := await start_cluster())
+    lose_frozen_weights(old, await old.operator.manifest())
+    await cli.error("backup", "safe")
+    new = await restored(Backup(Path("safe")).path)
+    with pytest.raises(LayerfoldError, match="keys replace"):
+        await new.add_model("de", tiny_checkpoint, tiny_settings)
+    await cli.text("keys", "generate", "root.pem")
+    await cli.text("keys", "replace", "root.pem", "--new-root")
+    await new.add_model("de", tiny_checkpoint, tiny_settings)
+    await cli.text("init", "--from=de:0", "--name=default")
+
+
+async def test_the_cost_of_a_first_models_new_weights_is_not_taken_for_its_own(cli, budgets):
+    for name in "default", "de":
+        await play(budgets, name)
+    own, before = (await budgets.operator.manifest()).privacy, (await overview(cli))["privacy"]["epsilon"]
+    await budgets.aggregators[0].stop()
+    for path in budgets.storage[0].data_dir.glob("blobs/v[01]/*-manifest*"):
+        path.unlink()
+    await rescue(cli, budgets)
+    await cli.text("init", "--from=de:1", "--name=default", "--new-tokenizer")
+    await cli.text("resume", "--name=default", "--last-version=1", f"--spent={own.epsilon}")
+    after = await budgets.operator.manifest()
+    assert after.privacy.rho - sum(after.inherited.values()) > 1.5 * own.rho, (
+        "its own round, and the open one"
+    )
+    assert after.privacy.epsilon > before
+
+
+async def test_a_model_adopts_though_a_lost_one_has_its_name(cli, pair):
+    lose_frozen_weights(pair, await pair.operator_of("de").manifest())
+    assert "de is LOST" in await rescue(cli, pair)
+    await cli.text("resume", "--last-version=0", "--without-privacy")
+    await cli.text("init", "--from=default:latest", "--name=de")
+    await cli.text("adopt", "default:latest", "--name=de", "--yes")
+
+
+async def test_a_lost_models_name_keeps_its_tokenizer(cli, pair, tiny_checkpoint, tiny_settings):
+    with_words = Checkpoint(tiny_checkpoint.layout, tiny_checkpoint.tensors, {"tokenizer.json": b"{}"})
+    async with forgotten(cli, pair):
+        await pair.add_model("fr", with_words, tiny_settings)
+    await cli.text("resume", "--last-version=0", "--without-privacy")
+    assert "another tokenizer" in await cli.error("init", "--from=de:0", "--name=fr")

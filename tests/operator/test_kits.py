@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,10 +11,12 @@ import pytest
 from layerfold.client import Client
 from layerfold.models import Checkpoint, tensor_files
 from layerfold.operator import kits
-from layerfold.protocol import keyring, tokens
+from layerfold.operator.backup import Backup
+from layerfold.protocol import keyring, names, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect, transactions
+from layerfold.storage.client.blobs import BlobClient
 from tests.storage.rig import blobs_in
 from tests.trust.callers import call, until
 
@@ -121,6 +124,26 @@ async def test_a_restore_brings_back_a_kit_that_no_version_lists_yet(cli, start_
     assert await offered(new, "a") == b"kit"
 
 
+async def test_a_backup_takes_the_kit_that_replaces_the_one_it_was_about_to_copy(
+    cli, start_cluster, monkeypatch
+):
+    cli.use(cluster := await start_cluster())
+    await publish(cluster, b"old")
+    get = BlobClient.get
+
+    async def replaced(blobs, name, **more):
+        if "-kit." in name and names.matches(name, b"old"):
+            await publish(cluster, b"new")
+            for path in cluster.storage[0].data_dir.glob(f"blobs/*/{name}"):  # as the next sweep does
+                path.unlink(missing_ok=True)
+        return await get(blobs, name, **more)
+
+    monkeypatch.setattr(BlobClient, "get", replaced)
+    await cli.text("backup", "backup")
+    found = Backup(Path("backup"))
+    assert found.index.config.kit and found.folder.read(found.index.config.kit.name) == b"new"
+
+
 @pytest.mark.parametrize("is_lost", [False, True])
 async def test_a_rescue_keeps_the_kit_if_the_disks_have_it(cli, start_cluster, train_round, is_lost):
     cli.use(cluster := await start_cluster())
@@ -131,7 +154,7 @@ async def test_a_rescue_keeps_the_kit_if_the_disks_have_it(cli, start_cluster, t
         path.unlink()
     await node.start()
     await cluster.ready()
-    await cli.text("backup", "backup")
+    assert (await cli.json("backup", "backup"))["lost_kits"] == ["default"] * is_lost
     await cluster.aggregators[0].kill()
     async with connect(cluster.storage_urls) as nodes:
         assert await nodes.ledger.write(transactions.rescue("an id"))

@@ -25,7 +25,7 @@ from tests.storage.versions import History, encode
 async def full_cluster(tmp_path, monkeypatch, free_bytes=200 << 20):
     """Three nodes with one piece each of the newest version and of a sum. Nodes that join later have room."""
     monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
-    monkeypatch.setattr("layerfold.storage.client.blobs._is_for_each", lambda *_: False)
+    monkeypatch.setattr("layerfold.storage.client.blobs.BlobClient._is_for_each", lambda *_: False)
     monkeypatch.setattr(refill, "RETRY_UNWRITTEN_S", 1)
     async with Rig(tmp_path, 3) as rig, contextlib.AsyncExitStack() as stack:
         running = []

@@ -70,6 +70,7 @@ async def test_a_new_cluster_with_ledger_nodes_grows_in_both_roles(tmp_path):
             await membership.add(rig.cluster, node.name, node.url)
         with pytest.raises(LayerfoldError, match="keeps no ledger"):
             await membership.declare_lost(rig.cluster, ["s0"])
+        await membership.declare_lost(rig.cluster, ["s0", "l0"])
         for node in rig.nodes[:2]:
             await membership.retire(rig.cluster, node.name)
             await node.says("not in the cluster")

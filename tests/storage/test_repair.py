@@ -63,7 +63,7 @@ async def holds_exactly(rig, expected):
 async def test_every_node_ends_up_with_what_the_ledger_needs_and_nothing_else(tmp_path):
     async with Rig(tmp_path, 3, scrub_interval_s=1) as rig:
         history, node = History(rig), rig.nodes[0]
-        with mock.patch("layerfold.storage.client.blobs._is_for_each", return_value=False):
+        with mock.patch("layerfold.storage.client.blobs.BlobClient._is_for_each", return_value=False):
             await history.publish(layer_bytes=200_000)
         carried = history.manifest
         await history.publish()

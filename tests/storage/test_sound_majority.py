@@ -76,7 +76,7 @@ async def test_a_node_that_cannot_call_the_others_is_not_ready_and_holds_up_no_c
             await rig.ready()
             cut.update(node.url for node in rig.nodes[1:4])
             with monkeypatch.context() as in_pieces:
-                in_pieces.setattr("layerfold.storage.client.blobs._is_for_each", lambda *_: False)
+                in_pieces.setattr("layerfold.storage.client.blobs.BlobClient._is_for_each", lambda *_: False)
                 await History(rig).publish(layer_bytes=200_000)
             await ill.says("it cannot copy what it lacks: no answer from s1, s2, s3")
             assert not await ill.is_ready()

@@ -352,14 +352,18 @@ def test_each_new_file_is_rebuilt_first_by_the_node_that_the_others_then_ask():
     assert list(in_turns(sums, nodes, "a").items()) == [(name, None) for name in sums]
 
 
-@pytest.mark.parametrize("count", [3, 4, 7])
+@pytest.mark.parametrize(
+    ("count", "ledger_nodes"), [(3, {}), (4, {}), (7, {}), (3, {"l": "http://l"}), (15, {})]
+)
 @pytest.mark.parametrize("size_bytes", [100, spread.WHOLE_BYTES + 1])
 @pytest.mark.parametrize("fault", [None, "silent", "refuses"])
-def test_any_one_sound_disk_has_all_of_a_version_once_it_is_written(run, count, size_bytes, fault):
+def test_any_one_sound_disk_has_all_of_a_version_once_it_is_written(
+    run, count, ledger_nodes, size_bytes, fault
+):
     async def main(cluster):
         cluster.nodes[0].fault, cluster.nodes[1].takes_s = fault, 0.3
         name, began_s = names.version_file(1, "weights", data := os.urandom(size_bytes)).name, now_s()
-        await cluster.client.put({name: data}, cluster.map)
+        await cluster.client.put({name: data}, StorageMap(cluster.map.nodes, ledger_nodes))
         assert all(node.files.get(name) == data for node in cluster.nodes if not node.fault)
         assert now_s() - began_s < (spread.LATE + 1) * cluster.nodes[1].takes_s
 

@@ -14,6 +14,7 @@ from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.operator.backup_folder import Index, Summary
+    from layerfold.protocol.messages import VersionRef
     from layerfold.protocol.settings import RoundSettings
 
 
@@ -44,6 +45,8 @@ def backup(
     from layerfold.operator.backup import back_up
 
     summary = with_storage(load(config), lambda ledger, blobs: back_up(ledger, blobs, folder, versions))
+    for name in summary.lost_kits:
+        print(f"Warning: storage has lost a kit. Run `layerfold kit --name {name}`.", file=sys.stderr)
     if summary.lacks_state:
         print(
             "Warning: rounds outran the copy, so it lacks the optimiser's state. Pause to get it.",
@@ -82,7 +85,9 @@ def restore(
     from layerfold.operator.backup import Backup
     from layerfold.operator.restore import restore as restore_into
     from layerfold.operator.restore import restored_makers, restored_settings
-    from layerfold.protocol import tokens, weights
+    from layerfold.privacy import lost_rounds
+    from layerfold.protocol import model_ids, tokens, weights
+    from layerfold.storage import connect
     from layerfold.trust import keys
 
     found = Backup(source)
@@ -97,12 +102,21 @@ def restore(
         return
     settings = load(config)
     key = keys.load_key(settings.key_path)
-    ref = with_storage(settings, lambda ledger, blobs: restore_into(ledger, blobs, found, key, above=above))
+
+    async def fill() -> "VersionRef":
+        async with connect(settings.storage, settings.cluster_tls, is_restoring=True) as cluster:
+            return await restore_into(cluster.ledger, cluster.blobs, found, key, above=above)
+
+    ref = asyncio.run(fill())
     try:
         found.folder.note("restored", ref.version)
     except OSError as error:
         print(f"Warning: the new number is not noted beside the backups: {error}", file=sys.stderr)
     index, old = found.index, found.index.base.ref.version
+    others = {
+        name: {"settings": restored_settings(one, found), "retention": one.index.config.retention}
+        for name, one in found.models.items()
+    }
     came_back = {
         "taken_at": index.taken_at,
         "makers": {maker: sorted(known) for maker, known in restored_makers(found).items()},
@@ -111,15 +125,31 @@ def restore(
         "retention": index.config.retention,
         "release_then": index.release,
         "other_models": list(index.models),
+        "of_other_models": others,
         "absent_models": (absent := list(found.absent_models())),
     }
     show(
         as_json,
         {"version": ref.version, "restored_from": old, "paused": True, **came_back},
-        f"Restored the weights of version {old} as version {ref.version}.",
+        "Restored the cluster's records."
+        if found.is_broken
+        else f"Restored the weights of version {old} as version {ref.version}.",
         *([f"Restored too: {', '.join(index.models)}."] if index.models else []),
+        *(
+            f"NO WEIGHTS for {model_ids.name_of(one.index.base.ref.model)}. {lost_rounds.BROKEN}"
+            for one in (found, *found.models.values())
+            if one.is_broken
+        ),
         *(f"NOT restored: {model}. Any privacy budget of it counts as spent." for model in absent),
         *_came_back(index, restored_settings(found), restored_makers(found)),
+        *(
+            line
+            for name, one in found.models.items()
+            for line in (
+                f"And for {name}, as of version {one.index.base.ref.version}:",
+                *_terms(one.index, restored_settings(one, found)),
+            )
+        ),
         *_shipped("This was shipped then:", index),
         *(line for name, one in found.models.items() for line in _shipped(f"And of {name}:", one.index)),
         "Any maker that has begun to hold its channel since then must do so again, before you release.",
@@ -141,13 +171,22 @@ def _came_back(index: "Index", settings: "RoundSettings", makers: dict[str, dict
             for key_id in sorted(known.keys() - makers.get(maker, ()))
         ),
         f"The ticket key, and the manifest key {tokens.public_hex(weights.signing_key(index.secrets))}",
-        f"Round settings, with goal {settings.goal:,} and quorum {settings.quorum:,}, "
-        f"and masks {'on' if settings.masking else 'off'}",
-        *shipping_report.retention_lines(config.retention),
     ]
     return [
         f"These came back as they were at {shipping_report.utc(index.taken_at)} UTC:",
         *(f"  {line}" for line in lines),
+        *_terms(index, settings),
+    ]
+
+
+def _terms(index: "Index", settings: "RoundSettings") -> list[str]:
+    from layerfold.protocol import shipping_report
+
+    budget = f"a budget of epsilon {settings.budget.epsilon:g}" if settings.budget else "no privacy budget"
+    return [
+        f"  Round settings, with goal {settings.goal:,} and quorum {settings.quorum:,}, {budget}, "
+        f"and masks {'on' if settings.masking else 'off'}",
+        *(f"  {line}" for line in shipping_report.retention_lines(index.config.retention)),
     ]
 
 

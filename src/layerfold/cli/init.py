@@ -114,7 +114,7 @@ def init(
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.initialise import first_config, first_spending
     from layerfold.privacy import lost_rounds, worth
-    from layerfold.protocol import model_ids, tokens
+    from layerfold.protocol import advice, model_ids, tokens
     from layerfold.protocol.privacy import UNCHOSEN, shown
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert, merged
@@ -203,6 +203,7 @@ def init(
         ),
     )
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
+    awaited = advice.about(name, lost_rounds.advice(stored.loss or UNCHOSEN, stored.settings.budget))
     show(
         as_json,
         {
@@ -215,7 +216,7 @@ def init(
             **result,
         },
         f"Published version {ref.version}{f' of {name}' * bool(name)}. "
-        + (lost_rounds.advice(stored.loss or UNCHOSEN, stored.settings.budget) if stored.paused else opened),
+        + (awaited if stored.paused else opened),
         f"Makers: {', '.join(stored.makers) or 'none yet. Add them with `layerfold makers add`.'}",
         *notes,
     )

@@ -118,9 +118,8 @@ def adopt(
 
     async def work(cluster: "Cluster", client: "OperatorClient") -> "Manifest":
         source, status = await copies.find(cluster, version), await client.status(history=0)
-        require_alike(
-            base := (await copies.find(cluster, f"{status.model}:latest")).manifest, source.manifest
-        )
+        own = await client.model_id()
+        require_alike(base := (await copies.find(cluster, f"{own}:latest")).manifest, source.manifest)
         budgets = status.round.settings.budget, status.next_settings.budget
         across_models.require_affordable(base, source.manifest, budgets, without_privacy)
         words = [
@@ -136,7 +135,7 @@ def adopt(
         confirm(" ".join(words), yes)
         number = await copies.lend(
             cluster,
-            status.model,
+            own,
             source,
             lambda copy: client.adopt(source.origin.version, copy, without_privacy),
         )

@@ -89,7 +89,7 @@ async def _start(
     settings = load(config)
     async with connect(settings.storage, settings.cluster_tls) as cluster:
         return await copies.lend(
-            cluster, status.model, await copies.find(cluster, guests[0]), ask, as_guest=number
+            cluster, await client.model_id(), await copies.find(cluster, guests[0]), ask, as_guest=number
         )
 
 

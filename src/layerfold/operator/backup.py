@@ -11,7 +11,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator import catalogue, forgotten, lost_models, models
+from layerfold.operator import catalogue, forgotten, lost_models, models, tokenizers
 from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
 from layerfold.privacy import across_models
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
@@ -58,6 +58,15 @@ class Backup:
         key, listed = self.index.secrets.first_key, self.listing.indexes.values()
         return [index for index in listed if index.secrets.first_key == key] or [self.index]
 
+    @property
+    def is_broken(self) -> bool:
+        """Storage had lost some part of every version's weights."""
+        base, lost = self.index.base, self.index.lost_files
+        if not lost or base.ref.manifest in lost:
+            return bool(lost)
+        manifest = weights.decode_manifest(self.folder.read(base.ref.manifest))
+        return not forgotten.as_whole(base, manifest, set(self.index.files)).has_weights
+
     def verdicts(self) -> dict[str, list[Judged]]:
         """With those that the newest backup has. They are about weights, and so hold for an older one's."""
         newest = self.of_this_cluster()[-1]
@@ -99,7 +108,7 @@ class Backup:
             if all(budgets):
                 with contextlib.suppress(LayerfoldError):  # It then counts as unprotected too.
                     manifest = self.folder.of_model(model_ids.scope_of(model)).manifest(index)
-                    account = across_models.account(manifest, whole)
+                    account = tokenizers.noting(across_models.account(manifest, whole), manifest)
             held = tuple(maker for maker, channel in index.channels.items() if channel.is_held)
             known[model] = replace(account, holds={model_ids.name_of(model): held} if held else {})
         return {model: one for model, one in known.items() if model_ids.scope_of(model) not in own}
@@ -131,6 +140,7 @@ def _with_others(first: Summary, others: Sequence[Summary]) -> Summary:
         files=sum(one.files for one in every),
         size_bytes=sum(one.size_bytes for one in every),
         lost_files=tuple(name for one in every for name in one.lost_files),
+        lost_kits=tuple(name for one in every for name in one.lost_kits),
         lacks_state=any(one.lacks_state for one in every),
     )
 
@@ -253,6 +263,10 @@ async def _back_up(
         if (index := await _read_ledger(ledger, newest)) is None:
             continue
         copied = await copier.copy(finish(replace(index, sequence=sequence)))
+        lost_kit = None if copied.config.kit else index.config.kit
+        if lost_kit and lost_kit.name not in missed and attempts_left:  # Another may have taken its place.
+            missed.update(copied.lost_files, [lost_kit.name])
+            continue
         overtaken = not attempts_left and not missed.issuperset(copied.lost_files)
         if is_stateless := overtaken and all(map(_is_state, copied.lost_files)):  # better than no backup
             copied = replace(copied, lost_files=())
@@ -268,7 +282,11 @@ async def _back_up(
             copied = replace(copied, versions=copied.versions or index.versions[-1:])
             done = summary(folder.write_index(copied), copied, copier.size_bytes(copied))
             await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
-            return replace(done, lacks_state=is_stateless)
+            return replace(
+                done,
+                lacks_state=is_stateless,
+                lost_kits=(model_ids.name_of(index.versions[-1].ref.model),) * bool(lost_kit),
+            )
     raise Unavailable("retention keeps deleting versions before they are copied: keep more, or pause")
 
 

@@ -99,6 +99,8 @@ class Summary(Struct, frozen=True):
     lost_files: tuple[str, ...] = ()
     lacks_state: bool = False
     """Rounds kept overtaking the copy of some model's optimiser state."""
+    lost_kits: tuple[str, ...] = ()
+    """The models whose kit storage had lost."""
     lost_models: tuple[str, ...] = ()
     """A rescue left them with no records, so a backup has only their newest whole weights."""
 

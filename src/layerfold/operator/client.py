@@ -112,6 +112,10 @@ class OperatorClient:
         rows = await self._get("/v1/models", list[ModelRow])
         return {one.name: one.id or one.name for one in rows if one.version is not None}
 
+    async def model_id(self) -> str:
+        """For `models.find`, since a lost model may have its name too."""
+        return (await self.version()).model or model_ids.UNNAMED
+
     async def model_names(self) -> list[str]:
         return list(await self.model_ids())
 

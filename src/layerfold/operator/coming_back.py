@@ -30,6 +30,8 @@ RULES = {
 
 def paused(config: Config, loss: Loss, number: int, latest: int, operators: Mapping[str, str]) -> Config:
     """It goes on from version `latest`, under `number`."""
+    if config.loss and not config.loss.settlement:
+        loss = replace(loss, taken_rho=config.loss.taken_rho)
     revert = config.revert and config.revert.up_to(latest)
     return replace(
         config, paused=True, loss=loss, operators=dict(operators), release_floor=number, revert=revert
@@ -46,7 +48,7 @@ def standstill(config: Config) -> Standstill:
 
 
 def broken(config: Config, version: int, open_budget: BudgetSettings | None) -> Loss:
-    """For a first model that has no whole version. The others need its records, so it cannot be left out."""
+    """For a model with no whole version. The others need the first's records, so that is never left out."""
     return Loss(
         version=version,
         manifest="",
@@ -56,6 +58,10 @@ def broken(config: Config, version: int, open_budget: BudgetSettings | None) -> 
         is_repeated=True,
         standstill="broken",
     )
+
+
+def is_broken(config: Config) -> bool:
+    return config.loss is not None and config.loss.standstill == "broken"
 
 
 def with_account(known: Manifest, budget: Budget | None) -> Manifest:

@@ -9,7 +9,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from layerfold.errors import Lost
-from layerfold.operator import coming_back, forgotten
+from layerfold.operator import coming_back, forgotten, tokenizers
 from layerfold.operator.coming_back import Shown
 from layerfold.privacy import across_models
 from layerfold.protocol import model_ids, names, records
@@ -58,7 +58,7 @@ async def given_up(
     if manifests:
         name, account = (
             model_ids.name_of(manifests[-1].model or ""),
-            across_models.account(manifests[-1], whole),
+            tokenizers.noting(across_models.account(manifests[-1], whole), manifests[-1]),
         )
     return replace(
         across_models.merged(listed, account),

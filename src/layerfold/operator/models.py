@@ -159,9 +159,7 @@ async def _account(
         return across_models.unknown(opened.base.model, whole if is_ending else 0.0)
     last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
     known = across_models.account(base, max(last, at_least, across_models.declared(opened, config)))
-    if is_ending and (tokenizer := tokenizers.hash_of(base.assets)):
-        return replace(known, tokenizers={model_ids.name_of(opened.base.model): tokenizer})
-    return known
+    return tokenizers.noting(known, base) if is_ending else known
 
 
 async def remember(ledger: Ledger, *known: records.Models) -> None:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from layerfold.aggregator import room
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
-from layerfold.operator import first_model, kits, models, tokenizers
+from layerfold.operator import coming_back, first_model, kits, models, tokenizers
 from layerfold.operator.catalogue import current_round
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.copies import Source
@@ -161,8 +161,16 @@ def _is_resumed(config: records.Config) -> bool:
 
 async def _require_resumed(ledger: Ledger) -> None:
     """Any model will do, since all share the keys. The first may be broken, or stay paused."""
-    every = (await every_model.read(ledger, records.CONFIG)).having(records.CONFIG)
-    if not any(_is_resumed(seen.required(records.CONFIG, records.Config)) for seen in every.values()):
+    every = await every_model.read(ledger, records.CONFIG, records.SECRETS)
+    configs = [
+        seen.required(records.CONFIG, records.Config) for seen in every.having(records.CONFIG).values()
+    ]
+    if all(map(coming_back.is_broken, configs)):  # None can be resumed until a new one lends it weights.
+        if every.cluster.required(records.SECRETS, records.Secrets).may_be_replaced:
+            raise LayerfoldError(
+                "the cluster's keys may be old ones: first run `layerfold keys replace ROOT_KEY`"
+            )
+    elif not any(map(_is_resumed, configs)):
         raise LayerfoldError("the cluster's keys may be old ones until `layerfold resume`, so run that first")
 
 

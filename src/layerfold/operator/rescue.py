@@ -321,6 +321,8 @@ async def settlement(
     config = seen.required(records.CONFIG, records.Config)
     if config.loss is None or config.loss.settlement:
         raise LayerfoldError("no lost rounds are waiting to be paid for: run `layerfold resume` alone")
+    if coming_back.is_broken(config):
+        raise LayerfoldError(f"not resumed. {lost_rounds.BROKEN}")
     loss, latest, said = config.loss, opened.base.version, word.last_version or 0
     if lost_rounds.may_have_lost_masks(config, loss, word.knows_holders) and not word.without_masks:
         raise LayerfoldError(

@@ -204,8 +204,9 @@ async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Res
     index, settings = backup.index, restored_settings(backup, whole.first)
     number, latest = fresh_number(backup, time.time(), whole.above), index.versions[-1].ref
     ref, new_files, first_version = latest, dict[str, bytes](), 0
-    if latest.manifest in index.lost_files:
+    if backup.is_broken:
         loss = coming_back.broken(index.config, latest.version, (index.open_settings or settings).budget)
+        loss = replace(loss, replaced_key=_replaced_key(backup))
     else:
         known, loss = _lost_rounds(backup)
         known = coming_back.with_account(known, settings.budget)

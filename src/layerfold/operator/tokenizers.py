@@ -3,10 +3,12 @@
 from collections.abc import Mapping
 from fnmatch import fnmatchcase
 
+from msgspec.structs import replace
+
 from layerfold.errors import LayerfoldError
 from layerfold.models.assets import VOCABULARIES
-from layerfold.protocol import names, records
-from layerfold.protocol.messages import FileRef
+from layerfold.protocol import model_ids, names, records
+from layerfold.protocol.messages import FileRef, Manifest
 
 Assets = Mapping[str, FileRef | bytes]
 
@@ -19,6 +21,12 @@ def hash_of(assets: Assets) -> str:
         if any(fnmatchcase(path, pattern) for pattern in VOCABULARIES)
     )
     return names.digest("\n".join(lines).encode())[:16] if lines else ""
+
+
+def noting(known: records.Models, last: Manifest) -> records.Models:
+    """For a model that is leaving the list."""
+    own = hash_of(last.assets)
+    return replace(known, tokenizers={model_ids.name_of(last.model or ""): own}) if own else known
 
 
 def require_the_same(listed: records.Models, name: str, assets: Assets) -> None:

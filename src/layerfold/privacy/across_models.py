@@ -89,7 +89,7 @@ def unpaid(config: Config, number: int) -> Loss | None:
 def at_its_end(base: Manifest, opened: Round, config: Config) -> float:
     """The most that a model can have spent, if it is deleted now."""
     if (loss := unpaid(config, opened.number)) and not choice.is_about_choice(loss):
-        return all_of(loss.open_budget, loss.next_budget, config.settings.budget)
+        return all_of(loss.open_budget, loss.next_budget, config.settings.budget) + loss.taken_rho
     return _after_a_round(
         base, opened.settings.budget if opened.phase == "sealed" else None, declared(opened, config)
     )

@@ -17,6 +17,10 @@ from layerfold.protocol.records import Config
 
 _ROUNDED_UP = 1 + 1e-12
 """A rho that has been to an epsilon and back can lose its last bit."""
+BROKEN = (
+    "This model has no whole version, so it cannot train. `layerfold init --from NAME:VERSION`, with its own "
+    "--name, gives it weights again. Unless it is the first model, delete it before that."
+)
 
 
 class Word(NamedTuple):
@@ -49,6 +53,8 @@ def advice(loss: Loss, budget: Budget | None, doubts_masks: bool = False) -> str
     """`budget` is that of the next round."""
     if loss.settlement:
         return f"`layerfold resume` starts the rounds once version {loss.settlement.round} is published."
+    if loss.standstill == "broken":
+        return BROKEN
     if loss == UNCHOSEN:
         return (
             "Training has NOT begun, because versions can reveal what people typed and nobody has chosen a "
@@ -170,7 +176,9 @@ def settle(
     if word.epsilon is not None:
         # It may have been shown at any of these deltas, and means the most at the largest.
         said = accounting.rho_of(word.epsilon, max((each.delta for each in budgets), default=delta))
-        rho = max(said * _ROUNDED_UP, before, declared_rho) + _dearest_round(known, budgets)
+        rho = max(max(said * _ROUNDED_UP, declared_rho) + loss.taken_rho, before) + _dearest_round(
+            known, budgets
+        )
     elif last is not None and (budgets or before) and numbering.may_have_jumped(loss.version, last):
         raise LayerfoldError(
             f"the numbers from {loss.version} to {last} may have jumped in another restore or rescue, "

@@ -142,6 +142,8 @@ class Loss(Struct, frozen=True, kw_only=True):
     """Why a word that names no model does not start this one."""
     had_masks: bool = False
     """By a manifest, though the settings may not know."""
+    taken_rho: float = 0.0
+    """What came with another model's weights since, and so is not in what the operator says was spent."""
     settlement: Settlement | None = None
 
     @property

@@ -18,7 +18,9 @@ class Cluster(NamedTuple):
 
 
 @asynccontextmanager
-async def connect(urls: Iterable[str], identity: tls.Identity | None = None) -> AsyncIterator[Cluster]:
+async def connect(
+    urls: Iterable[str], identity: tls.Identity | None = None, *, is_restoring: bool = False
+) -> AsyncIterator[Cluster]:
     """Entering sends nothing, so it succeeds even while every node is down."""
     # Imported here so that reading the interfaces or the settings does not load aiohttp.
     from layerfold.storage.client.blobs import BlobClient
@@ -27,6 +29,6 @@ async def connect(urls: Iterable[str], identity: tls.Identity | None = None) -> 
 
     peers = Peers(urls, identity)
     try:
-        yield Cluster(LedgerClient(peers), BlobClient(peers), peers)
+        yield Cluster(LedgerClient(peers), BlobClient(peers, is_restoring=is_restoring), peers)
     finally:
         await peers.close()

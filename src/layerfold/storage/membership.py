@@ -112,7 +112,8 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
     nodes, found = await survey(cluster)
     _require_known(nodes, names)
     voters = cluster.peers.map.voters
-    if others := [name for name in names if name not in voters]:
+    others, names = [one for one in names if one not in voters], [one for one in names if one in voters]
+    if others and not names:
         raise LayerfoldError(f"{others[0]} keeps no ledger, so nothing waits for it: replace or retire it")
     answering = found.keys() & voters.keys()
     if (silent := voters.keys() - answering) and not any(info.formed for info in found.values()):

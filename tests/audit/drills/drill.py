@@ -22,6 +22,8 @@ PATIENT = {"goal": 100, "quorum": 2, "deadline_s": 3000, "invite_s": 0, "max_lay
 
 
 class Drill:
+    phones_kind = Phones
+
     def __init__(self, cluster, record, rng, is_odd, old_releases):
         self.cluster, self.record, self.rng, self.is_odd = cluster, record, rng, is_odd
         self.names = (f"p-{number}" for number in itertools.count())
@@ -33,7 +35,9 @@ class Drill:
         self.cluster.trust_anew()
         urls = [node.url for node in self.cluster.aggregators]
         keys = {maker: self.key(maker) for maker in MAKERS}
-        self.phones = Phones(self.record, urls, self.cluster.ca, keys, self.rng, self.cluster.variant)
+        self.phones = self.phones_kind(
+            self.record, urls, self.cluster.ca, keys, self.rng, self.cluster.variant
+        )
         self.phones.root_key = self.key("root").public_key().public_bytes_raw().hex()
         self.faults = Faults(self.cluster, self.phones, self.record, self.rng)
         self.command = Operator(self.cluster, self.faults, 0).command

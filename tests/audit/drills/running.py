@@ -18,6 +18,7 @@ from tests.audit.drills.manners import Manners
 from tests.audit.drills.masks import Masks
 from tests.audit.drills.new_keys import NewKeys
 from tests.audit.drills.precision import Precision
+from tests.audit.drills.recovery import Recovery
 from tests.audit.drills.rescue import Rescue
 from tests.audit.drills.steering import Steering
 from tests.audit.drills.upgrades import BusyUpgrade, Upgrade
@@ -43,6 +44,7 @@ DRILLS = {
     "budgets": (Budgets, QUICK),
     "keeping": (Keeping, replace(QUICK, blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "rescue": (Rescue, replace(VARIANTS["lean"], blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
+    "recovery": (Recovery, replace(QUICK, blocks=MEDIUM, sizes=((3, 0, 2), (5, 3, 2)))),
     "upgrade": (Upgrade, VARIANTS["lean"]),
     "busy-upgrade": (BusyUpgrade, replace(VARIANTS["lean"], blocks=MEDIUM)),
     "masks": (Masks, VARIANTS["tiny"]),

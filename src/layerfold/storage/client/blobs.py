@@ -23,17 +23,12 @@ DELETE_WITHIN_S = 3.0
 """Longer than a commit's interval."""
 
 
-def _is_for_each(batch: Batch, storage: StorageMap) -> bool:
-    """Where the storage nodes keep the ledger, a rescue may need every version from any one disk."""
-    keep_the_ledger = not storage.ledger_nodes and len(storage.nodes) <= roles.MOST_WITH_LEDGER
-    return keep_the_ledger and any(isinstance(names.parse_stored(n), names.VersionFileName) for n in batch)
-
-
 class BlobClient:
-    def __init__(self, peers: Peers, without: str | None = None) -> None:
+    def __init__(self, peers: Peers, without: str | None = None, *, is_restoring: bool = False) -> None:
         self._peers = peers
         self._without = without
         self._lanes, self._paces = asyncio.Semaphore(BATCHES_AT_ONCE), Paces()
+        self._is_restoring = is_restoring
 
     def use(self, storage: StorageMap) -> None:
         self._peers.use(storage)
@@ -42,12 +37,18 @@ class BlobClient:
         async def store(job: tuple[Batch, bool]) -> None:
             batch, is_large = job
             async with self._lanes if is_large else contextlib.nullcontext():
-                await spread(batch, peers, is_large, self._paces, _is_for_each(batch, storage))
+                await spread(batch, peers, is_large, self._paces, self._is_for_each(batch, storage))
 
         self._peers.tell_apart(storage)
         self._peers.sound()
         peers, jobs = [self._peers.at(url) for url in storage.nodes.values()], list(batched(blobs))
         await each(jobs, store, min(len(jobs), 2 * BATCHES_AT_ONCE))
+
+    def _is_for_each(self, batch: Batch, storage: StorageMap) -> bool:
+        """A rescue may need every version from any one disk."""
+        if self._is_restoring and len(storage.nodes) > roles.MOST_WITH_LEDGER:
+            return False  # The backup still has them, and one link must carry them all.
+        return any(isinstance(names.parse_stored(name), names.VersionFileName) for name in batch)
 
     async def short_of_copies(self, names: Collection[str], storage: StorageMap) -> list[str]:
         census = await self.census(names, storage, PATIENCE_S)
