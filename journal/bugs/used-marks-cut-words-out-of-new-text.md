@@ -11,6 +11,6 @@ On the same Russian sayings 0.3% now counts as used after 100 turns, and the sco
 
 **Test.** `tests/phone/test_used_text.py::test_a_word_of_many_tokens_that_was_used_is_new_in_another_sentence`, and `test_no_token_is_used_twice_though_texts_get_new_names_in_every_turn` in `tests/client/test_secret_text.py`.
 
-**Cost.** An edit, or the loss of a text's start, can free about 24 tokens where it freed 8. An app that cuts the same text into other rows of under 31 tokens may not be noticed.
+**Cost.** An edit, or the loss of a text's start, can free about 24 tokens where it freed 8. An app's own batches [needed more](repacked-messages-counted-as-new.md).
 
 **A try that failed.** At first a text counted as renamed if nothing covered its start. A later mark that reached back into it then hid the renaming, and the second test caught that.

@@ -31,10 +31,12 @@ size_t head_tokens(const lf_text& text) {
     return text.count < STEP_TOKENS ? 0 : std::min(text.count, HASHED_TOKENS - 1);
 }
 
-/// It tells a text that was renamed.
-uint64_t head_of(const lf_text& text) {
-    return XXH3_64bits(text.tokens, head_tokens(text) * sizeof *text.tokens) >> 16;
+uint64_t hash_of(const int32_t* tokens, size_t count) {
+    return XXH3_64bits(tokens, count * sizeof *tokens) >> 16;
 }
+
+/// It tells a text that was renamed.
+uint64_t head_of(const lf_text& text) { return hash_of(text.tokens, head_tokens(text)); }
 
 }  // namespace
 
@@ -100,7 +102,8 @@ void UsedText::note(const lf_text& text) {
 bool UsedText::takes(const lf_batch& batch) {
     if (path_.empty() || !batch.tokens) return true;
     Marks marks;
-    size_t used_tokens = 0, text_tokens = 0;
+    size_t used_tokens = 0;
+    std::vector<int32_t> text, bag(batch.tokens, batch.tokens + batch.sequences * batch.length);
     for (size_t i = 0; i < batch.sequences; i++) {
         const int32_t* tokens = batch.tokens + i * batch.length;
         lf_text row{"", tokens, batch.length, nullptr};
@@ -109,7 +112,7 @@ bool UsedText::takes(const lf_batch& batch) {
         for (size_t at = 0; at < batch.length; at++) {  // A run of one token is taken for padding.
             if ((at && tokens[at - 1] == tokens[at]) || (at + 1 < batch.length && tokens[at + 1] == tokens[at]))
                 continue;
-            text_tokens++, used_tokens += used[at];
+            text.push_back(tokens[at]), used_tokens += used[at];
             start = std::min(start, at), end = at + 1;
         }
         // A mark of a few tokens and padding would match other rows, so each has 24 tokens, or all.
@@ -117,7 +120,20 @@ bool UsedText::takes(const lf_batch& batch) {
             if ((at - first) % STEP_TOKENS == 0 || at + LAST_TOKENS > end)
                 marks.push_back(mark_of(row, at - 1) ^ WHOLE);
     }
-    if (used_tokens * NEW_BATCH_ONE_IN > text_tokens) return false;
+    std::set<uint64_t> phrases;
+    for (size_t at = 0; at + STEP_TOKENS <= text.size(); at++) {
+        uint64_t phrase = *phrases.insert(hash_of(&text[at], STEP_TOKENS)).first;
+        if (at % STEP_TOKENS == 0) marks.push_back(phrase);
+    }
+    for (const auto& [turn, its] : earlier_) {
+        size_t hits = std::count_if(its.begin(), its.end(), [&](uint64_t mark) { return phrases.count(mark); });
+        if (hits > 1) used_tokens = std::max(used_tokens, hits * STEP_TOKENS);
+    }
+    std::sort(bag.begin(), bag.end());
+    marks.push_back(hash_of(bag.data(), bag.size()));
+    if (used_tokens * NEW_BATCH_ONE_IN > text.size() ||
+        std::binary_search(known_.begin(), known_.end(), marks.back()))
+        return false;
     own_.insert(marks.begin(), marks.end());
     return !was_lost_;
 }

@@ -174,3 +174,11 @@ async def test_a_private_turn_gives_up_its_comparison_for_the_room_to_train(phon
     prefix = failing("openat", "ENOSPC", phone.folder / "body.scratch", 1)
     done = await phone.turn(prefix=prefix, spare_memory_bytes=0)
     assert (done.status, done.message) == ("ok", "")
+
+
+@needs_strace
+async def test_a_saved_private_update_needs_no_room_to_be_counted_again(phone_in):
+    cluster, phone = await phone_in({"goal": 20, "privacy": BudgetSettings(epsilon=8, rounds=12, layers=2)})
+    await saved_update(cluster, phone, max_epsilon=8)
+    prefix = failing("pwrite64", "ENOSPC", phone.folder / "turns.partial")
+    assert (await phone.turn(prefix=prefix, max_epsilon=8)).status == "ok"

@@ -86,3 +86,18 @@ async def test_a_word_of_many_tokens_that_was_used_is_new_in_another_sentence(ph
         assert not used.of(marks).any()
         used.note(marks, np.arange(len(tokens)))
         known |= used.noted
+
+
+async def test_messages_that_an_app_packs_in_another_order_are_not_new(phone_in):
+    (cluster, phone), turns = await phone_in(SETTINGS, holders=3), []
+    a, b, c = ([*range(first, first + 3), END] for first in (10, 20, 30))
+    long, other = [*range(100, 108)], [*range(200, 208)]
+    for batches, is_new in (
+        ([[a + b + c]], True),
+        ([[c + b + a]], False),
+        ([[long + a], [other + b]], True),
+        ([[c + other, c + long]], False),
+    ):
+        used, status = UsedText(*turns), await turn_in_a_new_round(cluster, phone, texts=[], batches=batches)
+        assert (status, all(map(used.takes, batches))) == ("ok" if is_new else "no_text", is_new)
+        turns.append(used.noted)

@@ -99,7 +99,8 @@ void Account::recall(const Invited& invited) const {
 void Account::require_a_turn(const Invited& invited, const std::optional<Terms>& terms, bool takes_it) const {
     if (!most) return;
     std::string model = placed(*this, name_of(invited.base.model));
-    auto [turns, budgets] = saved_in(*this);
+    const auto saved = saved_in(*this);
+    auto [turns, budgets] = saved;
     if (terms) {
         const Terms::Budget& budget = terms->budget.value();
         turns[body_key(invited, *terms)] = {budget.place, budget.schedule.json(), model};
@@ -110,7 +111,8 @@ void Account::require_a_turn(const Invited& invited, const std::optional<Terms>&
     rho = std::max(rho + rho_of_turns(turns, budgets), rho_of_turns(turns, Json::object()));
     require(rho <= rho_of(*most), LF_NOT_PRIVATE,
             "by this phone's own count over all models, the round would take it past the app's epsilon");
-    if (takes_it) write_hashed(path, {{"turns", turns}, {"budgets", budgets}});
+    if (takes_it && std::pair(turns, budgets) != saved)
+        write_hashed(path, {{"turns", turns}, {"budgets", budgets}});
 }
 
 }  // namespace layerfold

@@ -8,9 +8,9 @@ Marks are noted at every eighth token, since closer ones would spell the text ou
 """
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
-from itertools import islice
+from itertools import chain, islice
 from typing import TypeVar
 
 import msgspec
@@ -57,18 +57,29 @@ def _marks_of(name: str, tokens: NDArray[np.uint64]) -> NDArray[np.uint64]:
     return marks >> np.uint64(16)
 
 
+def _hash_of(tokens: ArrayLike) -> int:
+    return xxh3_64_intdigest(np.asarray(tokens).astype("<i4").tobytes()) >> 16
+
+
+def _phrases_of(rows: NDArray[np.int64], is_text: NDArray[np.bool_]) -> list[int]:
+    """A hash of every eight tokens in a row, with padding left out."""
+    tokens = rows.ravel()[is_text]
+    return [_hash_of(tokens[end - _STEP_TOKENS : end]) for end in range(_STEP_TOKENS, len(tokens) + 1)]
+
+
 def _head_of(tokens: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """0 for the other tokens, and for a text so short that anyone would type it again."""
     head = np.zeros(len(tokens), np.uint64)
     if len(tokens) >= _STEP_TOKENS:
-        head[: _HASHED_TOKENS - 1] = xxh3_64_intdigest(tokens[: _HASHED_TOKENS - 1].astype("<i4").data) >> 16
+        head[: _HASHED_TOKENS - 1] = _hash_of(tokens[: _HASHED_TOKENS - 1])
     return head
 
 
 class UsedText:
-    def __init__(self, known: Iterable[int], was_lost: bool = False) -> None:
+    def __init__(self, *turns: Collection[int], was_lost: bool = False) -> None:
         """If the notes were lost, all text that is asked about counts as used, and is noted."""
-        self._known, self._was_lost = np.fromiter(known, np.uint64), was_lost
+        self._known, self._was_lost = np.fromiter(chain(*turns), np.uint64), was_lost
+        self._turn_of = np.repeat(np.arange(len(turns)), [len(marks) for marks in turns])
         self.noted: set[int] = set()
 
     def of(self, marks: Marks) -> NDArray[np.bool_]:
@@ -99,12 +110,23 @@ class UsedText:
         self.noted.update(filter(None, marks.heads[run].tolist()))
 
     def takes(self, batch: ArrayLike) -> bool:
-        """If it is new enough, it is noted."""
+        """If it is new enough, it is noted.
+
+        An app may pack the same messages in another order, which breaks every long mark. So a batch is also
+        known by its sorted tokens, and by its phrases. Any text has some old phrases, so those count only if
+        one turn had them all.
+        """
         rows = np.atleast_2d(np.asarray(batch))
         used = self._covered(marks := Marks(("", row) for row in rows))
         repeats = np.pad(rows[:, 1:] == rows[:, :-1], ((0, 0), (1, 1)))
         is_text = ~(repeats[:, 1:] | repeats[:, :-1]).ravel()  # A run of one token is taken for padding.
-        if is_new := int(used[is_text].sum()) * _NEW_BATCH_ONE_IN <= int(is_text.sum()):
+        phrases, bag = _phrases_of(rows, is_text), _hash_of(np.sort(rows, axis=None))
+        hits = int(
+            np.bincount(self._turn_of[np.isin(self._known, np.array(phrases, np.uint64))]).max(initial=0)
+        )
+        used_tokens = max(int(used[is_text].sum()), hits * _STEP_TOKENS * (hits > 1))
+        if is_new := used_tokens * _NEW_BATCH_ONE_IN <= int(is_text.sum()) and bag not in self._known:
+            self.noted.update([bag, *phrases[::_STEP_TOKENS]])
             for start in range(0, len(used), max(1, rows.shape[1])):
                 self._note_row(marks, start + np.flatnonzero(is_text[start : start + rows.shape[1]]))
         return is_new and not self._was_lost
@@ -137,7 +159,7 @@ def opened(masking: Masking, invitation: Invitation) -> Iterator[UsedText]:
         if was_lost := _LOST in saved and not is_mended:
             turn = mended + turn
         own = saved.pop(turn, [])
-        yield (used := UsedText((mark for marks in saved.values() for mark in marks), was_lost))
+        yield (used := UsedText(*saved.values(), was_lost=was_lost))
         kept = [(turn, own := sorted(used.noted.union(own)))]
         count = len(own)
         while saved and count < _MOST_MARKS:
