@@ -41,7 +41,7 @@ class Noised(Private):
         private, layout, phones = self.server.private, self.engine.layout, self.run.phones
         schedule = noise.schedule(private.period, layout)
         self.bits = self.own["bits"] or noise.bits(schedule, len(private.layers), phones / 2, phones / 9)
-        budget = terms.BudgetTerms(8, 1e-7, schedule, private.place, dict.fromkeys(MAKERS, (6, 6)))
+        budget = terms.BudgetTerms(8, 1e-7, schedule, private.place)
         return terms.Round.of(
             noise.under(self.parties.round(layout=layout, bits=self.bits).terms, budget, phones / 2)
         )
@@ -87,7 +87,7 @@ class Noised(Private):
         period = self.server.private.period
         kept = 2 * noise.steps_a_layer(round, maker, index, 4) * step * grain / (period.norm << period.shift)
         steps = kept * np.linalg.norm(total) * noise.DEVIATION / grain / step
-        plain = frame.prepare(np.ascontiguousarray(total), 0, float(steps) or 1).plain
+        plain = frame.prepare(np.ascontiguousarray(total), float(steps) or 1)
         cuts = step * math.sqrt(arithmetic.cut_variance(max(0, phones - 1), self.bits))
         plain += np.rint(self.rng.normal(0, cuts, len(plain))).astype(np.int32)
         key = frame.mask(codes := memoryview(bytearray(round.code_bytes(index))), plain)
