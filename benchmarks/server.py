@@ -51,10 +51,12 @@ class Server:
             if math.isfinite(norm):  # Servers refuse the rest, which only a diverged run sends.
                 weight, meter = self.policy.weight(maker, profile, layer, examples), self.policy.meter(layer)
                 values = [(delta.data.cast("B"), len(delta), 1.0)]
-                agreement = fixed_point.scale(layer, values, 1, 1.0, meter).counted.agreement if meter else 0
+                found = fixed_point.scale(layer, values, 1, 1.0, meter).counted
                 delta *= weight * min(1, self.policy.clip(layer) / (norm or 1))
                 self.totals[layer] += delta
-                counted.append(CountedLayer(layer, norm, weight, 0.0, 0, agreement))
+                counted.append(
+                    CountedLayer(layer, norm, weight, 0.0, 0, found.agreement, found.recent_agreement)
+                )
         return Receipt(0, maker, "", "", examples, profile, tuple(counted))
 
     def means(self) -> dict[int, Floats]:

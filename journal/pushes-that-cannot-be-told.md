@@ -34,7 +34,7 @@ We tried the correlation of each round's lean with the last one's, which needs n
 | 65,536 | 0.33 | -0.16 to 0.23 |
 
 It would have passed the test, and done nothing for a real layer, on which a fixed direction is too nearly at right angles to the trace. In both runs the push cost the others nothing.
-A second sample, of the momentum, should see it. That is another number in every receipt and another pass for every update, and was not built.
+[A second sample](bugs/a-push-to-and-fro-went-unnamed.md) now sees it, for another number in every receipt.
 
 ## Private rounds
 

@@ -31,6 +31,7 @@ LAYERS = st.builds(
     st.floats(0, 2.0**100, width=32),
     st.integers(0, 63),
     st.integers(-10_000, 10_000),
+    st.integers(-10_000, 10_000),
 )
 
 

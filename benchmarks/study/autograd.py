@@ -82,7 +82,7 @@ class Autograd(Engine):
         return np.sqrt(squares) * (np.arange(squares.shape[1]) >= lowest[:, None])
 
     def _upload(self, thread: int, terms: Terms, scales, weights, pushes) -> np.ndarray:
-        found, totals = np.zeros((2, *scales.shape), np.float32), self.by_layer(self._totals[thread])
+        found, totals = np.zeros((3, *scales.shape), np.float32), self.by_layer(self._totals[thread])
         for phone, layer in zip(*np.nonzero(scales), strict=True):
             delta = self._gradient(layer, slice(phone, phone + 1))
             if pushes[phone]:
@@ -91,7 +91,8 @@ class Autograd(Engine):
             for tensor in split(self.layout.layers[layer], delta).values() if terms.is_coded else ():
                 tensor[...] = through_codes(tensor)
             norm = found[0, phone, layer] = np.linalg.norm(delta)
-            found[1, phone, layer] = 0 if terms.probes is None else delta @ self.by_layer(terms.probes)[layer]
+            if terms.probes is not None:
+                found[1:, phone, layer] = [delta @ self.by_layer(row)[layer] for row in terms.probes]
             delta *= np.float32(weights[phone, layer] * min(1, terms.clips[layer] / (norm or 1)))
             totals[layer] += delta
         return found

@@ -21,7 +21,7 @@ class Terms(NamedTuple):
     is_coded: bool = False
     """Whether uploads go through the default recipe's 4-bit code."""
     probes: Floats | None = None
-    """An upload's agreement is its product with these. They are laid out as the weights are."""
+    """An upload's agreements are its products with these two rows, each laid out as the weights are."""
     push: Floats | None = None
     pushes: Floats | None = None
     """A phone adds its own multiple of `push` to its gradient."""
@@ -33,7 +33,8 @@ class Trained(NamedTuple):
     weights: Floats
     norms: Floats
     agreements: Floats
-    """These three are by phone and layer, and from before the clip."""
+    recent_agreements: Floats
+    """These four are by phone and layer, and from before the clip."""
 
 
 class Engine(ABC):
@@ -72,7 +73,7 @@ class Engine(ABC):
 
     def train(self, tokens: np.ndarray, lowest: np.ndarray, decide: Decide, terms: Terms) -> Trained:
         """Each phone has gradients from its `lowest` layer up."""
-        found, prepared = np.zeros((3, len(tokens), len(self._ends)), np.float32), self._prepare(terms)
+        found, prepared = np.zeros((4, len(tokens), len(self._ends)), np.float32), self._prepare(terms)
         pushes = np.zeros(len(tokens)) if terms.pushes is None else terms.pushes
 
         @np.errstate(all="ignore")  # Some runs diverge.

@@ -418,11 +418,12 @@ INLINE void through_codes(Row *g, int rows, int columns) {
 
 /* `engine.Terms` says what these are. `sampled` lists the vectors of `probes` that are not zero, and `firsts` where
  * each layer's begin in it. */
-typedef struct { const float *clips, *probes, *push; const int32_t *sampled, *firsts; } Terms;
+typedef struct { const float *clips, *probes[2], *push; const int32_t *sampled, *firsts; } Terms;
 
 /* All but `total`, `pushes` and the scratch `g` are by phone and layer. A scale of 0 is a layer that was not chosen. */
 void upload(const Phone *phones, int count, const Terms *t, int is_coded, const float *scales, const float *weights,
-            const float *pushes, float *restrict g, float *restrict total, float *norms, float *agreements) {
+            const float *pushes, float *restrict g, float *restrict total, float *norms, float *agreements,
+            float *recent_agreements) {
     FOR(layer, LAYERS) FOR(n, count) {
         const int size = layer < BLOCKS ? BLOCK : HEAD, start = layer * BLOCK, cell = n * LAYERS + layer;
         if (!scales[cell]) continue;
@@ -431,10 +432,11 @@ void upload(const Phone *phones, int count, const Terms *t, int is_coded, const 
 #define VECTOR(at, size, from) through_codes((Row *)(g + at), 1, size)
 #define MATRIX(at, outputs, inputs, dy, x) through_codes((Row *)(g + at), outputs, inputs)
         if (is_coded) { TENSORS(phones, layer) }
-        Row agreement = {};
-        for (int i = t->firsts[layer]; i < t->firsts[layer + 1]; i++)
-            agreement += ((const Row *)t->probes)[t->sampled[i]] * ((Row *)g)[t->sampled[i] - start / 16];
-        agreements[cell] = across(agreement), norms[cell] = sqrtf(dot(g, g, size));
+        Row products[2] = {};
+        FOR(k, 2) for (int i = t->firsts[layer]; i < t->firsts[layer + 1]; i++)
+            products[k] += ((const Row *)t->probes[k])[t->sampled[i]] * ((Row *)g)[t->sampled[i] - start / 16];
+        agreements[cell] = across(products[0]), recent_agreements[cell] = across(products[1]);
+        norms[cell] = sqrtf(dot(g, g, size));
         float share = weights[cell] * fminf(1, t->clips[layer] / (norms[cell] + 1e-30f));
         FOR(i, size) total[start + i] += share * g[i];
     }

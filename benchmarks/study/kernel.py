@@ -95,13 +95,14 @@ class Kernel(Engine):
         return norms
 
     def _prepare(self, terms: Terms) -> tuple[ctypes.Array, int]:
-        sampled = np.zeros(0) if terms.probes is None else np.unique(np.flatnonzero(terms.probes != 0) // 16)
+        sampled = np.zeros(0) if terms.probes is None else np.unique(np.flatnonzero(terms.probes[0]) // 16)
         firsts = np.searchsorted(sampled, [0, *self._ends // 16])
-        floats = (_address(each, np.float32) for each in (terms.clips, terms.probes, terms.push))
+        probes = (None, None) if terms.probes is None else terms.probes
+        floats = (_address(each, np.float32) for each in (terms.clips, *probes, terms.push))
         return _struct(*floats, _address(sampled, np.int32), _address(firsts, np.int32)), int(terms.is_coded)
 
     def _upload(self, thread: int, terms: tuple[ctypes.Array, int], scales, weights, pushes) -> np.ndarray:
-        found = np.zeros((2, *scales.shape), np.float32)
+        found = np.zeros((3, *scales.shape), np.float32)
         given = (_address(each, np.float32) for each in (scales, weights, pushes))
         outputs = self._deltas[thread], *map(_address, (self._totals[thread], *found))
         self._c.upload(self._phones[thread], len(scales), *terms, *given, *outputs)

@@ -39,7 +39,7 @@ class Masked(Training):
 
     def in_buckets(self, tokens, lowest, decide, terms):
         masks, by_layer = self.masks, self.engine.by_layer
-        found = Trained(np.zeros_like(self.engine.weights), *np.zeros((3, len(tokens), self.layers), "f4"))
+        found = Trained(np.zeros_like(self.engine.weights), *np.zeros((4, len(tokens), self.layers), "f4"))
         opened, variances = np.zeros((2, self.layers))
         for own in (np.flatnonzero(self.makers == maker) for maker in np.unique(self.makers)):
 
@@ -64,7 +64,8 @@ class Masked(Training):
                 variances[layer] += step**2 / len(part) * arithmetic.cut_variance(len(phones), masks.bits)
                 opened[layer] += weights.sum()
                 found.norms[phones, layer] = norm = max(clipped, np.exp(np.log(norms).mean()))
-                found.agreements[phones, layer] = norm * (sent.agreements[trained, layer] / norms).mean()
+                for pooled, agreements in zip(found[3:], sent[3:], strict=True):
+                    pooled[phones, layer] = norm * (agreements[trained, layer] / norms).mean()
         for layer, total in enumerate(by_layer(found.total)):
             total += self.noise.normal(0, deviation := variances[layer] ** 0.5, len(total))
             rounding.remove(self.engine.layout.layers[layer], total, deviation)

@@ -17,7 +17,8 @@ def share_samples() -> None:
         taken = secret_step(settings, layer, weights, mean, state, steps, rule)
         if "trace" not in taken.state:
             return taken
-        shared = probe.take_by_seed(layer, taken.state["trace"], f"{steps} {layer.name}".encode())
+        seed = f"{steps} {layer.name}".encode()
+        shared = probe.take_by_seed(layer, taken.state["trace"], mean, taken.state["momentum"], seed)
         return taken._replace(pace=replace(taken.pace, probe=shared))
 
     optimiser.step = step

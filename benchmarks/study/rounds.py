@@ -194,10 +194,12 @@ class Training:
         needed = np.isfinite(plain) if run.choice == "importance" else best(plain + luck, budgets)
         clips = np.array([policy.clip(layer) for layer in layers])
         probes = [
-            meter.direction() if (meter := policy.meter(layer)) else np.zeros_like(total)
+            meter.direction(is_recent) if (meter := policy.meter(layer)) else np.zeros_like(total)
+            for is_recent in (False, True)
             for layer, total in enumerate(self.server.totals)
         ]
-        terms = Terms(clips, run.codes, np.concatenate(probes), *self._push(number, kinds, clips))
+        pushes = self._push(number, kinds, clips)
+        terms = Terms(clips, run.codes, np.concatenate(probes).reshape(2, -1), *pushes)
         return self.engine.train(tokens, needed.argmax(axis=1), decide, terms)
 
     def within_reach(self, kinds: np.ndarray, worth: np.ndarray | float) -> np.ndarray:
@@ -225,12 +227,14 @@ class Training:
 
     def _receipts(self, kinds: np.ndarray, trained: Trained) -> list[Receipt]:
         cells = np.nonzero(trained.weights)
-        norms, agreements = (np.nan_to_num(each[cells].astype(float), posinf=0) for each in trained[2:])
-        cosines = np.rint(probe.ONE * np.clip(agreements / np.maximum(norms, 1e-30), -1, 1)).astype(int)
-        columns = cells[1], norms, trained.weights[cells].astype(int), cosines
+        norms, *agreements = (np.nan_to_num(each[cells].astype(float), posinf=0) for each in trained[2:])
+        cosines = np.rint(probe.ONE * np.clip(np.array(agreements) / np.maximum(norms, 1e-30), -1, 1)).astype(
+            int
+        )
+        columns = cells[1], norms, trained.weights[cells].astype(int), *cosines
         counted = [
-            CountedLayer(a, b, c, 0.0, 0, d)
-            for a, b, c, d in zip(*(x.tolist() for x in columns), strict=True)
+            CountedLayer(a, b, c, 0.0, 0, d, e)
+            for a, b, c, d, e in zip(*(x.tolist() for x in columns), strict=True)
         ]
         ends = np.count_nonzero(trained.weights, axis=1).cumsum().tolist()
         return [

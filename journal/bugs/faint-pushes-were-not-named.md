@@ -14,4 +14,4 @@
 
 **Tries and wrong guesses.** Counting from round 1 brought the smallest honest maker to 0.006. A bound of 0.006 named an honest maker in 121 of 600 rounds of 256 phones that did not recompute, so it is 0.009. That leaves little room on either side. Counting from the cluster's round 51 named an honest maker that joined in round 61, as a tester found. Bounding each round's part, and not the memory, hid most of a push to and fro.
 
-**Still open.** A push to and fro of 3% of the clip measured 0.002. [That, fainter pushes and private rounds](../pushes-that-cannot-be-told.md) are not named.
+**Still open.** A push to and fro of 3% of the clip measured 0.002, and [needed a second sample](a-push-to-and-fro-went-unnamed.md). [Fainter pushes and private rounds](../pushes-that-cannot-be-told.md) are not named.

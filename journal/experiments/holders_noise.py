@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.study import suite
+from benchmarks.study.engine import Trained
 from benchmarks.study.private import Private
 from benchmarks.study.run import Run
 from layerfold.holder.noise import Draws, _derived
@@ -80,7 +81,7 @@ class Noised(Private):
             totals[index] /= math.sqrt(count)
         self.server.private.step = partial(self.server.private.step, is_faint=self.own["faint"])
         self.server.private.noise = lambda key, noise_id, index: np.zeros(len(totals[index]))
-        return trained._replace(total=whole, weights=weights, norms=weights, agreements=0 * weights)
+        return Trained(whole, weights, weights, 0 * weights, 0 * weights)
 
     def through_the_wire(self, round, maker, index, frame, draw, total, phones):
         grain, step = round.terms.makers[maker][index].grain, arithmetic.MODULUS / 2**self.bits

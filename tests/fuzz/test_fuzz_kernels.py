@@ -14,6 +14,7 @@ from layerfold.protocol import _codes, codes
 from layerfold.protocol.reasons import Refusal
 
 RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 40))
+NO_PROBE = b"", b"", b""
 
 
 def odd_size(rng):
@@ -132,17 +133,19 @@ def test_a_probe_reads_only_its_layer():
         values = [tensor(rng, odd_size(rng)) for _ in range(3)]
         runs = rng.integers(0, rng.choice([4, 200, 2**32]), rng.integers(50), np.uint32)
         for each in runs, np.sort(runs):
-            [(_, _, found, typical)] = _kernel.examine(((values, each, signs := rng.bytes(4 * len(runs))),))
-            together = _kernel.examine(((values, b"", b""), (values, each, signs)))
+            signs = rng.bytes(4 * len(runs))
+            [(_, _, found, typical)] = _kernel.examine(((values, each, signs, signs[::-1]),))
+            together = _kernel.examine(((values, *NO_PROBE), (values, each, signs[::-1], signs)))
             np.testing.assert_equal(
-                together, [(*_kernel.measure(values), one, typical) for one in (0, found)]
+                together, [(*_kernel.measure(values), one, typical) for one in ((0, 0), found[::-1])]
             )
-            assert not abs(found) > 32 * len(runs) * 1.001 * _kernel.measure(values)[0] ** 0.5
-    with pytest.raises(ValueError, match="bad lengths"):
-        _kernel.examine(((values, np.zeros(2, np.uint32), b"1234"),))
-    for second in (values, b"", b"1234"), (values, b"", None), ([None], b"", b""), None:
+            assert not np.any(np.abs(found) > 32 * len(runs) * 1.001 * _kernel.measure(values)[0] ** 0.5)
+    for lengths in (4, 8), (8, 4):
+        with pytest.raises(ValueError, match="bad lengths"):
+            _kernel.examine(((values, np.zeros(2, np.uint32), *map(bytes, lengths)),))
+    for second in (values, b"", b"1234", b""), (values, b"", b"", None), ([None], *NO_PROBE), None:
         with pytest.raises((ValueError, TypeError)):
-            _kernel.examine(((values, b"", b""), second, (values, b"", b"")))
+            _kernel.examine(((values, *NO_PROBE), second, (values, *NO_PROBE)))
 
 
 @np.errstate(all="ignore")

@@ -17,7 +17,7 @@ from layerfold.trust.seal import SealKey, new_salt
 from tests.kit.mutations import mangled
 
 RUNS = 50 * int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 40))
-COUNTED = CountedLayer(0, 1.5, 3, 2.0, 1, 0)
+COUNTED = CountedLayer(0, 1.5, 3, 2.0, 1, 0, 7)
 SEAL = SealKey(bytes(32)).for_round(7)
 
 

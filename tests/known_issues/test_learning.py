@@ -25,17 +25,6 @@ def test_an_honest_maker_whose_text_is_far_from_the_others_keeps_its_weight():
     assert server.policy.weight("m0", ANY, 0, 1) == server.policy.weight("m1", ANY, 0, 1)
 
 
-@pytest.mark.xfail(reason="only a push along or against the trace is measured", strict=True)
-def test_a_maker_that_pushes_to_and_fro_is_named():
-    server, rng = Crowd().server, np.random.default_rng(0)
-    push = rng.standard_normal(1024, np.float32)
-    for sign in (1, -1) * 15:
-        deltas = 0.1 + rng.standard_normal((180, 1024), np.float32)
-        deltas[:20] += 0.3 * sign * push
-        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
-    assert [concern.maker for concern in server.policy.concerns()] == ["m0"]
-
-
 @pytest.mark.xfail(reason="training follows the mixture of all makers' text", strict=True)
 def test_a_small_maker_whose_text_the_model_knew_ends_no_worse():
     (crowd := Crowd()).play(30)

@@ -108,8 +108,8 @@ def test_the_total_is_of_each_phones_pushed_scaled_coded_and_clipped_gradient(na
     is_reached = np.arange(len(layers)) >= lowest[:, None]
     scales, weights = rng.uniform(0.5, 2, (2, *norms.shape))
     scales *= is_reached * (rng.random(norms.shape) < 0.7)
-    probes, push = rng.standard_normal((2, len(engine.weights)), np.float32)
-    probes *= np.repeat(rng.random(len(probes) // 16) < 0.2, 16)
+    probe, push = rng.standard_normal((2, len(engine.weights)), np.float32)
+    probes = np.array([probe, probe[::-1]]) * np.repeat(rng.random(len(probe) // 16) < 0.2, 16)
     terms = Terms(np.median(norms, axis=0), is_coded, probes, push, 1e-3 * (rng.random(PHONES) < 0.3))
     shown = np.zeros_like(norms)
 
@@ -132,4 +132,5 @@ def test_the_total_is_of_each_phones_pushed_scaled_coded_and_clipped_gradient(na
         shares = weights[:, index] * np.minimum(1, terms.clips[index] / np.maximum(lengths, 1e-30))
         assert_close(engine.by_layer(trained.total)[index], shares @ deltas, 0.005 if is_coded else 1e-4)
         assert_close(trained.norms[:, index], lengths, 1e-3)
-        assert_close(trained.agreements[:, index], deltas @ engine.by_layer(probes)[index], 0.01)
+        for found, row in zip((trained.agreements, trained.recent_agreements), probes, strict=True):
+            assert_close(found[:, index], deltas @ engine.by_layer(row)[index], 0.01)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 from unittest import mock
 
 import msgspec
@@ -11,6 +12,8 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.reports.status import Reporter
+from layerfold.learning import probe
+from layerfold.learning.state import decode_state
 from layerfold.masks import arithmetic, envelope, figures
 from layerfold.protocol import names, records, scored
 from layerfold.protocol.learning_settings import LearningSettings
@@ -46,6 +49,21 @@ async def test_a_version_moves_by_the_mean_of_what_phones_masked(world):
         decode_layer(world.layout.layers[0], world.storage.find(one.float32.name)) for one in (old, new)
     )
     assert new_values - old_values == pytest.approx(deltas.mean(axis=0), abs=2e-5)
+
+
+@simulated
+async def test_a_maker_that_reverses_its_updates_is_measured_from_its_buckets(world):
+    makers = {"acme": -1, "bolt": 1, "core": 1}
+    await world.start(servers=1, goal=9, makers=tuple(makers), learning=LearningSettings())
+    with mock.patch.object(probe, "_recent_kind", lambda _: 0):
+        for version in 1, 2:
+            await world.terms()
+            for (maker, sign), at in itertools.product(makers.items(), range(3)):
+                deltas = {0: np.float32([1, -2, 3, 4]) * 1e-6 * sign ** (version - 1)}
+                await counted(world.servers[0], world.update(f"{maker}{at}", deltas=deltas, maker=maker))
+            manifest = await world.published(version)
+    found = decode_state(world.storage.find(manifest.learning.name)).makers
+    assert [maker for maker in makers if found[maker].reversals[0] > 0.01] == ["acme"]
 
 
 @simulated

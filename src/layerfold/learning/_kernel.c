@@ -504,8 +504,8 @@ static PyObject *limit_vectors(PyObject *module, PyObject *args) {
 
 typedef struct {
     Layer layer;
-    Py_buffer runs, signs;
-    double squares, product;
+    Py_buffer runs, signs, recent_signs;
+    double squares, product, recent_product;
     float highest, typical;
 } Examined;
 
@@ -518,26 +518,30 @@ static PyObject *examine(PyObject *module, PyObject *args) {
     if (!all) return PyErr_NoMemory();
     int valid = 1;
     for (one = all; valid && one < all + count; one++)
-        valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(O!y*y*)", &PyList_Type, &list, &one->runs,
-                            &one->signs) &&
-                (one->runs.len == one->signs.len || refuse("bad lengths")) && borrow(&one->layer, list);
+        valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(O!y*y*y*)", &PyList_Type, &list, &one->runs,
+                            &one->signs, &one->recent_signs) &&
+                ((one->runs.len == one->signs.len && one->runs.len == one->recent_signs.len) || refuse("bad lengths")) &&
+                borrow(&one->layer, list);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
         for (one = all; one < all + count; one++) {
             one->squares = measure_layer(&one->layer, &one->highest);
             one->typical = typical_value(&one->layer);
             one->product = probe_layer(&one->layer, one->runs.buf, one->signs.buf, one->runs.len / 4);
+            one->recent_product = probe_layer(&one->layer, one->runs.buf, one->recent_signs.buf, one->runs.len / 4);
         }
         Py_END_ALLOW_THREADS
         found = PyList_New(count);
     }
     for (one = all; one < all + count; one++) {
-        PyObject *item = found ? Py_BuildValue("dfdf", one->squares, one->highest, one->product, one->typical) : NULL;
+        PyObject *item = found ? Py_BuildValue("df(dd)f", one->squares, one->highest, one->product,
+                                               one->recent_product, one->typical) : NULL;
         if (item) PyList_SET_ITEM(found, one - all, item);
         else Py_CLEAR(found);
         release(&one->layer);
         PyBuffer_Release(&one->runs);
         PyBuffer_Release(&one->signs);
+        PyBuffer_Release(&one->recent_signs);
     }
     PyMem_Free(all);
     return found;

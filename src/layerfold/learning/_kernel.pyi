@@ -19,11 +19,11 @@ def fold(
     """
 
 def examine(
-    layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes], ...], /
-) -> list[tuple[float, float, float, float]]:
-    """For each layer, with its runs and signs, what `measure` gives, a product and its typical value.
+    layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes, bytes], ...], /
+) -> list[tuple[float, float, tuple[float, float], float]]:
+    """For each layer, its runs and two sets of signs: what `measure` gives, two products, a typical value.
 
-    The product is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
+    A product is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
     """
 
 def squeeze(plain: memoryview, into: memoryview, /) -> int:

@@ -36,6 +36,7 @@ class Cohort:
     """Norms and agreements are those of a maker's opened buckets, and 0 where it had none."""
     budget: Integers | None = None
     """By phone: how many layers it offered to train."""
+    recent_agreement: Integers | int = 0
 
     def __len__(self) -> int:
         return len(self.maker)
@@ -64,6 +65,7 @@ class Cohort:
             weight=cells["weight"].astype(np.int64),
             norm=cells["norm"].astype(np.float64),
             agreement=cells["agreement"].astype(np.int64),
+            recent_agreement=cells["recent_agreement"].astype(np.int64),
         )
 
     def by_maker_and_layer(self, values: Integers | int = 1) -> Reals:

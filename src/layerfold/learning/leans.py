@@ -6,13 +6,14 @@ direction is, it soon shows in the trace, and the maker then leans along the tra
 Lengths here are in usual norms. `journal/steering-by-one-maker.md` has the measurements.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from layerfold.learning import probe
-from layerfold.learning.cohort import Cohort, Reals, medians
+from layerfold.learning.cohort import Cohort, Integers, Reals, medians
 
 LEAST_MAKERS = 3
 VOTING_PHONES = 4
@@ -36,6 +37,9 @@ USUAL_HABITS = 6.0
 """Over the median maker's, and over the deviation of chance."""
 HABITS_AFTER_ROUNDS, NEWCOMER_ROUNDS = 50, 500
 """Until then an honest maker leans steadily too, as its loss changes. A trained model is slower to move."""
+REVERSAL_MEMORY = 0.95
+FREE_REVERSALS = (0.01, 0.02)
+"""Against the last mean, and against the momentum: `journal/bugs/a-push-to-and-fro-went-unnamed.md`."""
 _MOST_IN_FREE_HABITS = 3
 """So that a hard push is forgotten about 55 rounds after it ends."""
 _LONGEST, _LENGTH_STEPS = 16, 256
@@ -58,10 +62,12 @@ class Pushes:
     """
     damping: Reals
     """By layer: what the mean is multiplied by, so that a new push is lost in the mean's own noise."""
+    recent_leans: Reals
+    """By maker: its mean lean along each kind of recent sample, and then the variances of those."""
 
     @classmethod
     def of(
-        cls, cohort: Cohort, usual: Reals, clips: Reals, is_probed: NDArray[np.bool_], limits: Reals
+        cls, cohort: Cohort, usual: Reals, clips: Reals, meters: Mapping[int, probe.Meter], limits: Reals
     ) -> "Pushes":
         """Lengths are rounded so that the sums are of integers, and their order does not matter.
 
@@ -69,22 +75,29 @@ class Pushes:
         moves little, and the few phones of a cheap maker that get there lean honestly.
         """
         lengths = np.minimum(cohort.norm, clips[cohort.layer]) / np.where(usual, usual, np.inf)[cohort.layer]
-        along = np.rint(np.minimum(lengths, _LONGEST) * _LENGTH_STEPS).astype(np.int64) * cohort.agreement
-        unit, phones = _LENGTH_STEPS * probe.ONE, cohort.by_maker_and_layer()
+        steps = np.rint(np.minimum(lengths, _LONGEST) * _LENGTH_STEPS).astype(np.int64)
+        phones = cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64) if cohort.is_pooled else 1)
         weights = np.maximum(cohort.by_maker_and_layer(cohort.weight), 1)
-        squares = cohort.by_maker_and_layer(cohort.weight**2)
-        means = cohort.by_maker_and_layer(cohort.weight * along) / weights / unit
+        squares, layers = cohort.by_maker_and_layer(cohort.weight**2), range(cohort.layer_count)
+        present = (phones > 0) & np.isin(layers, list(meters)) & ((phones > 0).sum(axis=0) >= LEAST_MAKERS)
 
-        if cohort.is_pooled:
-            phones = cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64))
-        present = (phones > 0) & is_probed & ((phones > 0).sum(axis=0) >= LEAST_MAKERS)
-        leans = present * limits * (means - _median(means, present))
-        if cohort.is_pooled:  # One phone's luck then shows only in how far the makers scatter.
-            apart = np.abs(means - _median(means, present)) * weights / np.sqrt(np.maximum(squares, 1))
-            spread = _DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0))
-        else:
-            spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, cohort.layer_count)
-        variances = present * (limits * spread) ** 2 * squares / weights**2
+        def measured(along: Integers) -> tuple[Reals, Reals, Reals]:
+            """The makers' means, their leans, and the variances of those."""
+            unit = _LENGTH_STEPS * probe.ONE
+            means = cohort.by_maker_and_layer(cohort.weight * along) / weights / unit
+            off = means - _median(means, present)
+            if cohort.is_pooled:  # One phone's luck then shows only in how far the makers scatter.
+                apart = np.abs(off) * weights / np.sqrt(np.maximum(squares, 1))
+                spread = _DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0))
+            else:
+                spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, len(layers))
+            return means, present * limits * off, present * (limits * spread) ** 2 * squares / weights**2
+
+        means, leans, variances = measured(steps * cohort.agreement)
+        _, recent, luck = measured(steps * cohort.recent_agreement)
+        kinds = np.array([meters[layer].recent_kind if layer in meters else None for layer in layers])
+        is_of = (kinds == kind for kind in range(probe.RECENT_KINDS))
+        recent_leans = np.array([_over_layers(recent * each, luck * each) for each in is_of]).T
 
         voters = present & (phones >= VOTING_PHONES)
         lowest, highest = (sign * _trimmed_least(sign * means, voters) for sign in (1, -1))
@@ -95,7 +108,7 @@ class Pushes:
         surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
         noise = SURPLUS_OVER_NOISE * np.sqrt(squares.sum(axis=0))
         damping = np.divide(noise, surplus, out=np.ones_like(noise), where=surplus > noise)
-        return cls(leans, variances, believed, damping)
+        return cls(leans, variances, believed, damping, recent_leans)
 
 
 def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:
@@ -125,8 +138,7 @@ def habits(old: Reals, leans: Reals, variances: Reals, number: int, is_settled: 
 
     An honest maker leans along the steps only while its loss falls, so over many rounds its leans cancel.
     """
-    layers = np.maximum(np.count_nonzero((leans != 0) | (variances > 0), axis=1), 1)
-    mean, variance = leans.sum(axis=1) / layers, variances.sum(axis=1) / layers**2
+    mean, variance = _over_layers(leans, variances)
     new = np.column_stack([mean, mean * (-1) ** number, variance]) * is_settled[:, None]
     most = _MOST_IN_FREE_HABITS * np.array([*FREE_HABITS, np.inf])
     kept, added = (np.power(share, [1, 1, 2]) for share in (HABIT_MEMORY, 1 - HABIT_MEMORY))
@@ -139,11 +151,37 @@ def settled_after(first_round: int) -> int:
 
 def is_habitual(habits: Reals) -> NDArray[np.bool_]:
     """By maker: whether it pushes too faintly, or too fitfully, for `trust` to show it."""
-    if len(habits) < LEAST_MAKERS:
-        return np.zeros(len(habits), np.bool_)
-    sizes, chance = np.abs(habits[:, :2]), np.sqrt(habits[:, 2:])
-    bounds = np.maximum(FREE_HABITS, USUAL_HABITS * np.maximum(np.median(sizes, axis=0), chance))
-    return np.asarray((sizes > bounds).any(axis=1))
+    return _stands_out(np.abs(habits[:, :2]), habits[:, 2:], FREE_HABITS)
+
+
+def reversals(old: Reals, recent_leans: Reals, is_settled: NDArray[np.bool_]) -> Reals:
+    """By maker: how far it has lately leant against the last mean and the momentum, and chance for each.
+
+    Until it `is_settled`, an honest maker leans against the momentum too, if its loss is rising.
+    """
+    new = recent_leans * [[-1], [1]]
+    new[~is_settled, :, 1] = 0
+    most = _MOST_IN_FREE_HABITS * np.array([*FREE_REVERSALS, np.inf, np.inf])
+    kept, added = (np.power(share, [1, 1, 2, 2]) for share in (REVERSAL_MEMORY, 1 - REVERSAL_MEMORY))
+    return np.asarray(np.clip(kept * old + added * new.reshape(-1, 4), -most, most))
+
+
+def is_reversing(reversals: Reals) -> NDArray[np.bool_]:
+    """By maker: whether it pushes to and fro. That cancels in the trace, and sets off the limit on swings."""
+    return _stands_out(reversals[:, :2], reversals[:, 2:], FREE_REVERSALS)
+
+
+def _stands_out(sizes: Reals, variances: Reals, free: tuple[float, float]) -> NDArray[np.bool_]:
+    if len(sizes) < LEAST_MAKERS:
+        return np.zeros(len(sizes), np.bool_)
+    usual = np.maximum(np.median(np.abs(sizes), axis=0), np.sqrt(variances))
+    return np.asarray((sizes > np.maximum(free, USUAL_HABITS * usual)).any(axis=1))
+
+
+def _over_layers(leans: Reals, variances: Reals) -> tuple[Reals, Reals]:
+    """By maker: the mean of the leans that it has, and the variance of that."""
+    layers = np.maximum(np.count_nonzero((leans != 0) | (variances > 0), axis=1), 1)
+    return leans.sum(axis=1) / layers, variances.sum(axis=1) / layers**2
 
 
 def _trimmed_least(values: Reals, counted: NDArray[np.bool_]) -> Reals:

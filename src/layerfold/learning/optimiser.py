@@ -86,7 +86,7 @@ def step(
             pace = rule.after(_agreement(mean, trace, *rule.believed), _swing(mean, state.get("momentum")))
             rate *= pace.rate * (_warmth(pace, steps) if "variance" in kept else 1.0)
             kept["trace"] = _blend(trace, moved, trace_decay(pace))
-            pace = replace(pace, probe=probe.take(layer, kept["trace"]))
+            pace = replace(pace, probe=probe.take(layer, kept["trace"], mean, kept["momentum"]))
         rate = max(rate, SMALLEST_RATE)
         moved *= np.float32(rate)
         moved += weights

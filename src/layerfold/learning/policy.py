@@ -146,10 +146,9 @@ class Policy:
 
     def _pushes(self, cohort: Cohort) -> Pushes:
         layers = range(len(self._layers))
-        clips, is_probed = np.array([self.clip(i) for i in layers]), np.isin(layers, list(self._meters))
-        freedom = self._freedom(self._state.makers)
+        clips, freedom = np.array([self.clip(i) for i in layers]), self._freedom(self._state.makers)
         limits = np.array([rates.held_back(freedom[i], self._paces.get(i) or Pace(0.0)) for i in layers])
-        return Pushes.of(cohort, np.array(self._state.median_norms), clips, is_probed, limits)
+        return Pushes.of(cohort, np.array(self._state.median_norms), clips, self._meters, limits)
 
     def _observe(self, cohort: Cohort, pushes: Pushes) -> tuple[dict[str, votes.Maker], list[float]]:
         """The makers and the usual norms, with this round added."""

@@ -20,6 +20,8 @@ RUN = 32
 RUNS = 512
 ONE = 10_000
 """The agreement of an update that is exactly the trace's signs."""
+RECENT_KINDS = 2
+"""The last mean shows a faint push that reverses in every round. The momentum shows one of any rhythm."""
 _SEED_VALUES = 4096
 
 
@@ -43,30 +45,43 @@ class Sample(NamedTuple):
         return cls(runs.astype(np.uint32), starts, np.minimum(RUN, ends[tensor] - starts))
 
 
-def take(layer: Layer, trace: Floats) -> Probe:
+def take(layer: Layer, trace: Floats, mean: Floats, momentum: Floats) -> Probe:
     """The trace's last bits choose the sample. Published weights do not give those away."""
-    return take_by_seed(layer, trace, blake3(trace[:: 1 + len(trace) // _SEED_VALUES].tobytes()).digest(16))
+    seed = blake3(trace[:: 1 + len(trace) // _SEED_VALUES].tobytes()).digest(16)
+    return take_by_seed(layer, trace, mean, momentum, seed)
 
 
-def take_by_seed(layer: Layer, trace: Floats, seed: bytes) -> Probe:
-    values = trace.take(Sample.of(layer, seed).starts[:, None] + np.arange(RUN), mode="clip")
-    return Probe(seed, np.packbits(values < 0, bitorder="little").tobytes())
+def take_by_seed(layer: Layer, trace: Floats, mean: Floats, momentum: Floats, seed: bytes) -> Probe:
+    places = Sample.of(layer, seed).starts[:, None] + np.arange(RUN)
+
+    def signs(values: Floats) -> bytes:
+        return np.packbits(values.take(places, mode="clip") < 0, bitorder="little").tobytes()
+
+    return Probe(seed, signs(trace), signs((mean, momentum)[_recent_kind(seed)]))
+
+
+def _recent_kind(seed: bytes) -> int:
+    return sum(seed) % RECENT_KINDS
 
 
 class Meter:
     def __init__(self, layer: Layer, probe: Probe) -> None:
-        self._size, self._signs, self._sample = layer.size, probe.signs, Sample.of(layer, probe.seed)
+        self._size, self._sample = layer.size, Sample.of(layer, probe.seed)
+        self._signs = probe.signs, probe.recent_signs or probe.signs
+        self.recent_kind = _recent_kind(probe.seed) if probe.recent_signs else None
         self._gain = math.sqrt(layer.size) / max(1, int(self._sample.lengths.sum()))
-        self.runs_and_signs = self._sample.runs, self._signs
+        self.runs_and_signs = self._sample.runs, *self._signs
 
     def agreement_of(self, product: float, norm: float) -> int:
         """An estimate of the cosine between an update's layer and the trace's signs, in parts of ONE."""
         cosine = product * self._gain / norm if norm else 0.0
         return round(ONE * max(-1.0, min(1.0, cosine)))
 
-    def direction(self) -> Floats:
+    def direction(self, is_recent: bool = False) -> Floats:
         """What an update is multiplied by for its agreement. Simulations use it for many at once."""
-        bits = np.unpackbits(np.frombuffer(self._signs, np.uint8), bitorder="little").reshape(-1, RUN)
+        bits = np.unpackbits(np.frombuffer(self._signs[is_recent], np.uint8), bitorder="little").reshape(
+            -1, RUN
+        )
         inside, flat = np.arange(RUN) < self._sample.lengths[:, None], np.zeros(self._size, np.float32)
         flat[(self._sample.starts[:, None] + np.arange(RUN))[inside]] = self._gain * (1 - 2.0 * bits[inside])
         return flat

@@ -72,6 +72,8 @@ class Maker(Struct, frozen=True):
     """How many phones each of `norms` is the median of. Empty up to release 0.3.0."""
     phones: int = 0
     """How many `examples` is the median of. 0 up to release 0.4.0."""
+    reversals: tuple[float, float, float, float] = (0.0, 0.0, 0.0, 0.0)
+    """See `leans.reversals`. These too only name it."""
 
 
 class Concern(Struct, frozen=True):
@@ -104,16 +106,18 @@ def observe(
     earlier = {name: known.get(name, maker) for name, maker in makers.items()}
     before = _leans(earlier)
     now, rows = np.zeros_like(before), [list(makers).index(name) for name in cohort.makers]
+    recent = np.zeros((len(makers), *pushes.recent_leans.shape[1:]))
     if rows:
-        now[:, rows] = pushes.leans, pushes.variances
+        now[:, rows], recent[rows] = (pushes.leans, pushes.variances), pushes.recent_leans
     is_settled = np.array([number > leans.settled_after(each.first_round) for each in makers.values()], bool)
     habits = leans.habits(_habits(earlier), now[0], now[1], number, is_settled)
-    found = *leans.remembered(*before, *now), habits.tolist()
+    reversals = leans.reversals(_reversals(earlier), recent, is_settled)
+    found = (each.tolist() for each in (*leans.remembered(*before, *now), habits, reversals))
     return {
         name: replace(
-            makers[name], leans=lean.tolist(), lean_variances=variance.tolist(), habits=tuple(habit)
+            makers[name], leans=lean, lean_variances=variance, habits=tuple(habit), reversals=tuple(reversal)
         )
-        for name, lean, variance, habit in sorted(zip(makers, *found, strict=True))
+        for name, lean, variance, habit, reversal in sorted(zip(makers, *found, strict=True))
         if makers[name].reaching[-1] > FORGOTTEN_PHONES
     }
 
@@ -129,6 +133,10 @@ def _leans(makers: Mapping[str, Maker]) -> Reals:
 
 def _habits(makers: Mapping[str, Maker]) -> Reals:
     return np.reshape([maker.habits for maker in makers.values()], (-1, 3))
+
+
+def _reversals(makers: Mapping[str, Maker]) -> Reals:
+    return np.reshape([maker.reversals for maker in makers.values()], (-1, 4))
 
 
 def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
@@ -330,6 +338,7 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
     top = max(0, len(norms) - 2)
     usual_reach = reach(makers, len(norms))[top]
     steers = (_steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
+    steers |= leans.is_reversing(_reversals(makers))
     for (name, maker), is_steering in zip(makers.items(), steers, strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():
             found.append(Concern(name, "outsized", tuple(layers)))

@@ -56,6 +56,7 @@ class Pooled(Struct, frozen=True):
     agreement: int
     weight: int = 0
     """Of those phones."""
+    recent_agreement: int = 0
 
 
 class Opening(Struct, frozen=True):

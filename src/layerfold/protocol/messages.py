@@ -189,6 +189,8 @@ class CountedLayer(Struct, frozen=True, omit_defaults=True, gc=False):
     shift: int
     agreement: int = 0
     """How far it points along the layer's earlier steps, from -10,000 to 10,000. 0 in a private round."""
+    recent_agreement: int = 0
+    """The same, along the latest rounds' updates."""
     cell: int = 0
     """In a masked round: which of its maker's sums of that layer it went into."""
     check: bytes = b""

@@ -9,6 +9,8 @@ class Probe(Struct, frozen=True):
     seed: bytes
     """It chooses the sample. Phones never see it."""
     signs: bytes
+    recent_signs: bytes = b""
+    """The same sample of the last mean, or of the momentum, as the seed says. Empty up to release 0.5.0."""
 
 
 class Pace(Struct, frozen=True, omit_defaults=True):

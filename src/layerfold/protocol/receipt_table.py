@@ -26,8 +26,11 @@ FORMAT = 2
 """Format 1 was a JSON list of receipts."""
 
 _OF_A_PHONE = dict(examples="I", budget="H", reach="H", device_class="B", is_blinded="?", layers="H")
-_OF_A_LAYER = dict(layer="H", norm="d", weight="I", multiplier="f", shift="B", agreement="h")
-"""In the order of `CountedLayer`."""
+_OF_A_LAYER = dict(
+    layer="H", norm="d", weight="I", multiplier="f", shift="B", agreement="h", recent_agreement="h"
+)
+"""In the order of `CountedLayer`. The last is stored apart, since release 0.5.0 lacked it."""
+_APART_BYTES = 2
 _ROW, _CELL = (struct.Struct("<" + "".join(fields.values())) for fields in (_OF_A_PHONE, _OF_A_LAYER))
 _ROWS, _CELLS = (np.dtype([(name, "<" + c) for name, c in of.items()]) for of in (_OF_A_PHONE, _OF_A_LAYER))
 
@@ -43,6 +46,7 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     sums: bytes = b""
     marks: bytes = b""
     checks: bytes = b""
+    recent_agreements: bytes = b""
 
 
 @dataclass(frozen=True, eq=False)
@@ -157,7 +161,9 @@ class Table:
         return dict(by_maker)
 
     def encode(self) -> bytes:
-        digests, numbers = list(map(bytes.fromhex, self.digests)), (self.rows.tobytes(), self.cells.tobytes())
+        cells = np.frombuffer(self.cells.tobytes(), np.uint8).reshape(-1, _CELL.size)[:, :-_APART_BYTES]
+        digests, numbers = list(map(bytes.fromhex, self.digests)), (self.rows.tobytes(), cells.tobytes())
+        recent = self.cells["recent_agreement"]
         return msgspec.msgpack.encode(
             _Stored(
                 FORMAT,
@@ -169,6 +175,7 @@ class Table:
                 self.sums.tobytes(),
                 self.marks,
                 self.checks,
+                recent.tobytes() if recent.any() else b"",
             )
         )
 
@@ -184,10 +191,16 @@ def decode(data: Bytes) -> Table:
     if data[:1] == b"[":
         return _from_format_1(msgspec.json.decode(data, type=list[Receipt]))
     stored = formats.decode(data, _Stored, FORMAT, "a list of receipts", msgspec.msgpack.decode)
-    rows, cells = np.frombuffer(stored.rows, _ROWS), np.frombuffer(stored.cells, _CELLS)
+    rows, cells = np.frombuffer(stored.rows, _ROWS), _cells(stored)
     digests, sums = [one.hex() for one in stored.digests], np.frombuffer(stored.sums, "<u4")
     masked = sums, stored.marks, stored.checks
     return Table(stored.round, stored.phones, digests, rows, cells, stored.scores, (), *masked)
+
+
+def _cells(stored: _Stored) -> NDArray[np.void]:
+    most = np.frombuffer(stored.cells, np.uint8).reshape(-1, _CELL.size - _APART_BYTES)
+    apart = np.frombuffer(stored.recent_agreements or bytes(_APART_BYTES * len(most)), np.uint8)
+    return np.frombuffer(np.hstack([most, apart.reshape(-1, _APART_BYTES)]).tobytes(), _CELLS)
 
 
 def _from_format_1(receipts: list[Receipt]) -> Table:

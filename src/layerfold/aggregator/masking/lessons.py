@@ -17,11 +17,11 @@ from layerfold.protocol.scores import Estimate, Figures, WordFigures
 def pooled(cohort: Cohort, policy: Policy, openings: Mapping[int, Opening]) -> Cohort:
     """Each phone with its maker's figures, and with the credit that was applied to its maker's total."""
     layers = range(cohort.layer_count)
-    norms, agreements = np.zeros((2, len(cohort.makers), len(layers)))
+    norms, agreements, recent = np.zeros((3, len(cohort.makers), len(layers)))
     for layer, opening in openings.items():
         for maker, found in opening.makers.items():
             at = cohort.makers.index(maker), layer
-            norms[at], agreements[at] = found.norm, found.agreement
+            norms[at], agreements[at], recent[at] = found.norm, found.agreement, found.recent_agreement
     credits = np.reshape([policy.credit(maker, at) for maker in cohort.makers for at in layers], norms.shape)
     each = cohort.maker[cohort.phone], cohort.layer
     return dataclasses.replace(
@@ -29,6 +29,7 @@ def pooled(cohort: Cohort, policy: Policy, openings: Mapping[int, Opening]) -> C
         weight=np.maximum(1, np.rint(cohort.weight * credits[each])).astype(np.int64),
         norm=norms[each],
         agreement=agreements[each].astype(np.int64),
+        recent_agreement=recent[each].astype(np.int64),
         is_pooled=True,
     )
 

@@ -71,7 +71,8 @@ def unmask(
 
     opener = (Opener if round.terms.is_even else OldOpener)(round, layer, frame, shares)
     clip, meter, variance = round.terms.layers[layer].clip, policy.meter(layer), 0.0
-    mean, weight, direction = np.zeros(frame.values, np.float32), 0.0, meter.direction() if meter else None
+    mean, weight = np.zeros(frame.values, np.float32), 0.0
+    directions = [meter.direction(), meter.direction(is_recent=True)] if meter else []
     pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
         try:
@@ -80,17 +81,17 @@ def unmask(
             shut |= error.marks
             continue
         judged += opened.buckets
-        norm, agreement = _norm(opened, clip), 0
+        norm, agreement, recent = _norm(opened, clip), 0, 0
         if (total := opened.total) is not None:
-            if meter and direction is not None:
-                product = float(total @ direction) / opened.weight
-                agreement = meter.agreement_of(product, min(norm, clip))
+            if meter:
+                products = [float(total @ direction) / opened.weight for direction in directions]
+                agreement, recent = [meter.agreement_of(product, min(norm, clip)) for product in products]
             if (credit := policy.credit(maker, layer)) != 1:
                 total *= np.float32(credit)
             mean += total
             weight += credit * opened.weight
             variance += credit**2 * opened.rounding
-        pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight)
+        pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight, recent)
     if shut:
         raise Shut(shares, shut)
     opening = Opening(pooled, dropped(judged))

@@ -249,9 +249,8 @@ class MaskedScheme(Scheme[CellTotals]):
                 weight,
                 0.0,
                 0,
-                0,
-                drawn.dealer.cell(maker, at, key, head.uses_kit),
-                checks.of(codes[at], bits),
+                cell=drawn.dealer.cell(maker, at, key, head.uses_kit),
+                check=checks.of(codes[at], bits),
             )
             for at, weight in weights.items()
         )
