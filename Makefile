@@ -33,7 +33,7 @@ test-new-seeds test-faults: SEED := $(or $(SEED),$(shell date +%s))
 test-new-seeds: setup
 	LAYERFOLD_SEED=$(SEED) PYTHONHASHSEED=$(SEED) .venv/bin/pytest -q --hypothesis-seed $(SEED) \
 		--numprocesses $(TEST_WORKERS) --dist worksteal tests/simulation \
-		$$(grep -rlE 'from (hypothesis|tests.simulation.world)' tests --include 'test_*.py' --exclude-dir simulation)
+		$$(grep -rlE 'from (hypothesis|tests.simulation.world|tests.kit.seeds)' tests --include 'test_*.py' --exclude-dir simulation)
 
 # Real servers under faults, for longer than CI has. `OLD_RELEASE=FOLDER` adds upgrades from that built checkout.
 test-faults: JOBS ?= $(shell echo $$((($(TEST_WORKERS) + 1) / 4)))

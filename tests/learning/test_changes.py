@@ -8,6 +8,7 @@ import pytest
 
 from layerfold.learning.state import decode_state
 from layerfold.protocol.messages import Profile
+from tests.kit.seeds import SHIFT
 from tests.learning.course import CHEAP, Course, phones
 
 
@@ -72,7 +73,7 @@ def test_the_floor_is_lower_for_as_long_as_rounds_are_thinner_than_in_the_search
     assert course.play(10, phones=phones("abc", 15)).step_lengths(5)[:2] == pytest.approx(full[:2], rel=0.2)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(SHIFT, SHIFT + 8))
 def test_after_random_changes_the_model_does_about_as_well_as_a_twin_that_had_none(seed):
     rng, course = random.Random(seed), Course(distances=10)
     course.play(rng.choice([3, 30, 80]))
