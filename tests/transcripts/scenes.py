@@ -333,6 +333,15 @@ def a_server_freezes_under_an_upload(stage, phone):
 
 
 @scene
+def a_whole_dark_site_in_a_row_costs_under_30_s(stage, phone):
+    phone("open", **APP | {"urls": [f"https://{name}.test" for name in "abcdefghijklmno"]})
+    phone("check_in")
+    stage.cue("//[a-f].test", BEGAN | SILENT, *[SILENT] * 5)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert (took_s := phone._world.now_s()) < 30, took_s
+
+
+@scene
 def a_frozen_server_that_was_given_up_is_not_asked_again(stage, phone):
     phone("check_in")
     stage.cue("a.test", BEGAN | SILENT)

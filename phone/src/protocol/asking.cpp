@@ -25,7 +25,7 @@ Aggregators::Aggregators(const Urls& urls, World& world, const Timeouts& timeout
     : world(world), timeouts(timeouts), urls(world.shuffled(urls)) {}
 
 double Aggregators::limit_s(double longest_s) const {
-    return std::min(longest_s, silences_.stretch(world.now_s()) * timeouts.first_s);
+    return std::min(longest_s, silences_.stretch(world.now_s(), urls.size()) * timeouts.first_s);
 }
 
 void Aggregators::persist(const Take& attempt, double patience_s) {

@@ -34,9 +34,13 @@ void Silences::add(double now_s) {
     if (times_s_.size() > SILENCES_REMEMBERED) times_s_.pop_front();
 }
 
-int Silences::stretch(double now_s) const {
+int Silences::stretch(double now_s, size_t servers) const {
     auto is_recent = [&](double at_s) { return now_s - at_s < SILENCES_REMEMBERED_S; };
-    return 1 << std::count_if(times_s_.begin(), times_s_.end(), is_recent) / 3;
+    // A dark site's servers say no more of this phone's link than one of them does.
+    constexpr size_t LARGEST_SITE = 6;
+    auto excused = static_cast<std::ptrdiff_t>(std::clamp<size_t>(servers / 3, 1, LARGEST_SITE)) - 1;
+    auto recent = std::count_if(times_s_.begin(), times_s_.end(), is_recent);
+    return 1 << std::max<std::ptrdiff_t>(0, recent - excused) / 3;
 }
 
 Gains::Gains(uint64_t size_bytes) : left_bytes_(UPLOAD_PASSES * size_bytes) {}

@@ -56,7 +56,7 @@ struct Problem {
 class Silences {
   public:
     void add(double now_s);
-    int stretch(double now_s) const;
+    int stretch(double now_s, size_t servers) const;
 
   private:
     std::deque<double> times_s_;

@@ -8,6 +8,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol.reasons import Problem, Reason, Refusal
 
 _SILENCES_REMEMBERED_S = 300.0
+_LARGEST_SITE = 6
 PROGRESS_BYTES = 16 << 10
 """A link that gives less than this for each connection is as good as down."""
 _UPLOAD_PASSES = 4
@@ -31,8 +32,8 @@ _OF_A_FRONT_END = {
 class Timeouts:
     first_s: float = 4.0
     """A server answers in 3 s, so a silence is first given only this long. That doubles with every third
-    time-out in five minutes, up to the next three limits. A manifest that a CDN does not give in this time
-    comes from an aggregator."""
+    time-out in five minutes, up to the next three limits, and begins a few later with over five addresses.
+    A manifest that a CDN does not give in this time comes from an aggregator."""
     answer_s: float = 10.0
     """For a connection and a short answer."""
     idle_s: float = 30.0
@@ -97,15 +98,18 @@ def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
 class Silences:
     """A phone's recent time-outs. One dead server can cost two: the transfer, and then the look-up."""
 
-    def __init__(self) -> None:
+    def __init__(self, servers: int = 1) -> None:
         self._times_s: deque[float] = deque(maxlen=30)
+        self._excused = min(max(1, servers // 3), _LARGEST_SITE) - 1
+        """A dark site's servers say no more of this phone's link than one of them does."""
 
     def add(self, now_s: float) -> None:
         self._times_s.append(now_s)
 
     def stretch(self, now_s: float) -> int:
         """How many times `first_s` the next silence may last."""
-        return 1 << sum(now_s - at_s < _SILENCES_REMEMBERED_S for at_s in self._times_s) // 3
+        recent = sum(now_s - at_s < _SILENCES_REMEMBERED_S for at_s in self._times_s)
+        return 1 << max(0, recent - self._excused) // 3
 
 
 class Gains:

@@ -65,7 +65,7 @@ class Failover:
 
     def __init__(self, urls: Sequence[str], clock: Clock) -> None:
         self._urls, self._current, self._clock = [url.rstrip("/") for url in urls], 0, clock
-        self.silences = Silences()
+        self.silences = Silences(len(urls))
 
     def go_back_to(self, url: str) -> None:
         self._current = self._urls.index(url)
