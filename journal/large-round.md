@@ -40,6 +40,8 @@ Several changes lie between the columns, and this benchmark did not time them ap
 **A wrong guess.** We expected the servers to need most of the cores. The phones took 10 ms each, against the servers' 6.
 
 **Unexplained.** One of three rounds of 300 phones took as long as its deadline, under the admission of that time. Its logs were not kept.
+The likely cause is [the restart of every server](longer-commits-first.md#after-every-server-restarts), which this benchmark makes when the round is a few phones short. That ran rounds to their deadline until it was mended, and has its test.
+Three later rounds of `--phones 300 --pace 10 --speed 4` took 66, 71 and 67 s, with a deadline of 372.
 
 ## The restart and the close, profiled
 

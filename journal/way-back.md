@@ -6,6 +6,8 @@ Of seeds 100 to 199, which had no part in writing it, 98 passed. Seeds 114 and 1
 
 That was a bug. Phones that stood in line were overdue, so admission took them for vanished and replaced them, at up to twice the pace, just when it could count none: 699 were invited by a time that called for 467. A server that has kept an upload out in the last 5 s now replaces nobody. A first try went by the limit on invitations, which a stalled commit does not set, and mended none of the three.
 
+Seeds 1,000 to 1,099 were then run for the first time, and all passed: `LAYERFOLD_WAY_BACK_SEEDS=1000:1100`.
+
 The first version judged the seconds from 30 to 60, and failed on seed 0 with the same burst and rest. It also held a lock across a simulated crash, which looked like a door that never opened again.
 
 Downloads and the CDN are not in it. `tests/simulation/test_capacity.py` and `tests/aggregator/test_load.py` have those.

@@ -2,7 +2,7 @@
 
 **Found by.** A model reading the plan against the manual.
 
-**How it showed.** By arithmetic. One real round of float32 uploads against a recipe of 4 bits, with 100M parameters and 119 phones, stayed at 1.36 GB of 2: too few of its sums grew wide.
+**How it showed.** By arithmetic. One real round of float32 uploads against a recipe of 4 bits, with 100M parameters and 119 phones, stayed at 1.36 GB of 2: too few of its sums grew wide. So we planted a wide part in every sum, and killed one of two aggregators in the close. The other then reached 2.88 GB of 2 before the fix, and 1.19 after it. That is one verified run each, and the close took 12 and 21 s on busy cores.
 
 | Case | Cause | Fix |
 |---|---|---|

@@ -12,4 +12,6 @@
 
 **Cost.** A flood that comes from the caller's own address, or from about as many addresses as a pool has places, cannot be told from the caller before its certificate.
 
+**Firewalls.** One that dropped bytes outside TLS could hold a commit for 15 s. That went with [bare pieces](../bare-pieces.md).
+
 **Tries and wrong guesses.** At first the silent pool also held 512. The same attack then turned away 15 of 20 calls: it opened each dropped connection again, which pushed new callers out before they had spoken. With the larger pool, here 5,000, floods of 9,000 and 18,000 from a process of their own turned away none of 20, in one run each. With 9,000 in the caller's own process all 20 failed, twice, most likely because that process was too busy to speak.

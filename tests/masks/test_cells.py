@@ -46,7 +46,7 @@ def test_thousands_of_cells_are_stored_in_few_parts():
 def test_stored_live_and_forwarded_sums_hold_each_update_once(spare_bytes, folder, tmp_path):
     spill.after(spare_bytes, str(tmp_path / folder))
     values, rng = MEGABYTE // 4, random.Random(0)
-    sums, stored = CellSums(values, 8, 3), {}
+    sums, stored = CellSums(values, 8, 3, pooled_bytes=2 * values), {}
     due, phones = defaultdict(lambda: bytearray(values)), Counter()
     for commit in range(30):
         batch = [update(1 + commit + rng.randrange(6), rng.randbytes(values)) for _ in range(5)]
