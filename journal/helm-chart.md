@@ -27,7 +27,7 @@ An aggregator needs its name, so it is a StatefulSet too. On a dead machine it i
 
 Servers of two releases must not meet. `OnDelete` alone is a trap: after a change of image, the first eviction would mix them. A hook could stop everything, but needs an image with `kubectl`
 and rights over the namespace. The chart instead looks up pods and StatefulSets, and refuses a new image while any has another, even one that is draining.
-A reused tag and tools that only run `helm template` pass that guard unseen. A rollback has [its own](bugs/helm-rollback-could-mix-two-releases.md).
+A reused tag and tools that only run `helm template` pass that guard unseen, so [each pod checks too](bugs/a-reused-tag-could-mix-two-releases.md). A rollback has [its own](bugs/helm-rollback-could-mix-two-releases.md).
 
 ## What is checked
 

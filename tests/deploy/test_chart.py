@@ -70,6 +70,13 @@ class Release:
         eventually(lambda: len(self.get("pods")) == count)
         return self.get("pods")
 
+    def with_env(self, spec):
+        """As a kubelet fills it in when it starts the container."""
+        for one in spec["containers"][0]["env"]:
+            if source := one.pop("valueFrom", {}).get("configMapKeyRef"):
+                one["value"] = self.get("configmaps")[source["name"]]["data"][source["key"]]
+        return spec
+
     def evict(self, pod):
         eviction = json.dumps({"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod}})
         path = f"/api/v1/namespaces/{self.namespace}/pods/{pod}/eviction"
@@ -220,7 +227,7 @@ def test_no_change_of_nodes_gives_a_site_the_majority(kubernetes, tmp_path):
 def rendered(tmp_path, *options):
     command = [TOOLS / "helm", "template", CHART, "--set=image=layerfold:1,prometheus.enabled=true", *options]
     text = subprocess.check_output(command, env={"HOME": str(tmp_path)})
-    return {one["kind"]: one.get("spec") for one in yaml.safe_load_all(text)}
+    return {one["kind"]: one.get("spec") or one.get("data") for one in yaml.safe_load_all(text)}
 
 
 def test_each_release_gets_the_projects_rules_for_its_own_namespace(tmp_path):
@@ -258,12 +265,12 @@ def test_prometheus_needs_no_name_resolved_and_aws_gets_no_affinity(tmp_path):
 
 
 def test_servers_get_the_one_limit_that_stops_a_piped_core_dump(tmp_path):
-    (container,) = rendered(tmp_path, "--set=holder.enabled=true")["StatefulSet"]["template"]["spec"][
-        "containers"
-    ]
+    found = rendered(tmp_path, "--set=holder.enabled=true")
+    (container,) = found["StatefulSet"]["template"]["spec"]["containers"]
+    env = {"PATH": PATH, "OTHERS_RUN": found["ConfigMap"]["runs"]}
     look = [*container["command"], "cat", "/proc/self/limits", "/proc/self/coredump_filter"]
     for before in [], ["prlimit", "--core=0"]:
-        seen = subprocess.check_output([*before, *look], env={"PATH": PATH}, text=True)
+        seen = subprocess.check_output([*before, *look], env=env, text=True)
         assert re.search(r"core file size +1 +1 ", seen) or seen.endswith("\n00000000\n")
     assert ["\nLimitCORE=1\n" in unit.read_text() for unit in ROOT.glob("deploy/*.service")] == [True] * 3
 
@@ -293,7 +300,9 @@ def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path)
             "only-with-stop-all" in kubernetes.attempt("helm", "rollback", "layerfold", "1", "-n=fl").stderr
         )
     assert "layerfold:1" not in json.dumps(release.get("statefulsets"))
+    assert release.get("configmaps"), "no server starts without it"
     kubernetes.run("helm", "rollback", "layerfold", "4", "-n=fl")
+    assert release.get("configmaps")
     release.install("image=layerfold:2,stop=all")
     kubernetes.run("helm", "rollback", "layerfold", "1", "-n=fl")
     release.install("stop=all")
@@ -301,6 +310,34 @@ def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path)
     kubernetes.run("helm", "uninstall", "layerfold", "-n", "fl")
     left = [one["metadata"] for one in release.get("pvc").values()]
     assert {one["uid"] for one in left if "deletionTimestamp" not in one} == claims and len(claims) == 4
+
+
+def test_no_server_starts_beside_another_release_however_its_pod_was_made(kubernetes, tmp_path):
+    def start(path=PATH):
+        (one,) = release.with_env(release.get("statefulsets")["storage-1"]["spec"]["template"]["spec"])[
+            "containers"
+        ]
+        env = {each["name"]: each["value"] for each in one["env"]} | {"PATH": path}
+        done = subprocess.run([*one["command"], "true"], env=env, capture_output=True, text=True)
+        return done.stderr if done.returncode else "started"
+
+    (release := Release(kubernetes, "fl", folder := certs(tmp_path, **hosts()))).install()
+    assert start() == "started"
+
+    (under_the_same_tag := tmp_path / "layerfold").write_text("#!/bin/sh\necho layerfold 99.0.0\n")
+    under_the_same_tag.chmod(0o755)
+    assert "this is layerfold 99.0.0 from layerfold:1," in start(f"{tmp_path}:{PATH}")
+
+    options = "-n=fl", f"--set-file=hosts={folder}/hosts.toml"
+    kubernetes.run("helm", "package", CHART, "--version=99.0.0", "--app-version=99.0.0", "-d", tmp_path)
+    later = "helm", "upgrade", "layerfold", tmp_path / "layerfold-99.0.0.tgz", "--set=image=layerfold:1"
+    assert "stops every server first" in kubernetes.attempt(*later, *options).stderr
+
+    text = kubernetes.attempt(
+        "helm", "template", "layerfold", CHART, "--set=image=layerfold:2", *options
+    ).stdout
+    kubernetes.attempt("kubectl", "apply", "-n=fl", "-f", "-", text=text)
+    assert "from layerfold:2, and the cluster runs" in start()
 
 
 def test_each_pod_has_only_its_own_keys(kubernetes, tmp_path):
@@ -360,13 +397,16 @@ def test_the_pods_commands_play_a_masked_round_through_a_drain_and_a_full_stop(k
     found["operator"] = found.pop("operator.fl.svc")
     found["backup"] = release.get("jobs")["backup"]["spec"]["template"]
     secrets = release.get("secrets")
-    pods = {host: {"spec": pod["spec"], "namespace": "fl", "secrets": secrets} for host, pod in found.items()}
+    pods = {
+        host: {"spec": release.with_env(pod["spec"]), "namespace": "fl", "secrets": secrets}
+        for host, pod in found.items()
+    }
     for name, place in places.items():
         settings = place / "holder.toml"
         settings.write_text(tomli_w.dumps(read_toml(settings) | trust | {"name": name}))
         (own := Release(kubernetes, name, place)).install("holder.enabled=true")
         pods[place.name] = {
-            "spec": own.pods(1)["holder-0"]["spec"],
+            "spec": own.with_env(own.pods(1)["holder-0"]["spec"]),
             "namespace": name,
             "secrets": own.get("secrets"),
         }

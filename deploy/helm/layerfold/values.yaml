@@ -1,4 +1,4 @@
-# Built from deploy/Dockerfile. Give each build a tag of its own: the chart knows an upgrade by this text.
+# Built from deploy/Dockerfile, of this chart's release. Give each build a tag of its own: the chart knows an upgrade by this text.
 image: ""
 imagePullSecrets: []
 
@@ -7,6 +7,7 @@ imagePullSecrets: []
 hosts: ""
 
 # none, aggregators or all. The image can change only once all have stopped.
+# A tool that applies `helm template` must delete the ConfigMap that `all` leaves out, and wait until the pods are gone.
 stop: none
 
 sites:

@@ -40,8 +40,27 @@ name: {{ .role }}
 image: {{ required "set `image` to one built from deploy/Dockerfile" .top.Values.image | quote }}
 {{- /* A core file would hold updates and keys, and a pod has no field for that limit. Only a limit of 1 also stops
 a dump to a pipe. Where the machine's hard limit is 0, the dump is left without memory instead. */}}
-command: [tini, --, sh, -ec, 'if prlimit --core=1 true; then exec prlimit --core=1 "$@"; fi; echo 0 >/proc/self/coredump_filter; exec "$@"', sh]
-{{- if not .program }}
+command:
+  - tini
+  - --
+  - sh
+  - -ec
+  - |
+    {{- if .program }}
+    {{- /* The upgrade guard sees neither what a tag holds, nor anything under `helm template`. */}}
+    own="`layerfold --version` from "{{ squote .top.Values.image }}
+    if [ "$own" != "$OTHERS_RUN" ]; then
+      echo "Not started: this is $own, and the cluster runs $OTHERS_RUN. An upgrade needs stop=all first, and the chart of its release." >&2
+      exit 1
+    fi
+    {{- end }}
+    if prlimit --core=1 true; then exec prlimit --core=1 "$@"; fi
+    echo 0 >/proc/self/coredump_filter
+    exec "$@"
+  - sh
+{{- if .program }}
+env: [{name: OTHERS_RUN, valueFrom: {configMapKeyRef: {name: layerfold-image-changes-only-with-stop-all, key: runs}}}]
+{{- else }}
 env: [{name: LAYERFOLD_CONFIG, value: /etc/layerfold/operator.toml}]
 {{- end }}
 workingDir: /tmp

@@ -40,6 +40,7 @@ spec:
         layerfold/address: "{{ .host }}:{{ .ports.main }}"
         {{- /* For the upgrade guard, since an admission hook may rewrite a container's image. */}}
         layerfold/image: {{ quote $values.image }}
+        layerfold/release: {{ quote .top.Chart.AppVersion }}
     spec:
       {{- include "layerfold.pod" . | nindent 6 }}
       terminationGracePeriodSeconds: 90

@@ -8,8 +8,9 @@
   {{- end }}
   {{- range $pods }}
     {{- $image := dig "metadata" "annotations" "layerfold/image" $.Values.image . }}
-    {{- if ne $image $.Values.image }}
-      {{- fail (printf "%s still runs %s, and an upgrade stops every server first. With that image, --set stop=aggregators and then stop=all, and wait until the pods are gone" (get .metadata.labels "layerfold/server") $image) }}
+    {{- $release := dig "metadata" "annotations" "layerfold/release" $.Chart.AppVersion . }}
+    {{- if or (ne $image $.Values.image) (ne $release $.Chart.AppVersion) }}
+      {{- fail (printf "%s still runs %s, and an upgrade stops every server first. With that image and its chart, --set stop=aggregators and then stop=all, and wait until the pods are gone" (get .metadata.labels "layerfold/server") $image) }}
     {{- end }}
   {{- end }}
   {{- /* A rollback renders nothing. Its hook first writes its image over the running one's, which is refused if they differ. */}}
@@ -21,6 +22,6 @@ metadata:
   name: layerfold-image-changes-only-with-stop-all
   annotations: {{ toJson . }}
 immutable: true
-data: {image: {{ quote $.Values.image }}}
+data: {runs: {{ printf "layerfold %s from %s" $.Chart.AppVersion $.Values.image | quote }}}
   {{- end }}
 {{- end }}
