@@ -144,7 +144,7 @@ admin layerfold keys adopt
 admin layerfold status | sed -n 2p
 
 step "== after a leak"
-become admin layerfold keys replace-all certs root.key > leak.log 2>&1 &
+become admin layerfold keys replace-all certs root.key --yes > leak.log 2>&1 &
 pid[leak]=$!
 until grep -q "Copy each folder" leak.log; do kill -0 "${pid[leak]}"; sleep 0.5; done
 for host in "${servers[@]}"; do stop "$host"; copy "$host"; start "$host"; done

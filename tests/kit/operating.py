@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import io
 
 import numpy as np
 
@@ -13,6 +14,11 @@ from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect
 from layerfold.storage.interfaces import under
 from tests.storage.rig import until
+
+
+class Terminal(io.StringIO):
+    def isatty(self):
+        return True
 
 
 async def manifest_of(cluster, version=None):

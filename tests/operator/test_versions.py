@@ -18,12 +18,8 @@ from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.shipping import EVERYONE, Audience, Shipping, Trial
 from tests.aggregator.phones import until
+from tests.kit.operating import Terminal
 from tests.trust.callers import marked
-
-
-class Terminal(io.StringIO):
-    def isatty(self):
-        return True
 
 
 def phone(cluster, maker="maker-0", name="p"):

@@ -133,7 +133,8 @@ def test_an_ageing_certificate_is_renewed_with_the_same_key(tmp_path, monkeypatc
 def test_a_new_authority_replaces_every_tls_key_and_no_other(folder, tmp_path_factory):
     old = shutil.copytree(folder / "hosts/s1", tmp_path_factory.mktemp("leaked") / "s1")
     before = contents(folder, "*.key")
-    subprocess.run([sys.executable, "-m", "layerfold", "certs", folder, "--new-authority"], check=True)
+    said = subprocess.check_output([sys.executable, "-m", "layerfold", "certs", folder, "--new-authority"])
+    assert b"load balancer or CDN" in said
     kept = {path.name for path, data in contents(folder, "*.key").items() if before[path] == data}
     assert kept == {"operator.key", "seal.key"}
     handshake(identity(folder / "hosts/s2"), identity(folder / "hosts/s1"), "s2")

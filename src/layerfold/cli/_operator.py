@@ -171,13 +171,13 @@ def without_saved_off(values: dict[str, Any], pairs: list[str] | None) -> dict[s
     return {name: value for name, value in values.items() if not (is_saved and name == "privacy")}
 
 
-def confirm(consequence: str, yes: bool) -> None:
+def confirm(consequence: str, yes: bool, unchanged: str = "nothing was changed") -> None:
     """On standard error, so that --json stays one line. Where nobody can answer, the answer is no."""
     if not (yes or sys.stdin.isatty()):
-        raise LayerfoldError(f"nothing was changed. {consequence} To go ahead, pass --yes")
+        raise LayerfoldError(f"{unchanged}. {consequence} To go ahead, pass --yes")
     print(advice.about(NAMED_MODEL.get(), consequence), file=sys.stderr, flush=True)
     if not (yes or typer.confirm("Go ahead?", err=True)):
-        raise LayerfoldError("nothing was changed")
+        raise LayerfoldError(unchanged)
 
 
 def question_rate(learning: "LearningSettings", yes: bool) -> None:

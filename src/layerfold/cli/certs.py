@@ -63,11 +63,12 @@ def certs(
         typer.echo(f"wrote {place}")
     if changed:
         typer.echo(
-            "`layerfold install` copies each host's folder to that host. Certificates need no restart."
+            "`layerfold install FOLDER` copies each host's folder to it. Certificates need no restart."
         )
     else:
         typer.echo(f"Everything in {folder} is up to date.")
     for note in notes:
         typer.echo(note)
     if new_authority:
+        typer.echo(deployment.PROXIES)
         typer.echo("Then run `layerfold keys replace ROOT_KEY`. Phones cannot connect until you do.")

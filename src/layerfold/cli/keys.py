@@ -8,8 +8,8 @@ from typing import Annotated, Literal
 
 import typer
 
-from layerfold.cli._operator import KeyOption, key_in_settings, load, show, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption
+from layerfold.cli._operator import KeyOption, confirm, key_in_settings, load, show, with_storage
+from layerfold.cli._options import ConfigOption, JsonOption, YesOption
 from layerfold.errors import LayerfoldError
 
 RootArgument = Annotated[
@@ -111,24 +111,26 @@ def replace_all(
     root: RootArgument,
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the servers at each step.")] = 3600,
     cluster: ClusterOption = None,
+    yes: YesOption = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """After a leak: replace the authority, every TLS key, and the seal, operator, manifest and ticket keys.
 
     It publishes the open round, writes new folders, and waits for you to copy them. It can be run again.
+    It asks first if ending that round could drop counted updates.
     """
     import asyncio
+    import functools
 
-    from layerfold.operator import leak
+    from layerfold.operator import deployment, leak
     from layerfold.operator.settings import FILE_NAME
     from layerfold.trust import keys
 
     settings = load(config or folder / "operator" / FILE_NAME)
+    key, ask = keys.load_root_key(root), functools.partial(confirm, yes=yes, unchanged="no key was replaced")
     ring, left = asyncio.run(
-        leak.replace_all(
-            folder, settings, keys.load_root_key(root), _numbering(root), wait, _tell, _naming(root, cluster)
-        )
+        leak.replace_all(folder, settings, key, _numbering(root), wait, _tell, ask, _naming(root, cluster))
     )
     show(
         as_json,
@@ -136,6 +138,7 @@ def replace_all(
         f"Every key is new{' but those below' * bool(left)}, and the cluster is paused.",
         "The thief may have changed it, so check `layerfold makers list`, `layerfold holders list`, and each",
         "model's `layerfold settings` and `layerfold status`. Then run `layerfold resume --all`.",
+        deployment.PROXIES,
         "Give out the new ca.crt and new viewers' and scorers' tokens, and take a backup.",
         *left,
     )

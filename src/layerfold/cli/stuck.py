@@ -1,11 +1,12 @@
 """The commands for a round that cannot finish by itself."""
 
+import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import OneModel, load, published, show, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption, NameOption
+from layerfold.cli._operator import OneModel, confirm, load, published, show, with_storage
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -21,22 +22,28 @@ def register(app: typer.Typer) -> None:
 
 def end_round(
     number: Annotated[int | None, typer.Argument(min=1, help="Default: the open round.")] = None,
+    yes: YesOption = False,
     name: NameOption = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Close a round with what it has, under the quorum that it opened with. Layers below it carry over.
 
-    It works while rounds are paused.
+    It works while rounds are paused. At a terminal, it asks first if that could drop counted updates.
     It gives up stored updates only if every storage node answers and too few sound pieces are left.
     That takes the loss of more than a minority of disks. It then prints the receipts that are not honoured.
 
     A layer or a learning state whose step fails carries over, or starts afresh if it cannot be read.
     The manifest lists it in `round.failed`.
     """
+    from layerfold.operator.ending import cost
 
     async def work(client: "OperatorClient") -> tuple["Manifest", list["Unhonoured"]]:
         ending = number or (await client.version()).version + 1
+        if sys.stdin.isatty() and not yes:
+            now = (await client.status(history=0)).round
+            if now.number == ending and (loss := cost(f"round {ending}", now.settings, now.by_layer)):
+                confirm(loss, yes)
         await client.end_round(ending)
         await published(client, ending)
         manifest = await client.manifest(ending)
@@ -57,7 +64,6 @@ def end_round(
             f"Not applied: {one.phones:,} phones of {one.maker} on layer {layer}, as {one.why}"
             for layer, outcome in enumerate(outcomes)
             for one in outcome.dropped or ()
-            if one.why in ("no_key", "lost")
         ),
     )
 

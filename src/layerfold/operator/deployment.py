@@ -25,6 +25,7 @@ OPERATOR_KEY = "operator.key"
 _APPLIED_FILE = "applied.toml"
 """The hosts as the settings files last had them. It tells the operator's edits from what is out of date."""
 _AGGREGATOR_FILE = "aggregator.toml"
+PROXIES = "Give the new ca.crt to any load balancer or CDN that checks the aggregators, and reload it."
 _HOLDERS_FILES = "Give the holder {} the new ca.crt, holder.crt and holder.key."
 
 Table = dict[str, Any]
@@ -169,7 +170,7 @@ def _write_holder(place: Path, host: str, old: Hosts, hosts: Hosts, authority: A
     }
     _write_settings(path, first, of_a_holder, old, hosts)
     note = (
-        f"Give {place} to the maker that runs {host}. It makes identity.key with `layerfold keys generate`, "
+        f"Give {place} to the maker that runs {host}. It runs `layerfold keys generate identity.key`, "
         "and adds its `name`, and the keys of `holders` and `makers`, which it must get from them directly."
     )
     return [note] if is_new else [_HOLDERS_FILES.format(host)] * is_renewed

@@ -18,11 +18,11 @@ from msgspec import Struct, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import catalogue, deployment, rekey
+from layerfold.operator import catalogue, deployment, ending, rekey
 from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy import lost_rounds
 from layerfold.protocol import keyring, names, records, tokens
-from layerfold.storage import Cluster, connect, every_model, membership, transactions
+from layerfold.storage import Cluster, connect, every_model, membership, scopes, transactions
 from layerfold.storage.every_model import EveryModel
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 from layerfold.support import files
@@ -57,9 +57,10 @@ async def replace_all(
     number_from: Callable[[int], int],
     patience_s: float,
     say: Callable[[str], None],
+    confirm: Callable[[str], None],
     cluster_from: rekey.ClusterChoice = lambda found, _: found,
 ) -> Replaced:
-    """`folder` is the one that `certs` wrote. The cluster is left paused."""
+    """`folder` is the one that `certs` wrote. The cluster is left paused. `confirm` raises for a no."""
     notes, key_path = folder / NOTES, settings.key_path
     if not all((folder / name).exists() for name in (deployment.HOSTS_FILE, "authority")):
         raise LayerfoldError(f"{folder} is not a folder that `layerfold certs` wrote, with its authority")
@@ -89,9 +90,9 @@ async def replace_all(
         if silent := sorted(nodes.keys() - found.keys()):
             raise LayerfoldError(
                 f"no key was replaced, because {', '.join(silent)} does not answer, and every node must take "
-                "the new authority. Start it or run `layerfold nodes retire`, and then run this again"
+                "the new authority. Start it or run `layerfold nodes retire NAME`, and then run this again"
             )
-        await _reseal(cluster.ledger, every, seal.create_if_absent(notes / seal.FILE_NAME))
+        await _reseal(cluster.ledger, every, seal.create_if_absent(notes / seal.FILE_NAME), confirm)
         return _standing(every, _authority(folder))
 
     async def replace_signing_keys(cluster: Cluster) -> keyring.Keyring | None:
@@ -104,7 +105,7 @@ async def replace_all(
         is_paused = all(_records(seen)[0].paused for seen in every.having(records.ROUND).values())
         if earlier and not (is_paused and _standing(every, earlier.authority) == earlier):
             return None
-        await _reseal(cluster.ledger, every, notes / seal.FILE_NAME)  # The thief could write until now.
+        await _reseal(cluster.ledger, every, notes / seal.FILE_NAME, confirm)  # The thief could still write.
         await catalogue.set_operators(cluster.ledger, keys.trusted(keys.load_key(key_path)))
         authorities = authority.certificates_in(Path(settings.ca)) if settings.ca else ""
         return await rekey.endorse(
@@ -126,7 +127,7 @@ async def replace_all(
             f"Copy each folder in {folder / 'hosts'} to /etc/layerfold on its host, and restart its servers."
         )
         left = deployment.left_to_replace(folder)
-        if ring := await until(" ".join([copy, *left]), replace_signing_keys):
+        if ring := await until(" ".join([copy, deployment.PROXIES, *left]), replace_signing_keys):
             _clear(notes)
             return Replaced(ring, left)
         say("The cluster has gone on since that run, so every key is replaced again.")
@@ -162,20 +163,26 @@ def _records(seen: Snapshot) -> tuple[records.Config, records.Secrets]:
     return seen.required(records.CONFIG, records.Config), seen.required(records.SECRETS, records.Secrets)
 
 
-async def _reseal(ledger: Ledger, every: EveryModel, new_key: Path) -> None:
+async def _reseal(ledger: Ledger, every: EveryModel, new_key: Path, confirm: Callable[[str], None]) -> None:
     """Pause, and admit only aggregators with the new seal key, once no update rests on the old one."""
-    fingerprint, pauses, seals, awaited = seal.load(new_key).fingerprint, {}, {}, []
+    fingerprint, pauses, seals, awaited, costs = seal.load(new_key).fingerprint, {}, {}, [], []
     for scope, seen in every.having(records.ROUND).items():
-        config, number = _records(seen)[0], catalogue.round_to_configure(seen).number
+        config, opened = _records(seen)[0], catalogue.round_to_configure(seen)
         wanted = replace(config, paused=True)
         if seen.decoded(records.SEAL, str) != fingerprint:
             seals[scope] = transactions.unseal(seen, fingerprint)
             if seen.decoded_under(records.SEQUENCE, int):
                 lost_rounds.require_that_round_may_end(config.loss, config.settings.budget)
-                wanted = replace(wanted, ended_round=number)
                 awaited.append(every.open_round_of(scope))
+                # To end a sealed round is to give up whatever it still waits for.
+                if opened.phase != "sealed" and config.ended_round != opened.number:
+                    wanted = replace(wanted, ended_round=opened.number)
+                    by_layer = await ending.phones_by_layer(scopes.ledger_of(ledger, scope))
+                    costs.append(ending.cost(awaited[-1], opened.settings, by_layer))
         if wanted != config:
             pauses[scope] = transactions.configure(seen, wanted)
+    if any(costs):
+        confirm(" ".join([*filter(None, costs), "To keep them, run this once that is published."]))
     if not await every_model.write(ledger, every, pauses):
         raise Unavailable("the settings changed meanwhile")
     if awaited:

@@ -61,7 +61,7 @@ class Losses(Drill):
         stolen = shutil.copytree(certs / "operator", cluster.folder / "stolen")
         await self.send(3)
         number = await self.latest() + 1
-        running = asyncio.ensure_future(self.must("keys", "replace-all", "certs", "root.pem"))
+        running = asyncio.ensure_future(self.must("keys", "replace-all", "certs", "root.pem", "--yes"))
         await self.faults.until("new folders", written)
         await asyncio.sleep(2)
         for node in cluster.aggregators + cluster.stores:
