@@ -15,12 +15,12 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The round{{ with $labels.model }} of {{ . }}{{ end }} needs an operator. `layerfold status` says what helps.
+          summary: The round{{ with $labels.model }} of {{ . }}{{ end }} needs an operator. `layerfold status{{ with $labels.model }} --name {{ . }}{{ end }}` says what helps.
       - alert: LayerfoldRoundLate
         expr: max by (model) (layerfold_cluster_round_late_seconds) > 600 unless max by (model) (layerfold_cluster_paused) == 1
         labels: {severity: page}
         annotations:
-          summary: The round{{ with $labels.model }} of {{ . }}{{ end }} is {{ $value | humanizeDuration }} late. `layerfold status` says why.
+          summary: The round{{ with $labels.model }} of {{ . }}{{ end }} is {{ $value | humanizeDuration }} late. `layerfold status{{ with $labels.model }} --name {{ . }}{{ end }}` says why.
       - alert: LayerfoldOverloaded
         expr: sum(rate(layerfold_refusals_total{reason="overloaded"}[10m])) > 1
         for: 10m
@@ -111,13 +111,13 @@ groups:
         expr: min by (holder) (layerfold_cluster_certificate_expiry_seconds) - time() < 60 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: A certificate of {{ $labels.holder }} ends within 60 days. Run `layerfold certs`, and copy the folders.
+          summary: A certificate of {{ $labels.holder }} ends within 60 days. Run `layerfold certs FOLDER`, and copy the folders.
       - alert: LayerfoldBackupOld
         expr: time() - max(layerfold_cluster_backup_time_seconds) > 26 * 3600
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: No backup has finished in the last day. Run `layerfold backup`.
+          summary: No backup has finished in the last day. Run `layerfold backup FOLDER`.
       - alert: LayerfoldKeyHolderDown
         expr: max by (holder) (layerfold_cluster_key_holder_ready) == 0
         for: 5m

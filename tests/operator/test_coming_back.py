@@ -158,8 +158,10 @@ async def test_an_emptied_node_refills_a_lost_models_files(
     await emptied.start()
     await emptied.ready()
     await cli.text("export", "out", "--disk", emptied.data_dir, "--name=de")
-    assert "NOT backed up: the lost model de" in await cli.text("backup", "safe")
-    await cli.text("export", "saved", "--disk=safe/lost", "--name=de")
+    said = await cli.text("backup", "safe")
+    assert "NOT backed up: the lost model de" in said
+    assert "--name with one of" in await cli.error("export", "saved", "--disk=safe/lost")
+    await cli.text(*said.split("`")[1].replace("OUT", "saved").split()[1:])
     assert Path("saved/model.safetensors").read_bytes() == Path("out/model.safetensors").read_bytes()
 
 
@@ -192,6 +194,8 @@ async def test_a_first_model_with_no_manifest_holds_up_no_other(cli, pair, resto
     await cli.text("resume", "--name=de", "--last-version=1", "--without-privacy")
     await play(cluster, "de", key=pair.maker_keys["maker-0"])
     await cli.text("init", "--from=de:latest", "--name=fr")
+    assert "`layerfold init --from MODEL:latest --name default`" in (await cli.run("status"))[1]
+    assert "default" in (await overview(cli))["privacy"]["unprotected"]
 
     assert "--new-tokenizer" in await cli.error(*(revive := ("init", "--from=de:latest", "--name=default")))
     assert "--last-version" in await cli.text(*revive, "--new-tokenizer")

@@ -49,6 +49,14 @@ async def public(cli, start_cluster, tiny_checkpoint, tiny_settings):
     return cluster
 
 
+async def test_init_says_why_its_round_invites_nobody_and_names_the_model(cli, public):
+    said = await cli.text("init", "--from=other:latest", "--name=fork")
+    assert "Round 1 is open" not in said and "of 10 spent" in said
+    assert "`layerfold settings --set privacy.epsilon=N --name fork`" in said
+    await cli.text("export", "out")
+    assert "`layerfold settings --set privacy=off --name new`" in await cli.text("init", "out", "--name=new")
+
+
 async def test_adopt_counts_what_was_declared_against_the_budget(cli, public):
     await cli.text("settings", "--name=default", "--set=privacy.spent_at_least=8")
     assert "over its budget" in await cli.error("adopt", "other:1", "--name=default", "--yes")

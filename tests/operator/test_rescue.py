@@ -81,7 +81,7 @@ async def test_a_rescue_that_is_cut_short_serves_nothing_until_it_is_finished(cl
         assert not (await until(told_and_marked)).is_finished
     await until(lambda: not any(node.running for node in cluster.aggregators))
     await asyncio.gather(*(node.start() for node in cluster.aggregators))
-    await status_says(cli, "`layerfold nodes declare-lost` must run to its end")
+    await status_says(cli, "`layerfold nodes declare-lost NAME...` must run to its end")
     assert (await get(cluster, "/v1/versions/latest"))[0] == 503
 
     printed = await cli.text("nodes", "declare-lost", *(node.name for node in lost))

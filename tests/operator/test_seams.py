@@ -59,7 +59,7 @@ async def test_a_restore_under_another_authority_says_that_phones_are_locked_out
     cli.use(await start_cluster(checkpoint=None, tls=True))
     await cli.text("restore", "backup")
     await cli.text("resume", "--without-privacy")
-    assert "cannot connect: run `layerfold keys replace`" in await cli.text("status")
+    assert "cannot connect: run `layerfold keys replace ROOT_KEY`" in await cli.text("status")
     assert "may have leaked" in await cli.error("keys", "endorse", "root.key")
     assert (await cli.json("keys", "replace", "root.key"))["manifest_key"] != backed_up
     assert "cannot connect" not in await cli.text("status")

@@ -15,7 +15,7 @@ from layerfold import storage
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.local.ports import Ports
-from layerfold.operator import deployment, leak, settings
+from layerfold.operator import deployment, leak, settings, survey
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
 from layerfold.operator.new_model import add_model
@@ -60,7 +60,7 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
     root_key, maker = tokens.public_hex(keys.create_key(root)), keys.create_key(tmp_path / "maker")
 
     async def replace_all(wait_s):
-        return await layerfold("keys", "replace-all", linked, root, "--wait", wait_s, "--json")
+        return await layerfold("keys", "replace-all", linked, root, "--wait", wait_s, "--json", "--yes")
 
     async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
         config = first_config(tiny_settings, keys.load_key(ours.key_path), {"acme": maker})
@@ -75,7 +75,13 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         async def waits_for_the_copy():
             return "Copy each folder" in (await replace_all(1)).stderr
 
+        refusal = (await layerfold("keys", "replace-all", linked, root, "--wait=20")).stderr
+        assert "Ending round 1 of de now drops counted updates" in refusal and "of default" not in refusal
+        assert not (await nodes.ledger.read(records.CONFIG)).required(records.CONFIG, records.Config).paused
+
         await until(waits_for_the_copy)
+        assert "load balancer or CDN" in (await replace_all(0)).stderr
+        assert (await survey.diagnose(ours, 0)).waiting_for.startswith("TLS fails with")
         assert (await nodes.ledger.read(records.SECRETS)).decoded(records.SECRETS, records.Secrets) == leaked
 
     async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
@@ -132,7 +138,7 @@ async def test_no_key_is_touched_while_a_node_cannot_take_the_new_ones(start_clu
         patch.object(leak, "connect", lambda urls, _: storage.connect(urls)),
         pytest.raises(LayerfoldError, match="storage-2 does not answer"),
     ):
-        await leak.replace_all(folder, ours, keys.create_key(tmp_path / "root"), int, 30, print)
+        await leak.replace_all(folder, ours, keys.create_key(tmp_path / "root"), int, 30, print, pytest.fail)
     assert not (folder / leak.NOTES).exists() and not (await cluster.status()).paused
 
 

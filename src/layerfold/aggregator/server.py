@@ -68,7 +68,8 @@ def require_safe(settings: AggregatorSettings) -> None:
         return
     if not (settings.tls or settings.proxy_ends_tls or tls.is_loopback(_address(settings.listen)[0])):
         raise LayerfoldError(
-            f"{settings.listen} is not on loopback, so phones need TLS. Set [tls] (see `layerfold certs`), "
+            f"{settings.listen} is not on loopback, so phones need TLS. "
+            "Set [tls] (see `layerfold certs --help`), "
             "or state proxy_ends_tls = true or private_network = true"
         )
     if settings.peer_address and not (
@@ -76,13 +77,13 @@ def require_safe(settings: AggregatorSettings) -> None:
     ):
         raise LayerfoldError(
             f"peer_address {settings.peer_address} is not on loopback, so it needs [cluster_tls] "
-            "(see `layerfold certs`), or private_network = true"
+            "(see `layerfold certs --help`), or private_network = true"
         )
     for url in settings.storage:
         if not (tls.is_loopback(_address(url)[0]) or (settings.cluster_tls and url.startswith("https://"))):
             raise LayerfoldError(
                 f"storage node {url} is not on loopback, so it needs https and [cluster_tls] "
-                "(see `layerfold certs`), or private_network = true"
+                "(see `layerfold certs --help`), or private_network = true"
             )
 
 

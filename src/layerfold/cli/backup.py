@@ -1,6 +1,7 @@
 """`layerfold backup` and `layerfold restore`."""
 
 import asyncio
+import shlex
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -57,8 +58,9 @@ def backup(
         summary,
         f"Backed up {_describe(summary)}.",
         *(
-            f"NOT backed up: the lost model {name}, but for any whole weights, which `export --disk` reads "
-            f"in {folder / 'lost'}. `init --from` makes it a model again."
+            f"NOT backed up: the lost model {name}, but for any whole weights, which `layerfold export OUT "
+            f"--disk {shlex.quote(str(folder / 'lost'))} --name {name}` reads. "
+            f"`layerfold init --from {name}:latest --name {name}` makes it a model again."
             for name in summary.lost_models
         ),
         "It holds the cluster's secret keys: guard it.",
@@ -155,7 +157,8 @@ def restore(
         "Any maker that has begun to hold its channel since then must do so again, before you release.",
         "The cluster is paused, and ships nothing. Revoke any maker's key that was withdrawn after the",
         "backup, and run `layerfold keys replace ROOT_KEY`, since the backup's own may have been too.",
-        "`layerfold resume` asks what privacy the lost rounds spent. Then run `layerfold release VERSION`.",
+        "`layerfold resume` asks what privacy the lost rounds spent. Then run `layerfold release VERSION`"
+        + (", with each model's --name." if index.models else "."),
     )
 
 

@@ -115,7 +115,7 @@ def init(
     from layerfold.operator.initialise import first_config, first_spending
     from layerfold.privacy import lost_rounds, worth
     from layerfold.protocol import advice, model_ids, tokens
-    from layerfold.protocol.privacy import UNCHOSEN, shown
+    from layerfold.protocol.privacy import BUDGET_IS_SPENT, UNCHOSEN, shown
     from layerfold.protocol.settings import RoundSettings, check_reachable
     from layerfold.support.config import convert, merged
     from layerfold.trust import keys
@@ -196,14 +196,17 @@ def init(
     client = OperatorClient(
         operator.aggregators, operator.operator_token(), operator.ssl_context(), model=name
     )
-    ref, stored, notes = with_storage(
+    ref, stored, notes, is_spent = with_storage(
         operator,
         lambda ledger, blobs: new_model.load(
             ledger, blobs, name, source, wanted, public_keys, client, new_tokenizer
         ),
     )
     opened = f"Round 1 is open for {settings.goal:,} phones, with Q = {settings.quorum}."
-    awaited = advice.about(name, lost_rounds.advice(stored.loss or UNCHOSEN, stored.settings.budget))
+    if stored.paused:
+        opened = lost_rounds.advice(stored.loss or UNCHOSEN, stored.settings.budget)
+    elif is_spent:
+        opened = BUDGET_IS_SPENT
     show(
         as_json,
         {
@@ -215,9 +218,9 @@ def init(
             "notes": told + notes,
             **result,
         },
-        f"Published version {ref.version}{f' of {name}' * bool(name)}. "
-        + (awaited if stored.paused else opened),
-        f"Makers: {', '.join(stored.makers) or 'none yet. Add them with `layerfold makers add`.'}",
+        f"Published version {ref.version}{f' of {name}' * bool(name)}. " + advice.about(name, opened),
+        "Makers: "
+        + (", ".join(stored.makers) or "none yet. Add each with `layerfold makers add MAKER KEY`."),
         *notes,
     )
 

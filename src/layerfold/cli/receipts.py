@@ -101,7 +101,7 @@ def check_receipts(
     }
     notes = {
         f"Some phones' shares of layers {found.lost_layers} were lost, and are in no total. "
-        f"`layerfold receipts {found.round}` names this maker's.": found.lost_layers,
+        f"`layerfold receipts {found.round} --maker MAKER` names this maker's.": found.lost_layers,
         f"No update was applied: the round went back to version {found.reverted_to}.": (
             found.reverted_to is not None
         ),

@@ -180,7 +180,7 @@ def declare_lost(
             if (loss := seen.required(records.CONFIG, records.Config).loss) and loss.standstill == "broken":
                 print(
                     "The first model has NO WHOLE VERSION, and stays paused. Resume the others with --name. "
-                    "`layerfold init --from NAME:VERSION`, with its own --name, gives it weights again."
+                    "`layerfold init --from OTHER:VERSION --name ITS_NAME` gives it weights again."
                 )
             for name in scopes.models(seen).lost.values():
                 print(

@@ -125,7 +125,9 @@ class Holders:
 
     def _waiting_for(self, names: set[str]) -> str:
         unseated = self._removed | (names - self._links.keys())
-        return listed(names, self.troubles | dict.fromkeys(unseated, "no seat, see `layerfold holders add`"))
+        return listed(
+            names, self.troubles | dict.fromkeys(unseated, "no seat, see `layerfold holders add --help`")
+        )
 
     async def greetings(self, cluster: str, least_phones: int | None = None) -> dict[str, messages.Greeting]:
         """Of the holders that answer soon, with a sound offer, and serve this cluster."""

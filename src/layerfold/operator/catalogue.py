@@ -16,7 +16,7 @@ _ATTEMPTS = 10
 
 def current_round(snapshot: Snapshot) -> records.Round:
     if records.ROUND not in snapshot.entries:
-        raise LayerfoldError("the cluster has no model yet: run `layerfold init`")
+        raise LayerfoldError("the cluster has no model yet: run `layerfold init MODEL`")
     return records.decode_round(snapshot.entries[records.ROUND].value)
 
 

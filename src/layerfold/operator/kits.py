@@ -37,7 +37,7 @@ def read(path: Path, manifest: Manifest) -> tuple[bytes, int]:
     except (OSError, ValueError, LayerfoldError) as error:
         raise LayerfoldError(f"cannot read a kit from {path}: {error}") from None
     if notes.get("kit_digest") != names.digest(tensor_files.encode(tensors)):
-        raise LayerfoldError(f"{path} is damaged, or is not from this release's `layerfold kit --out`")
+        raise LayerfoldError(f"{path} is damaged, or is not from this release's `layerfold kit --out FILE`")
     if notes.get("kit_of") != _mark(manifest):
         raise LayerfoldError(f"{path} is the kit of another model")
     return data, window

@@ -37,6 +37,8 @@ class Loaded(NamedTuple):
     ref: VersionRef
     config: records.Config
     notes: list[str]
+    is_spent: bool = False
+    """It begins with nothing left of its privacy budget."""
 
 
 async def load(
@@ -80,13 +82,18 @@ async def load(
     else:
         assert isinstance(source, Checkpoint)
         check_seated(config.settings, len(config.holders))
-        own_ledger, model = ledger, model_ids.of(name or "", "")
+        own_ledger, own_blobs, model = ledger, blobs, model_ids.of(name or "", "")
         ref = await initialise(ledger, blobs, source, _held_unless_chosen(config), model=model, rooms=rooms)
     if why := await _lack_of_memory(aggregators, 0):
         notes.append(f"Warning: an aggregator without the memory for this model does not serve it. {why}.")
-    return Loaded(
-        ref, (await own_ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config) or config, notes
-    )
+    stored = (await own_ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config) or config
+    if not (budget := stored.settings.budget):
+        return Loaded(ref, stored, notes)
+    manifest = weights.decode_manifest(await own_blobs.get(ref.manifest))
+    if (spent := manifest.privacy) and spent.rho:
+        epsilon = shown(accounting.epsilon_of(spent.rho, budget.delta))
+        notes.append(f"In all, it begins with epsilon {epsilon} of {budget.epsilon:g} spent.")
+    return Loaded(ref, stored, notes, accounting.plan(budget, spent, manifest.layout, 1) is None)
 
 
 async def _lack_of_memory(aggregators: OperatorClient, kit_bytes: int) -> str | None:

@@ -156,7 +156,8 @@ def noted_cluster(
     if served and not (chosen or is_vouched):
         raise LayerfoldError(
             f"that root key serves the cluster {', '.join(served)}, and this is {found}. Give it a root of "
-            f"its own, from `layerfold keys generate`. If it is that cluster, pass --cluster {served[-1]}. "
+            f"its own, from `layerfold keys generate FILE`. If it is that cluster, "
+            f"pass --cluster {served[-1]}. "
             f"To share the root, pass --cluster {found}, and have every app pin its cluster"
         )
     if served:
@@ -231,12 +232,13 @@ async def endorse(
 def _require_unreplaced(every: every_model.EveryModel, never_leaked: bool) -> None:
     if were_replaced(every):
         raise LayerfoldError(
-            "a later version or backup shows that these keys were replaced: run `layerfold keys replace`"
+            "a later version or backup shows that these keys were replaced: "
+            "run `layerfold keys replace ROOT_KEY`"
         )
     if _records(every.cluster)[0].may_be_replaced and not never_leaked:
         raise LayerfoldError(
             "these keys came back with a backup or an old disk, and may have leaked and been replaced "
-            "since: run `layerfold keys replace`, which also endorses"
+            "since: run `layerfold keys replace ROOT_KEY`, which also endorses"
         )
 
 
@@ -260,7 +262,7 @@ async def _store(
             await _give_keyring(own, signed)
         except Unavailable as error:
             raise Unavailable(
-                f"{error}. Some models lack the keyring: run `layerfold keys endorse`"
+                f"{error}. Some models lack the keyring: run `layerfold keys endorse ROOT_KEY`"
             ) from None
     return True
 

@@ -173,7 +173,7 @@ def _masks(status: Status) -> list[str]:
     if bool(coming) != bool(masks):
         lines.append(f"From round {status.round.number + 1}, masks are {'on' if coming else 'off'}.")
     if coming and not masks:
-        lines.append("Run `layerfold backup` now, since an older backup does not know of them.")
+        lines.append("Run `layerfold backup FOLDER` now, since an older backup does not know of them.")
     return lines
 
 

@@ -171,7 +171,7 @@ async def finish(
         if markers := await source.markers():
             raise forgotten.NothingWhole(
                 f"the disks hold version {max(map(number_in, markers))}, but the ledger that is left has no "
-                "model: save it with `layerfold export --without-ledger`, empty every node, and restore"
+                "model: save it with `layerfold export OUT --without-ledger`, empty every node, and restore"
             )
         await ledger.write(transactions.recall(seen, mark))
         return

@@ -9,18 +9,18 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue, models
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
-from layerfold.protocol import records
+from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect, outage, scopes
-from layerfold.storage.interfaces import Ledger, Snapshot
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.support import tls
 
-_ANSWER_S, _LAST_ANSWER_S = 8.0, 0.5
+_ANSWER_S, _LAST_ANSWER_S, _MANIFEST_S = 8.0, 0.5, 3.0
 Answer = Status | LayerfoldError
 
 
@@ -160,9 +160,9 @@ async def _ask_storage(
         return ("No aggregator gives a status, and these settings name no storage node.", None), []
     async with connect(settings.storage, settings.cluster_tls) as cluster:
         snapshot, health = await asyncio.gather(_read(cluster.ledger, name), cluster.blobs.health())
-    if snapshot is None:
-        return (outage.no_ledger(health), None), health
-    why, version = _explain(snapshot)
+        if snapshot is None:
+            return (outage.no_ledger(health), None), health
+        why, version = _explain(snapshot, await _lacks_manifest(cluster.blobs, snapshot))
     return (outage.cannot_store(health) or why, version), health
 
 
@@ -170,16 +170,38 @@ async def _read(ledger: Ledger, name: str | None) -> Snapshot | None:
     with contextlib.suppress(Unavailable, TimeoutError):
         async with asyncio.timeout(_ANSWER_S):
             own = scopes.ledger_of(ledger, await models.find(ledger, name))
-            return await own.read(records.ROUND, records.RESTORE)
+            return await own.read(records.ROUND, records.RESTORE, records.CONFIG, records.STORAGE)
     return None
 
 
-def _explain(snapshot: Snapshot) -> tuple[str, int | None]:
-    if records.RESTORE in snapshot.entries:
-        return "A restore has begun. If it is not running, run `layerfold restore` again.", None
+async def _lacks_manifest(blobs: Blobs, snapshot: Snapshot) -> bool:
     if records.ROUND not in snapshot.entries:
-        return "The cluster has no model yet: run `layerfold init`.", None
+        return False
+    base = catalogue.current_round(snapshot).base
+    blobs.use(snapshot.required(records.STORAGE, records.StorageMap))
+    try:
+        async with asyncio.timeout(_MANIFEST_S):
+            await blobs.get(names.scoped(base.manifest, model_ids.scope_of(base.model)))
+    except (Unavailable, TimeoutError) as error:  # The nodes' health tells of any other trouble.
+        return isinstance(error, Missing)
+    return False
+
+
+def _explain(snapshot: Snapshot, lacks_manifest: bool) -> tuple[str, int | None]:
+    if records.RESTORE in snapshot.entries:
+        return "A restore has begun. If it is not running, run `layerfold restore FOLDER` again.", None
+    if records.ROUND not in snapshot.entries:
+        return "The cluster has no model yet: run `layerfold init MODEL`.", None
     current = catalogue.current_round(snapshot)
+    if lacks_manifest:
+        name = model_ids.name_of(current.base.model)
+        why = (
+            f"No storage node gives the manifest of version {current.base.version}, so no aggregator can "
+            f"serve {name}. Bring back a disk that has it, or restore a backup."
+        )
+        if (loss := snapshot.required(records.CONFIG, records.Config).loss) and loss.standstill == "broken":
+            why += f" Or give it another model's weights: `layerfold init --from MODEL:latest --name {name}`."
+        return why, current.base.version
     why = (
         f"Round {current.number} is {current.phase} and storage works, but no aggregator is serving it. "
         "One that runs says why below. Start the others with `systemctl start layerfold-aggregator`."

@@ -18,8 +18,9 @@ from layerfold.protocol.records import Config
 _ROUNDED_UP = 1 + 1e-12
 """A rho that has been to an epsilon and back can lose its last bit."""
 BROKEN = (
-    "This model has no whole version, so it cannot train. `layerfold init --from NAME:VERSION`, with its own "
-    "--name, gives it weights again. Unless it is the first model, delete it before that."
+    "This model has no whole version, so it cannot train. "
+    "`layerfold init --from OTHER:VERSION --name ITS_NAME` gives it weights again. "
+    "Unless it is the first model, delete it before that."
 )
 
 

@@ -85,7 +85,9 @@ def is_of(signed: SignedKeyring, root_key: str) -> bool:
 
 def verify(signed: SignedKeyring | None, root_key: str) -> Keyring:
     if signed is None:
-        raise LayerfoldError("the cluster has no keyring: its operator must run `layerfold keys endorse`")
+        raise LayerfoldError(
+            "the cluster has no keyring: its operator must run `layerfold keys endorse ROOT_KEY`"
+        )
     if not is_of(signed, root_key):
         raise LayerfoldError("the keyring is not signed by root_key")
     return formats.decode(signed.text.encode(), Keyring, KEYRING_FORMAT, "the keyring")

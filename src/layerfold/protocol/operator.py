@@ -39,7 +39,7 @@ Fault = Literal["down", "stranger", "empty", "disk", "ledger_full"]
 """Those that call for different help. An "empty" node has no ledger, and waits for the others."""
 
 Cause = Literal[
-    "silent", "full", "mending", "rescue", "forgot", "unreadable", "damaged", "disputed", "parted"
+    "silent", "tls", "full", "mending", "rescue", "forgot", "unreadable", "damaged", "disputed", "parted"
 ]
 """What a node's `detail` is about, where anything is decided by that. The last four are of its ledger."""
 

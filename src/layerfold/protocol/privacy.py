@@ -152,5 +152,9 @@ class Loss(Struct, frozen=True, kw_only=True):
         return self.version if self.settings_version is None else self.settings_version
 
 
+BUDGET_IS_SPENT = (
+    "The privacy budget is spent, so no phone is invited. To spend more, raise it with "
+    "`layerfold settings --set privacy.epsilon=N`."
+)
 UNCHOSEN = Loss(version=0, manifest="", open_budget=None, next_budget=None)
 """Nothing was lost, but a new cluster waits in the same way until an operator chooses a budget or none."""

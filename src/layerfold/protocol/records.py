@@ -213,8 +213,8 @@ class Rescue(Struct, frozen=True):
     """Rises with `has_nodes`. Epochs go back in a rescue, so lists of nodes are ordered by this first."""
 
 
-NO_MODEL = "the cluster has no model yet: run `layerfold init`"
-UNFINISHED_RESCUE = "a rescue has begun: `layerfold nodes declare-lost` must run to its end"
+NO_MODEL = "the cluster has no model yet: run `layerfold init MODEL`"
+UNFINISHED_RESCUE = "a rescue has begun: `layerfold nodes declare-lost NAME...` must run to its end"
 
 
 def is_being_rescued(rescue: Rescue | None) -> bool:

@@ -106,7 +106,9 @@ def check_maskable(settings: RoundSettings) -> None:
 
 def check_seated(settings: RoundSettings, seats: int) -> None:
     if settings.masking and not seats:
-        raise LayerfoldError("masks need key holders: give them seats with `layerfold holders add`")
+        raise LayerfoldError(
+            "masks need key holders: give them seats with `layerfold holders add MAKER URL KEY`"
+        )
 
 
 class Retention(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -92,7 +92,8 @@ class LastCopies:
             if short := await self._unless_lost(short):
                 raise Unavailable(
                     f"the nodes that stay have too few pieces of {short[0]}, and no room for more: "
-                    "make room, or use `layerfold nodes replace`, first for any node that is down. "
+                    "make room, or use `layerfold nodes replace OLD NAME URL`, "
+                    "first for any node that is down. "
                     "Retire any that was added without room"
                 )
 

@@ -164,7 +164,7 @@ async def _checked_newcomer(cluster: Cluster, name: str, url: str) -> tuple[str,
     try:
         info = await cluster.peers.info(url, 10.0, strangers=True)
     except Unavailable as error:
-        raise LayerfoldError(f"start `layerfold storage` at {url} first ({error})") from None
+        raise LayerfoldError(f"start the storage node at {url} first ({error})") from None
     if info.name != checked_name(name):
         raise LayerfoldError(f"the node at {url} is called {info.name!r}, not {name!r}")
     if info.url != url:

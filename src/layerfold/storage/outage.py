@@ -133,6 +133,12 @@ def _unsound(node: NodeHealth, down: Sequence[str]) -> str:
 def _no_majority(nodes: Sequence[NodeHealth]) -> str:
     down, strangers, empty = (_with(nodes, fault) for fault in ("down", "stranger", "empty"))
     lost, kind = sorted(down + strangers + empty), kind_of(*nodes)
+    if untrusted := [node.name for node in nodes if node.cause == "tls"]:  # They run, so none is lost.
+        others = [name for name in down if name not in untrusted]
+        return (
+            f"TLS fails with {', '.join(untrusted)}. If certificates have run out, run `layerfold certs "
+            "FOLDER`. Then, or after a new authority, copy each host's folder to it, and restart its servers."
+        ) + f" Start {', '.join(others)}." * bool(others)
     if len(down) == len(nodes):
         return f"No {kind} answers. Start each with `systemctl start layerfold-storage`."
     if len(empty) == len(nodes):

@@ -45,7 +45,10 @@ def is_listed(member: str, voters: Collection[str], members: Collection[str]) ->
 
 def added(storage: StorageMap, name: str, url: str, is_ledger_machine: bool) -> StorageMap:
     if storage.everyone.get(name, url) != url:
-        raise LayerfoldError(f"{name} is already at {storage.everyone[name]}: use `layerfold nodes replace`")
+        raise LayerfoldError(
+            f"{name} is already at {storage.everyone[name]}: "
+            f"use `layerfold nodes replace {name} {name} {url}`"
+        )
     if name in storage.everyone:
         return storage
     if there := [other for other, listed in storage.everyone.items() if listed == url]:
@@ -53,7 +56,9 @@ def added(storage: StorageMap, name: str, url: str, is_ledger_machine: bool) -> 
     if not is_ledger_machine:
         return checked(StorageMap({**storage.nodes, name: url}, storage.ledger_nodes))
     if not storage.ledger_nodes:
-        raise LayerfoldError("the storage nodes keep the ledger: use `layerfold nodes move-ledger`")
+        raise LayerfoldError(
+            "the storage nodes keep the ledger: use `layerfold nodes move-ledger NAME=URL...`"
+        )
     return checked(StorageMap(storage.nodes, {**storage.ledger_nodes, name: url}))
 
 

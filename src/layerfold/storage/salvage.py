@@ -190,9 +190,9 @@ async def declared_rho(source: Source) -> float:
 async def named(source_of: Callable[[str], Servers | Directories], name_or_id: str | None) -> Source:
     """`source_of` takes a scope. The disks may still hold a deleted model of the same name."""
     first = source_of(names.FIRST_SCOPE)
-    if name_or_id is None:
-        return first
     held = sorted({names.unscoped(marker)[1] for marker in await first.every_marker()})
+    if name_or_id is None and (names.FIRST_SCOPE in held or not held):
+        return first
     ids = []
     for scope in held:
         with contextlib.suppress(Missing):

@@ -209,7 +209,8 @@ def expiry_warnings(ends_at: Mapping[str, float | None], date_s: float) -> list[
     """`ends_at` is by holder, such as "storage node a"."""
     return [
         f"A certificate of {holder} {'ran' if end <= date_s else 'runs'} out on "
-        f"{datetime.fromtimestamp(end, UTC):%Y-%m-%d}: run `layerfold certs`, and copy the new files to it. "
+        f"{datetime.fromtimestamp(end, UTC):%Y-%m-%d}: run `layerfold certs FOLDER`, "
+        "and copy the new files to it. "
         "If they are there, its log's `certificate_not_reloaded` says what is wrong with them."
         for holder, end in ends_at.items()
         if end is not None and end - date_s < WARN_WITHIN_S

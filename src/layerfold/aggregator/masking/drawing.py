@@ -100,7 +100,7 @@ def offers(
 ) -> tuple[Offer, ...]:
     """A silent holder keeps its place with its last offer, since apps refuse a round with a seat empty."""
     if not seats:
-        raise Awaiting("no key holder has a seat. Add them with `layerfold holders add`")
+        raise Awaiting("no key holder has a seat. Add them with `layerfold holders add MAKER URL KEY`")
     pins, needed = {name: seat.keys for name, seat in seats.items()}, Thresholds.of(len(seats)).votes
     known = {
         offer.holder: offer for offer in earlier if offer.holder not in greetings and offer.is_sound(pins)

@@ -10,6 +10,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import lost_rounds
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSummary
+from layerfold.protocol.privacy import BUDGET_IS_SPENT
 from layerfold.protocol.wording import listed
 from layerfold.storage import outage
 
@@ -83,7 +84,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
     if failed := _failed_steps(view, book):
         return (
             f"The round cannot finish, because {failed[0]}. Publish it without that with "
-            "`layerfold end-round`, or go back to older weights with `layerfold revert`."
+            "`layerfold end-round`, or go back to older weights with `layerfold revert VERSION`."
         )
     if whom := awaited(view, book):
         if view.round.phase == "open":
@@ -103,11 +104,15 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             return "An operator paused the rounds. `layerfold resume` starts them again."
         case "spent":
             return (
-                "The privacy budget is spent, so no phone is invited. To spend more, raise it with "
-                "`layerfold settings --set privacy.epsilon=N`."
-            ) + f" `layerfold end-round` gives up the round's {book.counted:,} updates." * bool(book.counted)
+                BUDGET_IS_SPENT
+                + f" `layerfold end-round` gives up the round's {book.counted:,} updates."
+                * bool(book.counted)
+            )
         case "phones" | "thin" | "any_quorum" if not view.config.makers:
-            return "No maker has a key, so no phone can check in. Admit one with `layerfold makers add`."
+            return (
+                "No maker has a key, so no phone can check in. "
+                "Admit one with `layerfold makers add MAKER KEY`."
+            )
         case "phones" if book.is_idle:
             return (
                 f"{book.scheme.resting:,} of the fleet's {settings.fleet:,} phones rest between turns, which "

@@ -13,7 +13,7 @@ from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.status import Reporter, Servers
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.privacy import accounting, across_models, choice
 from layerfold.protocol import model_ids, names, numbering, records, wording
 from layerfold.protocol.channels import Channel
@@ -139,8 +139,16 @@ class Overviews:
 
     async def _account(self, seen: Snapshot) -> _Account:
         opened, config = every_model.open_round(seen), seen.required(records.CONFIG, records.Config)
-        base = await self._manifest(names.scoped(opened.base.manifest, model_ids.scope_of(opened.base.model)))
-        terms, rho = base.privacy or opened.settings.budget, across_models.declared(opened, config)
+        model, rho = opened.base.model, across_models.declared(opened, config)
+        try:
+            base = await self._manifest(names.scoped(opened.base.manifest, model_ids.scope_of(model)))
+        except Missing:
+            if not (loss := _unpaid(config, opened)):
+                raise
+            whole = across_models.all_of(loss.open_budget, loss.next_budget, budget := config.settings.budget)
+            known, at_most = (across_models.unknown(model, one) for one in (rho, max(rho, whole)))
+            return _Account(model, budget.delta if budget else DEFAULT_DELTA, known, at_most)
+        terms = base.privacy or opened.settings.budget
         delta = terms.delta if terms else DEFAULT_DELTA
         known = across_models.account(base, rho)
         if loss := _unpaid(config, opened):

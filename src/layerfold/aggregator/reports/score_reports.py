@@ -251,7 +251,7 @@ def _advice(words: str, best: int, sound: int | None) -> str:
         return words.format(sound)
     return (
         f"Retention has deleted version {best}, and no kept version near it is known to be better than the "
-        "latest. `layerfold compare` can judge those that are left, and a backup may hold an older one."
+        "latest. `layerfold compare VERSION` can judge those left, and a backup may hold an older one."
     )
 
 

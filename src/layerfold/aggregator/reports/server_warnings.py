@@ -51,7 +51,9 @@ def warnings(
             "see `layerfold nodes move-ledger --help`."
         )
     elif {"both", "ledger"} <= {node.holds for node in storage}:
-        found.append("The ledger is half moved. Run `layerfold nodes move-ledger` again to finish.")
+        found.append(
+            "The ledger is half moved. Run `layerfold nodes move-ledger NAME=URL...` again to finish."
+        )
     return [*found, *_cut_off(aggregators), *_wrong_clocks(aggregators, storage), *_old_etcd(storage)]
 
 

@@ -29,23 +29,23 @@ def warnings(
     for key_id, holders in tokens.shared_keys(view.config.makers, view.config.operators).items():
         found.append(
             f"Key {key_id} is held by {', '.join(holders)}, so it reads no receipts: "
-            "give each maker its own with `layerfold makers rotate`."
+            "give each maker its own with `layerfold makers rotate MAKER KEY`."
         )
     if view.secrets.keyring is None and settings.is_public:
         found.append(
             "No root key vouches for this cluster, so apps cannot follow a change of keys: "
-            "run `layerfold keys endorse`."
+            "run `layerfold keys endorse ROOT_KEY`."
         )
     try:
         signed = view.secrets.keyring
         authorities = keyring.verify(signed, signed.root_key).authorities if signed else ""
     except LayerfoldError as error:
-        return [*found, f"Apps refuse the stored keyring ({error}): run `layerfold keys replace`."]
+        return [*found, f"Apps refuse the stored keyring ({error}): run `layerfold keys replace ROOT_KEY`."]
     mend = "replace" if view.secrets.may_be_replaced else "endorse"
     own = settings.tls
     if authorities and own and tls.is_from_others(own, authorities) and not is_public(Path(own.cert)):
         found.append(
             f"The keyring does not name the authority of {settings.name}'s certificate, so apps that pin the "
-            f"root key cannot connect: run `layerfold keys {mend}`."
+            f"root key cannot connect: run `layerfold keys {mend} ROOT_KEY`."
         )
     return found

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from layerfold.errors import Unavailable
 from layerfold.protocol.operator import Cause, NodeHealth
 from layerfold.protocol.records import StorageMap
-from layerfold.storage.client.peers import Down, Peers, Stranger
+from layerfold.storage.client.peers import Down, Peers, Stranger, Untrusted
 from layerfold.storage.messages import NodeInfo
 
 
@@ -46,7 +46,9 @@ def _described(
         why = "nothing listens at its address" if isinstance(info, Down) else str(info)
         if (other := elsewhere.get(name)) and other != url:
             why = f"{why}, and a node of that name runs at {other}"
-        cause: Cause | None = None if isinstance(info, Down) else "silent"
+        cause: Cause | None = (
+            None if isinstance(info, Down) else "tls" if isinstance(info, Untrusted) else "silent"
+        )
         return NodeHealth(name, url, False, f"unreachable: {why}", fault="down", holds=holds, cause=cause)
     return NodeHealth(
         info.name,

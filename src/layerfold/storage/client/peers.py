@@ -4,6 +4,7 @@ import asyncio
 import errno
 import functools
 import math
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, ParamSpec, TypeVar
@@ -41,6 +42,10 @@ class Rejected(Unavailable):
 
 class Down(Unavailable):
     """The host answered that nothing listens there."""
+
+
+class Untrusted(Unavailable):
+    """Something listens there, and TLS with it failed."""
 
 
 class Stranger(Down):
@@ -181,6 +186,8 @@ class Peers:
             if status != 200:
                 raise Rejected(status, answer[:300].decode(errors="replace").strip())
             return decode(answer)
+        except ssl.SSLError as error:
+            raise Untrusted(describe(error)) from None
         except (OSError, msgspec.DecodeError, protobuf.Unreadable) as error:
             refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
             raise (Down if refused else Unavailable)(describe(error) or "no answer") from None

@@ -101,7 +101,7 @@ function drawFacts(status) {
     "facts",
     fact("Privacy budget", ...privacyFact(status)),
     fact(status.overview ? "First disk full, by this model alone" : "First disk full", disks_full_in_s === null ? "Not in sight" : `In ${span(disks_full_in_s)}`, `${free.length ? `${bytes(Math.min(...free))} free, ` : ""}${kept}`),
-    fact("Last backup", ...(backup ? [`${span(status.date - backup.taken_at)} ago`, `version ${backup.version}`] : ["None", prose("run `layerfold backup`")])),
+    fact("Last backup", ...(backup ? [`${span(status.date - backup.taken_at)} ago`, `version ${backup.version}`] : ["None", prose("run `layerfold backup FOLDER`")])),
     fact("First certificate ends", ...(first ? [`In ${span(first[1] - status.date)}`, first[0]] : ["No TLS", ""])),
   );
 }

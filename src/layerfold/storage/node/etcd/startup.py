@@ -186,7 +186,7 @@ def _too_few(awaited: Collection[str]) -> Decision:
     return Decision(
         "wait",
         f"too few nodes have a ledger: waiting for the disks of {_listed(sorted(awaited))}. "
-        "If those are gone, start the nodes empty and run `layerfold nodes declare-lost`",
+        "If those are gone, start the nodes empty and run `layerfold nodes declare-lost NAME...`",
     )
 
 
