@@ -216,6 +216,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Tests that hold whatever the timing](racy-tests.md)
 - [Making the checkers strict again](strict-checkers.md)
 - [A second reading of changed tests](second-reading.md)
+- [What 0.6.0 stores and sends that 0.5.0 did not](formats-of-0.6.0.md)
 - [Auditing the paths that only some traffic takes](audit-variants.md)
 - [Auditing logs, endings, keys and privacy from outside](second-audit.md)
 - [Reading the code against what its foundations guarantee](reading-against-guarantees.md)

@@ -202,10 +202,10 @@ async def test_a_stored_backup_is_restored(archive, start_cluster, tmp_path):
 
 
 def test_a_backup_or_manifest_of_another_format_is_refused_whatever_its_fields(tmp_path):
-    data = b'{"format": 2}'
+    data = b'{"format": 99}'
     (tmp_path / f"backup-20300101T000000.000000Z.{names.digest(data)}").write_bytes(data)
     for read in (lambda: Backup(tmp_path), lambda: decode_manifest(data)):
-        with pytest.raises(LayerfoldError, match="has format 2, and this release reads only format 1"):
+        with pytest.raises(LayerfoldError, match="has format 99, and this release reads only format"):
             read()
 
 

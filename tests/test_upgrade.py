@@ -13,12 +13,16 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
+from layerfold.holder.disk import Disk
 from layerfold.local import Node
 from layerfold.operator import settings
+from layerfold.operator.backup import back_up
 from layerfold.operator.client import OperatorClient
+from layerfold.protocol import records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.scores import Score
+from layerfold.storage import connect
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support.tls import client_context
 from tests.aggregator import twin
@@ -73,13 +77,29 @@ async def main():
 
 asyncio.run(main())
 """
+GO_BACK = """
+import pathlib, sys
+from layerfold.errors import LayerfoldError
+from layerfold.holder.disk import Disk
+from layerfold.operator.backup import Backup
+from layerfold.protocol.records import decode_round
+from layerfold.storage.node.datadir import read_memory
+
+readers = lambda path: decode_round(path.read_bytes()), Backup, read_memory, lambda path: Disk(path, "h")
+for read, path in zip(readers, sys.argv[1:], strict=True):
+    try:
+        read(pathlib.Path(path))
+        print("it opened", path)
+    except LayerfoldError as error:
+        print(error)
+"""
 
 
-@pytest.fixture
-def old_env(tmp_path):
+@pytest.fixture(params=releases.STILL_IN_USE)
+def old_env(request, tmp_path):
     if not find_etcd():
         pytest.skip("needs etcd")
-    return releases.environment_of(releases.LAST, tmp_path / "release")
+    return releases.environment_of(request.param, tmp_path / "release")
 
 
 async def python(env, *arguments):
@@ -163,3 +183,15 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         await published(client, 5)
         assert (await client.manifest(5)).privacy.rounds == 1
         assert await client.model_names() == ["default", "other"]
+
+
+async def test_the_last_release_refuses_what_this_one_stores(start_cluster, tmp_path):
+    """It would drop the fields that it does not know, such as declared spending."""
+    old_env, cluster = releases.environment_of(releases.LAST, tmp_path / "release"), await start_cluster()
+    ledger, backup, holder = (tmp_path / name for name in ("ledger", "backup", "holder"))
+    async with connect(cluster.storage_urls) as storage:
+        ledger.write_bytes((await storage.ledger.read(records.ROUND)).entries[records.ROUND].value)
+        await back_up(storage.ledger, storage.blobs, backup)
+    Disk(holder, "h").close()
+    said = await python(old_env, "-c", GO_BACK, ledger, backup, cluster.storage[0].data_dir, holder)
+    assert [" format " in line for line in said.splitlines()] == [True] * 4, said

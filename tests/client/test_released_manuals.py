@@ -1,4 +1,4 @@
-"""The programs in the last release's manual run, as they were printed, on today's client."""
+"""The programs in the last two releases' manuals run, as they were printed, on today's client."""
 
 import ast
 import re
@@ -19,20 +19,22 @@ from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support import config
 from layerfold.trust.keys import create_key
-from tests.kit.releases import LAST, RELEASES, ROOT
+from tests.kit.releases import RELEASES, ROOT, STILL_IN_USE
 from tests.kit.tiny_gpt2 import WORDS
 from tests.trust.callers import layerfold
 
+pytestmark = pytest.mark.parametrize("release", STILL_IN_USE)
 
-def released(path):
-    shown = subprocess.run(["git", "show", f"{RELEASES[LAST]}:{path}"], cwd=ROOT, capture_output=True)
+
+def released(release, path):
+    shown = subprocess.run(["git", "show", f"{RELEASES[release]}:{path}"], cwd=ROOT, capture_output=True)
     if shown.returncode:
-        pytest.skip(f"this checkout lacks release {LAST}")
+        pytest.skip(f"this checkout lacks release {release}")
     return shown.stdout.decode()
 
 
-def programs():
-    return re.findall(r"```python\n(.*?)```", released("docs/client.md"), re.S)
+def programs(release):
+    return re.findall(r"```python\n(.*?)```", released(release, "docs/client.md"), re.S)
 
 
 async def run(program, **given):
@@ -53,8 +55,8 @@ def folder(tmp_path):
 
 
 @pytest.mark.parametrize("privacy", ["off", BudgetSettings(epsilon=8, rounds=10, layers=2)])
-async def test_the_first_program(privacy, start_cluster, tiny_settings, tmp_path, monkeypatch):
-    take_part = (await run(programs()[0]))["take_part"]
+async def test_the_first_program(release, privacy, start_cluster, tiny_settings, tmp_path, monkeypatch):
+    take_part = (await run(programs(release)[0]))["take_part"]
     cluster = await start_cluster(replace(tiny_settings, privacy=privacy))
     monkeypatch.chdir(tmp_path)
     key = tokens.public_hex(create_key(Path("root")))
@@ -68,8 +70,8 @@ async def test_the_first_program(privacy, start_cluster, tiny_settings, tmp_path
     assert (receipt.phone, len(receipt.layers), receipt.examples) == ("a", 2, 16 if privacy == "off" else 1)
 
 
-async def test_training_and_planning(start_cluster, tiny_settings, tiny_gpt2, folder):
-    (module, checkpoint), (_, training, planning) = tiny_gpt2, programs()
+async def test_training_and_planning(release, start_cluster, tiny_settings, tiny_gpt2, folder):
+    (module, checkpoint), (_, training, planning) = tiny_gpt2, programs(release)
     cluster = await start_cluster(tiny_settings, checkpoint)
     tokenizer = transformers.AutoTokenizer.from_pretrained(folder.with_name("model"))
     async with Client(cluster.urls, token_of(cluster, "a")) as client:
@@ -82,10 +84,14 @@ async def test_training_and_planning(start_cluster, tiny_settings, tiny_gpt2, fo
     assert (planned["answer"].round, planned["plan"].profile.budget) == (1, 3)
 
 
-async def test_the_example(start_cluster, tiny_gpt2, folder):
-    example = await run(released("examples/distilgpt2/phones.py"), __name__="phones")
-    (path := folder.with_name("settings.toml")).write_text(released("examples/distilgpt2/settings.toml"))
+async def test_the_example(release, start_cluster, tiny_gpt2, folder):
+    example = await run(released(release, "examples/distilgpt2/phones.py"), __name__="phones")
+    (path := folder.with_name("settings.toml")).write_text(
+        released(release, "examples/distilgpt2/settings.toml")
+    )
     cluster = await start_cluster(config.load(RoundSettings, path, {}), tiny_gpt2[1])
-    options = Namespace(folder=folder, model=folder.with_name("model"), rounds=1, config=cluster.config_path)
+    options = Namespace(
+        folder=folder, model=folder.with_name("model"), rounds=1, key=[], config=cluster.config_path
+    )
     await example["main"](options)
     assert (await cluster.status()).history[-1].phones == 6

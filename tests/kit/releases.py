@@ -7,8 +7,15 @@ from pathlib import Path
 
 import pytest
 
-RELEASES = {"0.1.0": "467a776", "0.2.0": "1ad06cc", "0.3.0": "b52f5b1", "0.4.0": "142b742"}
-LAST = "0.4.0"
+RELEASES = {
+    "0.1.0": "467a776",
+    "0.2.0": "1ad06cc",
+    "0.3.0": "b52f5b1",
+    "0.4.0": "142b742",
+    "0.5.0": "ed39892",
+}
+LAST = "0.5.0"
+STILL_IN_USE = "0.4.0", LAST
 ROOT = Path(__file__).parents[2]
 
 

@@ -56,8 +56,8 @@ async def test_a_data_directory_serves_one_node_of_one_format(tmp_path, monkeypa
         await refused(settings, "another storage node is using")
     await refused(replace(settings, name="b"), "belongs to node 'a'")
     await refused(replace(settings, ledger="sqlite"), "this node's ledger is in")
-    monkeypatch.setattr(datadir, "DATA_FORMAT", 2)
-    await refused(settings, "has format 1, and this release reads 2")
+    monkeypatch.setattr(datadir, "DATA_FORMAT", 1)
+    await refused(settings, "has format 2, and this release reads 1")
 
 
 async def test_a_node_shows_its_state_to_monitors_and_operators(tmp_path):

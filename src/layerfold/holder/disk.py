@@ -13,7 +13,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.support import files
 
 FILE_NAME = "holder.sqlite"
-_FORMAT = 1
+_FORMAT = 2
 
 
 class Replaced(LayerfoldError):
@@ -60,6 +60,7 @@ class Disk:
                 CREATE TABLE IF NOT EXISTS open_rounds (model TEXT PRIMARY KEY, terms BLOB, key INTEGER);
             """)
             with self._database as database:
+                database.execute("UPDATE own SET format = max(format, ?) WHERE holder = ?", (_FORMAT, holder))
                 if (own := database.execute("SELECT format, holder FROM own").fetchone()) is None:
                     database.execute("INSERT INTO own VALUES (?, ?, 0)", own := (_FORMAT, holder))
             if (verdict := self._database.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":

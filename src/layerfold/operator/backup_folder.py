@@ -34,7 +34,7 @@ from layerfold.protocol.shipping import Shipping
 from layerfold.storage.garbage import number_in
 from layerfold.support import files
 
-BACKUP_FORMAT = 1
+BACKUP_FORMAT = 2
 
 
 class Part(Struct, frozen=True):

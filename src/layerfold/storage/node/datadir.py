@@ -20,7 +20,7 @@ from layerfold.storage.roles import MOST_WITH_LEDGER
 from layerfold.storage.settings import StorageSettings
 from layerfold.support import files
 
-DATA_FORMAT = 1
+DATA_FORMAT = 2
 MEMORY_FILE = "node.json"
 BLOB_FOLDER = "blobs"
 
@@ -93,7 +93,7 @@ def read_memory(path: Path) -> Memory | None:
         return None
     if envelope.hash != _seal(envelope.format, bytes(envelope.memory)):
         return None
-    if envelope.format != DATA_FORMAT:
+    if envelope.format > DATA_FORMAT:
         raise LayerfoldError(f"{path} has format {envelope.format}, and this release reads {DATA_FORMAT}")
     return msgspec.json.decode(envelope.memory, type=Memory)
 
