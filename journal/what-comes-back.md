@@ -18,3 +18,5 @@
 | A new ledger format, with no first model | It would end the special cases, at the price of moving every key. A broken first model comes back broken instead. |
 
 None of these was built. Times were not measured: none of this is on a round's path.
+
+**On real processes.** The audit's drill `recovery` passed on seeds 5204 to 5207, two of them with ledger nodes. Its commands were killed 124 times, and ran 18 times beside a paused node. All 277 versions that were due were served, and nothing came back laxer. Its masked rounds are empty, since the audit's own phones know no masks. Its first runs found [one bug](bugs/declare-lost-refused-emptied-storage-nodes.md).

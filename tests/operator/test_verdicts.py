@@ -265,3 +265,23 @@ def test_only_harm_that_stands_is_kept_and_not_without_bound():
     assert kept(both, (2, result("better")), (3, result("unclear", bolt=0))) == []
     assert kept(both, (0, result("better")), both, (2, result("better", "int8"))) == [(1, "acme", "bolt")]
     assert len(kept(*((n, result("worse")) for n in range(50)), rival=str)) == foreign_verdicts.MOST_KEPT
+
+
+def test_no_other_models_result_hides_harm():
+    def made_in(model, one):
+        asked = replace(
+            one.comparison, candidate=replace(TRIAL, model=model), against=replace(RELEASE, model=model)
+        )
+        return Judged(replace(one, comparison=asked), ("new", "old"))
+
+    weights = foreign_verdicts.Weights(TRIAL, "new"), foreign_verdicts.Weights(RELEASE, "old")
+    worse, own = result("worse"), [result("unclear")]
+    forgotten = replace(worse, comparison=replace(worse.comparison, round=9))
+    void = ComparisonResult(worse.comparison, unreadable=True, is_void=True)
+    for judged, asks in (
+        (made_in("de.1", worse), True),
+        (made_in("", forgotten), True),
+        (made_in("de.1", void), False),
+    ):
+        more = foreign_verdicts.harm([judged], *weights, own, lambda _: True)
+        assert bool(doubt([*own, *more], Shipping(target=RELEASE), 2, True)) == asks

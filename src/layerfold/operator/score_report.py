@@ -93,8 +93,9 @@ def doubt(
 ) -> str | None:
     """What speaks against shipping `version` in that precision. `results` are its own, the newest first.
 
-    Harm to a maker does, until that maker judges the pair again, in the same precisions or in those that
-    ship. So does a result that cannot be read. Before a trial that has been compared with the release goes to
+    Harm to a maker does, until that maker judges the pair again in that model, in the same precisions or as
+    they ship.
+    So does a result that cannot be read. Before a trial that has been compared with the release goes to
     everyone, their last comparison as they ship must have found it better. A version that met an 8-bit
     release only in float32 has not been judged for 8 bits.
     """
@@ -119,7 +120,8 @@ def doubt(
             scored = rival, own.precision, other.precision
             shipped = rival, precision, released_as if rival == release else "average"
             since = judged[scored] | judged[shipped]
-            harms = any(leaning(each) == bad for maker, each in result.makers.items() if maker not in since)
+            standing = result.makers.keys() - (() if result.stands_alone else since)
+            harms = any(leaning(result.makers[maker]) == bad for maker in standing)
             # The lost result of a challenger that was not shipped says nothing against going back.
             is_lost = (
                 result.unreadable and not since and asked.label(asked.candidate) in (str(version), release)

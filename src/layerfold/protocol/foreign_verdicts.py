@@ -77,4 +77,4 @@ def harm(
             guest = asked.guest if rival.model == GUEST else Origin(rival.model, rival.version)
             refs = own.ref, shipped or replace(rival, model=GUEST)
             named = replace(asked, candidate=refs[at], against=refs[1 - at], guest=None if shipped else guest)
-            yield replace(result, comparison=named)
+            yield replace(result, comparison=named, stands_alone=True)

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Literal, NamedTuple, get_args
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import force_setattr
 from numpy.typing import NDArray
 
@@ -250,6 +250,8 @@ class ComparisonResult(Struct, frozen=True):
     """Its round is over, and what it found is lost or out of reach."""
     is_void: bool = False
     """It is `unreadable` for good: its round ended without it, or has no record."""
+    stands_alone: bool | UnsetType = UNSET
+    """It is from the cluster's verdicts, so no result that is listed before it takes its place."""
 
     @property
     def is_withheld(self) -> bool:
