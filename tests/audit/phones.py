@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import json
 import ssl
@@ -29,8 +30,7 @@ class Phones:
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self.tls, limit=0))
         # aiohttp would repeat a broken request by itself, off the record and with a half-used body.
         self.session._retry_connection = False
-        self.maker_tokens = {maker: formats.token(key, "maker", maker) for maker, key in keys.items()}
-        self.reader_token = next(iter(self.maker_tokens.values()))
+        self.name_cluster(None)
         self.root_key = None
         self.packs = True  # servers of 0.1.0 know no packed codes
         self.latest = 0
@@ -45,7 +45,13 @@ class Phones:
         return options[self.rng.integers(len(options))]
 
     def token(self, maker, phone):
-        return formats.token(self.keys[maker], "phone", maker, phone)
+        return self.sign(self.keys[maker], "phone", maker, phone)
+
+    def name_cluster(self, cluster):
+        """In every token from now on. Only a cluster with `simulated_phones` does without."""
+        self.sign = functools.partial(formats.token, **({"cluster": cluster} if cluster else {}))
+        self.maker_tokens = {maker: self.sign(key, "maker", maker) for maker, key in self.keys.items()}
+        self.reader_token = next(iter(self.maker_tokens.values()))
 
     def server(self):
         """Mostly one that is answering, or a frozen server would soon hold every phone."""

@@ -50,9 +50,9 @@ async def main(folder):
     def phone(name):
         key = Ed25519PrivateKey.generate()
         masking = Masking(pins, key, vouchers.sign(maker, "acme", name, key.public_key()))
-        token = tokens.sign(maker, "phone", maker="acme", subject=name)
+        token = tokens.sign(maker, "phone", maker="acme", subject=name, cluster=endorsed["cluster"])
         urls = [f"https://{host}:8443" for host in aggregators]
-        return Client(urls, token, ca=ca, root_key=root, masking=masking)
+        return Client(urls, token, ca=ca, root_key=endorsed["root_key"], masking=masking)
 
     async def take_turn(number):
         async with phone(f"p{number}") as client:
@@ -71,7 +71,7 @@ async def main(folder):
     operate(f"init {folder}/model.safetensors --yes --set {' --set '.join(SETTINGS.split())}")
     await asyncio.gather(*map(pods.pass_probes, servers))
     endorse = "layerfold keys generate root.key >&2; layerfold keys endorse root.key --json"
-    root = json.loads(pods.finish("operator", "sh", "-ec", endorse))["root_key"]
+    endorsed = json.loads(pods.finish("operator", "sh", "-ec", endorse))
     operate("makers add acme /dev/stdin", (folder / "acme.pem.pub").read_bytes())
     for name in pins:
         public = (folder / f"certs/holders/{name}.example/identity.key.pub").read_bytes()

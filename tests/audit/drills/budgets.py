@@ -116,6 +116,7 @@ class Budgets(Drill):
         makers = [f"--maker={maker}={maker}.pem.pub" for maker in MAKERS]
         await self.must("init", folder, *options(settings), *makers)
         await self.faults.ready(self.cluster.aggregators)
+        await self.learn_the_id()
         epsilon = (await self.spend(stage))["privacy"]["epsilon"]
         self.expect("only_down", stage, True, epsilon > more.get("privacy.spent_at_least", 0))
 

@@ -11,7 +11,6 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 
-from tests.audit import formats
 from tests.audit.cluster import LAYERFOLD
 from tests.audit.drills.drill import MAKERS, Drill, check_expected, one
 from tests.audit.faults import ended
@@ -166,7 +165,7 @@ class Credentials(Drill):
         await self.must("makers", "rotate", maker, "new.pem.pub")
         for url in phones.urls:
             for name, due in ((maker, 401), ("new", 200)):
-                headers = {"Authorization": f"Bearer {formats.token(self.key(name), 'maker', maker)}"}
+                headers = {"Authorization": f"Bearer {self.phones.sign(self.key(name), 'maker', maker)}"}
                 async with phones.session.get(f"{url}/v1/receipts/1", headers=headers) as answer:
                     self.expect("replaced", f"the key {name} of a maker", due, answer.status)
 

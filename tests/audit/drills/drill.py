@@ -27,7 +27,7 @@ class Drill:
     def __init__(self, cluster, record, rng, is_odd, old_releases):
         self.cluster, self.record, self.rng, self.is_odd = cluster, record, rng, is_odd
         self.names = (f"p-{number}" for number in itertools.count())
-        self.old_releases, self.phones = old_releases, None
+        self.old_releases, self.phones, self.cluster_id = old_releases, None, None
 
     async def connect(self):
         """Phones that trust today's authority, and have seen no version."""
@@ -38,6 +38,7 @@ class Drill:
         self.phones = self.phones_kind(
             self.record, urls, self.cluster.ca, keys, self.rng, self.cluster.variant
         )
+        self.phones.name_cluster(self.cluster_id)
         self.phones.root_key = self.key("root").public_key().public_bytes_raw().hex()
         self.faults = Faults(self.cluster, self.phones, self.record, self.rng)
         self.command = Operator(self.cluster, self.faults, 0).command
@@ -81,7 +82,13 @@ class Drill:
         await self.faults.ready(self.cluster.stores)
         await self.must("init", "model.safetensors", *options(PATIENT | settings))
         await self.faults.ready(self.cluster.aggregators)
+        await self.learn_the_id()
         await asyncio.gather(*(self.must("makers", "add", maker, f"{maker}.pem.pub") for maker in MAKERS))
+
+    async def learn_the_id(self):
+        async with self.phones.session.get(self.phones.urls[0] + "/v1/info") as info:
+            self.cluster_id = (await info.json()).get("cluster")
+        self.phones.name_cluster(self.cluster_id)
 
     def check_in(self, maker=None, **stated):
         """As a phone that has never been seen."""

@@ -51,10 +51,11 @@ class Guards(Drill):
             ("bad_token", {"aud": ["layerfold:phone", "layerfold:maker"]}),
             ("bad_token", {"aud": "layerfold:operator"}),
         ):
-            await self.expect(due, claims, LATEST, formats.token(key, "phone", MAKERS[0], "p", **claims))
+            await self.expect(due, claims, LATEST, self.phones.sign(key, "phone", MAKERS[0], "p", **claims))
         await self.expect("bad_token", "no token", LATEST)
+        await self.expect("bad_token", "no cluster", LATEST, formats.token(key, "phone", MAKERS[0], "p"))
         await self.expect(
-            "bad_token", "a stranger", LATEST, formats.token(self.key("root"), "phone", "acme", "p")
+            "bad_token", "a stranger", LATEST, self.phones.sign(self.key("root"), "phone", "acme", "p")
         )
         viewer = (await self.cluster.command("token", "viewer")).strip()
         await self.expect(200, "a viewer", LATEST, viewer)

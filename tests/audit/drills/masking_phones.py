@@ -37,14 +37,14 @@ async def take_part(client, about, rng):
         say("acknowledged", **about | {"round": receipt.round}, digest=receipt.digest)
 
 
-async def play(urls, folder, root_key, holders, rng):
+async def play(urls, folder, root_key, cluster, holders, rng):
     keys = {maker: load_pem_private_key((folder / f"{maker}.pem").read_bytes(), None) for maker in SHARES}
     while True:
         maker, phone = str(rng.choice(list(SHARES), p=list(SHARES.values()))), rng.bytes(8).hex()
         own, about = Ed25519PrivateKey.generate(), {"maker": maker, "phone": phone}
         voucher = formats.voucher(keys[maker], maker, phone, own.public_key())
         masking = Masking(holders, own, voucher, is_required=False, turns_file=folder / "turns" / phone)
-        token = formats.token(keys[maker], "phone", maker, phone)
+        token = formats.token(keys[maker], "phone", maker, phone, cluster=cluster)
         try:
             async with Client(urls, token, root_key=root_key, masking=masking) as client:
                 await take_part(client, about, rng)

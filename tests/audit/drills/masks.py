@@ -75,6 +75,7 @@ class Masks(Drill):
 
     async def play(self, holders):
         given = {"urls": self.phones.urls, "root_key": self.phones.root_key, "holders": holders}
+        given |= {"cluster": self.cluster_id}
         given |= {"folder": str(self.cluster.folder), "seed": int(self.rng.integers(2**62))}
         process = await asyncio.create_subprocess_exec(
             sys.executable,

@@ -207,7 +207,7 @@ class Recovery(Masks):
     async def is_revoked(self):
         """Off the record, where every token is taken to be sound."""
         url = f"{self.phones.server()}/v1/versions/latest?model={self.phones.model}"
-        headers = {"Authorization": f"Bearer {formats.token(self.key('spare'), 'maker', MAKERS[0])}"}
+        headers = {"Authorization": f"Bearer {self.phones.sign(self.key('spare'), 'maker', MAKERS[0])}"}
         while True:
             async with self.phones.session.get(url, headers=headers) as answer:
                 if answer.status in (200, 401):
