@@ -134,7 +134,7 @@ Each figure is one run, in nats. No wider model was run.
 | That at 8 bits, in place of the 14 that these small layers get | 0.158 | |
 
 The three bad runs missed the aim, at 83%. In the two that I traced, the head ended its search at a third of its usual rate. That is what one early vote that falls by chance would do: the search rises as fast as it may for most of its length, so it never makes up a step.
-The fix applies only with masks. A layer with no signal at all then ends about 36 times above its first rate.
+The fix applies only with masks. A layer with no signal at all then ended about 36 times above its first rate, so it now [waits for one](bugs/noise-alone-raised-a-private-rate.md).
 
 For four layers of 1,875,000 values, a holder spends 0.41 to 0.50 core-s on a round's noise, which is 11.3 MB. The rest of this table is computed, for a default period.
 

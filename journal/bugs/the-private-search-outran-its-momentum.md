@@ -35,4 +35,4 @@ We later tried again to end the rebounds, and kept none of these. A rebound is t
 | That, from a third of the first rate | 1.03 | 0.09 | 0.18 | 0.456 |
 
 The first column is the first step itself, which no feedback can foresee. The shorter momentum is the best lead, but it triples that step or costs 5% of the gain, and it changes the formula that auditors follow. It was not run on pythia-70m.
-`tests/known_issues/test_learning.py` shows what is left.
+[A shorter step while the momentum points uphill](momentum-carried-a-private-overshoot-on.md) did better.

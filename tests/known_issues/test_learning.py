@@ -3,8 +3,7 @@
 import numpy as np
 import pytest
 
-from layerfold.privacy import steps
-from tests.kit.private_steps import LAYER, train
+from tests.kit.private_steps import rebound
 from tests.kit.quadratic import ANY, Crowd
 
 
@@ -40,19 +39,7 @@ def test_a_small_maker_whose_text_the_model_knew_ends_no_worse():
 @pytest.mark.xfail(reason="feedback sees an overshoot only after it", strict=True)
 @pytest.mark.parametrize("scale", [1e-6, 1e-3])
 def test_a_private_search_gives_back_under_a_tenth_of_the_loss_that_it_began_with(scale):
-    best, losses = np.random.default_rng(1).normal(0, scale, LAYER.size).astype(np.float32), []
-
-    def pull(weights):
-        losses.append(np.square(best - weights).sum())
-        return (best - weights) / scale
-
-    train(pull)
-    assert (losses - np.minimum.accumulate(losses)).max() < losses[0] / 10
-
-
-@pytest.mark.xfail(reason="under masks the first steps raise the rate with no evidence", strict=True)
-def test_the_makers_noise_alone_does_not_raise_a_private_rate():
-    assert train(np.zeros_like, is_faint=True)[1].rate < 20 * steps.FIRST_RATE
+    assert rebound(scale) < 0.1
 
 
 @pytest.mark.xfail(run=False, reason="the smallest maker's rose by 0.048. It takes 3 minutes: use --runxfail")
