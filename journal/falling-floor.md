@@ -40,4 +40,6 @@ We later ran whole runs of 2,000 rounds, before and after [the levelling](levell
 It did at 5,000 phones, and not at 256. In every run the worst maker is the smallest, whose text the model was pre-trained on. With 256 phones its loss climbs steadily, to about the 4.82 that it reaches far sooner with 5,000.
 So we take this for slow forgetting, and not for wander. Another run, with its own samples, had 0.048. A lower floor made it worse, and cost 0.018 of the gain.
 
+If it is forgetting, more weight should help, so we doubled that maker's. In a paired run with 256 phones, its rise went from 0.049 to 0.028, which still misses the aim, and the whole gain from 0.677 to 0.669. We left that out: it also doubles what a small hostile maker can do.
+
 `test_a_full_floor_falls_in_a_long_run_but_no_lower_than_a_thin_one`, in `tests/learning/test_policy.py`, holds the rule.

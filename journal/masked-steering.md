@@ -75,4 +75,5 @@ Three hundred rounds hid a slow harm. At 5,000 phones the smallest maker can fil
 | **The layers in turn** | 4.1090 | 97.3% | 0.0103 |
 
 So a maker that cannot fill all layers keeps the highest, and takes the others in an order that turns with each round. At 1,000 phones that ended at 4.4112 and 4.4088, the best of all rows above, and dropped 0.09%.
+The number of layers at Q in a round is as it was: 8.8 of 24 with 1,000 phones, 17.4 with 2,000, and all with 3,000.
 The run at 16 bits shows how much of one rise may be chance. The third row refutes an earlier guess, that uncorrected importance caused the drift under masks.

@@ -130,6 +130,7 @@ So a kit that misses 0.3% is judged again against float64, and is allowed three 
 `module.double()` gives no float64 run, since attention asks for float32 by name. A `TorchFunctionMode` widens every call instead.
 
 I expected the deltas to be as close. They are not, for anyone: after four steps on three real texts, the `Trainer` was 13%, 31% and 0.5% from float64, and the library 29%, 31% and 0.7%. On this model each step magnifies the last one's rounding, so no trainer can be held to 3e-3 there.
+[Measured again](experiments/steps_in_float64.py) for 0.6.0 on three texts, the worst block was 0.4% to 0.8% away after one step, in both. After four, the `Trainer` had 21%, 14% and 27%, and the library 19%, 20% and 69%.
 
 A real mixture of experts would not fit yet. Its experts run in a graph that copies their matrices for each token.
 

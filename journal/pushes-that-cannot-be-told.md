@@ -17,6 +17,8 @@ The others are promised 90% of their gain, so both are cut. We had guessed that 
 
 Real text has stayed well inside the bound. On the narrow model with 5,000 phones, a maker with 15% of them brought Catalan in round 151. Its loss fell from 5.30 to 4.18 in 150 rounds, and neither it nor any other was cut or named.
 
+To find text that is cut, we shuffled the vocabulary of a maker with a tenth of 1,280 phones, as a wrong tokenizer would. It was named in 161 of 200 rounds, and its loss still fell by 6.0 nats. So on a transformer even that maker was not shut out.
+
 ## A faint push
 
 As a push shrinks, it becomes an honest maker's updates, so every rule that spares those misses some push. What can be bounded is the harm. At 0.3% of the clip the crowd lost 0.3% of its gain. On real text the worst was 9%, at 0.7%, which is named.

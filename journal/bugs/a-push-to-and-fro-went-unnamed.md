@@ -24,4 +24,6 @@ On the narrow model a push of 3% of the clip is named in 86 of 100 rounds, where
 
 So the momentum misses a faint push, because an honest maker whose loss is rising leans against it as far. The last mean alone would miss a push of any size that reverses in every second round.
 
+In 2,000 rounds of 256 honest phones nobody was named. The smallest maker reached 0.0115, so there it is the other two bounds that protect it. No wide pre-trained model was tried.
+
 The maker is named and not cut, so the harm lasts until the operator acts. A cut was not tried.
