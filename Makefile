@@ -6,7 +6,7 @@ FUZZ_RUNS ?= 300
 test test-quick test-newest-python: export PYTHONHASHSEED ?= 0
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-.PHONY: setup demo test test-quick test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
+.PHONY: setup demo test test-quick test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -71,6 +71,13 @@ reference:
 # After a change to what phones do. Both clients must replay these.
 transcripts:
 	.venv/bin/python -m tests.transcripts
+
+# After a change to what is stored. It replaces this release's archives, so raise a released number first.
+fixtures: RELEASE = $(shell sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml)
+fixtures: setup phone
+	rm -f tests/fixtures/cluster-$(RELEASE)-*.tar.xz tests/fixtures/models-$(RELEASE).tar.xz
+	.venv/bin/python -m tests.fixtures.store_cluster $(RELEASE)
+	.venv/bin/python -m tests.fixtures.store_models $(RELEASE)
 
 # The tests of the phone library skip until this has been made once.
 phone:

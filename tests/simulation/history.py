@@ -58,7 +58,7 @@ class History:
         self.allows_loss = False
         """For tests that destroy a majority's copies. Totals may then lack what the record owns up to."""
         self.allows_idling = False
-        """For tests of a fleet that is out of turns, whose rounds close with no layer at Q: a known issue."""
+        """For tests of a fleet that is out of turns, whose rounds may close if they gave no receipt."""
         self.failed = ()
         """What a test keeps from being computed."""
         self._answers = defaultdict(dict)
@@ -136,7 +136,7 @@ class History:
         ended = (
             self._config.ended_round == old.number
             or (manifest.is_private and not manifest.privacy.period and not receipts)
-            or self._is_idle(old.settings, before, manifest)
+            or (not receipts and self._is_idle(old.settings, before, manifest))
         )
         if old.settings.masking and receipts:
             _check_buckets(manifest.round, receipts, old.settings.masking.least_phones, ended)
