@@ -18,6 +18,27 @@ A fault test may be replaced only by one as strict, and not on its author's word
 | `tests/holder/test_server.py`: lax terms | Stricter. The bucket of nine must first hold the round up. Once the round is ended it must still stay shut, while that of ten opens. |
 | `test_a_revoked_keys_voucher…` | Sound. It wanted a final refusal that a returning key could contradict, and switched the history off to get it. Its successor wants `key_revoked` after 60 s and then a receipt, with the history on. The earlier receipt is still checked, and the round still opens exactly five. |
 
+## Later changes, by another reader
+
+| Change | Verdict |
+|---|---|
+| `history.py`: idle rounds | **Too lax, mended.** The product no longer closes an idle round over a receipt, but the checker still excused it. With the old rule planted, such a round passed. It now fails. Counting resting phones by the period's rounds is sound. |
+| `history.py`: buckets, their wait and spent budgets | Stricter, by reading. Two checks are new, and two excuses are narrower. |
+| `test_thin_rounds.py`: the idle cases | Stricter. Two of them fail under that plant, which they used to require. |
+| Chaos: a masked layer's mean | Stricter. Both checkers were given made-up means. Both refuse one that is 1% long, has a cleared row or is NaN. Only the new one refuses a bucket left out, shares of 60:40 for 50:50, and small values cleared. Both accept a credit of 0, since credits are taken on trust. |
+| Chaos: noise taken back across missed rounds | As strict, by reading. The factor for one round is unchanged, and a draw of no earlier place is now a violation. |
+| Chaos: the plants | Stricter. The two masked ones moved unchanged, and four are new. |
+| `test_half_of_a_file_stops_no_member` | As strict. With the files handed to etcd unchecked, all three cases fail. |
+| The audit's `buckets` | As strict. It still wants one exact list. `tests/audit/test_buckets.py` plants a bucket named below Q, one unnamed at Q, a full one called small, and a layer at Q that is not applied. |
+| A keyed hash below Q | As strict on totals, by reading. Chaos requires it. The audit and `twin.py` also take a right plain hash, for earlier releases, so they would not notice the key being dropped. |
+| An envelope's bound, from 30,000 to 33,000 bytes | Looser, by the commitments' cost. It is no fault test, and the bound of 10 MB on the upload stays. `test_native.py` still holds every build to one hash. |
+| `test_up_to_four_holders_cannot_change_a_figure` | Stricter, by reading. It has 42 cases for two, and each wants the true figure, or a shut bucket with under five honest holders. |
+| A bucket without squares votes `unclear` | Sound, by reading. The verdict is still exact, and a new test wants `release` to ask about either side. |
+| `test_a_full_disk_costs_the_earlier_release…` | Stricter, by reading. The earlier release must now outlast a full disk, and the old assertions follow once the app drops it. |
+| Joining beside a frozen member | Stricter, by reading. The node must be ready while the other is frozen. The plant `no fence` showed only as the stall that is gone. Its model must still pass, and `an idle fence` must still elect a second leader. |
+| The only node with little room | Sound, by reading. The refusal is tested at 10 MiB, and a replacement at 17. |
+| `keys replace-all --yes`, and advice with placeholders | As strict. No check was removed, and the refusal without `--yes` is asserted. |
+
 ## Changed before 0.5.0
 
 | Change | Verdict |

@@ -9,3 +9,5 @@
 **Fix.** None was tried. It needs a record of trained text in every kind of round, which only masked ones keep.
 
 **Test.** `tests/known_issues/test_held_out.py`, an expected failure.
+
+**Cost.** None, since it is open.

@@ -22,3 +22,5 @@
 | The maker's server, which signs tokens and is trusted anyway | This would work. It is a new call that every maker must serve. |
 
 **Test.** `test_a_reinstalled_app_learns_where_it_was_counted` in `tests/client/test_own_account.py` and `tests/phone/test_private_turns.py`. `tests/known_issues/test_privacy.py::test_max_epsilon_outlasts_a_reinstall` is expected to fail.
+
+**Cost.** An invitation to a phone that says `lacks_account` looks it up in each other private model. That was not measured. A reinstalled app is charged those models' whole budgets, however few turns it took.

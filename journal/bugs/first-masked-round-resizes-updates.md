@@ -11,3 +11,5 @@
 **Fix.** None yet.
 
 **Test.** `tests/known_issues/scripts/masked_sums/first_masked_round_resizes_updates.py`, an expected failure.
+
+**Cost.** None, since it is open.

@@ -7,3 +7,5 @@
 **Cause.** Phones choose their layers, so layers' sums overlap.
 
 **Fix.** None without a budget. [Three rules were weighed](../what-masks-cannot-hide.md#two-layers-that-differ-by-one-phone). The sound one drops 89% of honest updates at 5,000 phones, and the others are easily got round. The manual states the limit.
+
+**Cost.** None, since it is open.

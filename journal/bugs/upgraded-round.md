@@ -11,3 +11,5 @@
 **Fix.** None yet.
 
 **Test.** `tests/known_issues/scripts/upgrades/upgraded_round.py`, an expected failure.
+
+**Cost.** None, since it is open.

@@ -119,8 +119,10 @@ def answers():
     found["Masked terms with a budget"] = parties.round(budget=budget()).data
     found["voucher"] = found["Masked terms"] + b"\n" + parties.sender("acme", "p").voucher.encode()
     with tarfile.open(FIXTURES / OF_SEVERAL_MODELS[-1]) as stored:
-        found["notes"] = stored.extractfile("./native/notes").read().partition(b"\n")[2]
-        found["saved turns"] = found["check-in"] + b"\n" + stored.extractfile("./native/turns").read()
+        found["notes"], turns = (  # Without their hashes, which would stop every changed copy.
+            stored.extractfile(f"./native/{name}").read().partition(b"\n")[2] for name in ("notes", "turns")
+        )
+    found["saved turns"] = found["check-in"] + b"\n" + turns
     found |= {"receipt": body_of(stage.receipt("0")), "Problem": body_of(refused("overloaded"))}
     return found | {
         "keyring": msgspec.json.encode(stage.ring),
