@@ -274,7 +274,7 @@ def test_no_other_models_result_hides_harm():
         )
         return Judged(replace(one, comparison=asked), ("new", "old"))
 
-    weights = foreign_verdicts.Weights(TRIAL, "new"), foreign_verdicts.Weights(RELEASE, "old")
+    weights = foreign_verdicts.Weights(TRIAL, ("new",)), foreign_verdicts.Weights(RELEASE, ("old",))
     worse, own = result("worse"), [result("unclear")]
     forgotten = replace(worse, comparison=replace(worse.comparison, round=9))
     void = ComparisonResult(worse.comparison, unreadable=True, is_void=True)
@@ -285,3 +285,15 @@ def test_no_other_models_result_hides_harm():
     ):
         more = foreign_verdicts.harm([judged], *weights, own, lambda _: True)
         assert bool(doubt([*own, *more], Shipping(target=RELEASE), 2, True)) == asks
+
+
+async def test_a_verdict_follows_an_export_into_another_layout(cli, experiment):
+    await judge(cli, experiment)
+    for version in 1, 2:
+        await cli.text("export", f"out-{version}", f"--version={version}", "--name=trial")
+        layout = "--layers=blocks.{n}", "--freeze=embedding", "--freeze=blocks.3"
+        await cli.text("init", f"out-{version}", f"--name=again-{version}", *layout)
+    await cli.text("release", 0, "--name=again-2")
+    await cli.text("adopt", "again-1:0", "--name=again-2", "--yes")
+    for version in 0, 1:
+        assert "worse for 1" in await cli.error("release", version, f"--name=again-{version + 1}")

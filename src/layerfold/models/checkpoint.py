@@ -59,6 +59,8 @@ class Checkpoint:
     """Tensors that are frozen because a loss on text never reaches them."""
     spent_parts: Mapping[str, float] = field(default_factory=dict)
     """Which models spent `spent_rho`, by their ids."""
+    identities: tuple[str, ...] = ()
+    """`weights.identities` of the version that it is an export of."""
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""

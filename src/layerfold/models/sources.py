@@ -60,7 +60,7 @@ def open_checkpoint(
         path, on_hub = _download(source, more_files)
     folder, file = (path, _weights_in(path)) if path.is_dir() else (path.parent, path)
     stored = _open_index(folder, file) if file.suffix == ".json" else _open_single(file)
-    tensors, aliases, spent_rho, is_unprotected, parts = stored
+    tensors, aliases, spent_rho, is_unprotected, parts, known_as = stored
     if not tensors:
         raise LayerfoldError(f"{path} holds no tensors")
     is_usual = bool(_FOLDERS_OWN.fullmatch(file.name))
@@ -93,7 +93,7 @@ def open_checkpoint(
     left = _left_behind(path, on_hub, taken) if path.is_dir() else ()
     constants = frozenset(masks | by_word)
     return Checkpoint(
-        layout, tensors, files, left, spent_rho, constants, is_unprotected, frozenset(unused), parts
+        layout, tensors, files, left, spent_rho, constants, is_unprotected, frozenset(unused), parts, known_as
     )
 
 
@@ -165,6 +165,7 @@ def _open_shards(paths: Sequence[Path]) -> Stored:
             spent_rho=max(joined.spent_rho, shard.spent_rho),
             is_unprotected=joined.is_unprotected or shard.is_unprotected,
             spent_parts=max(joined, shard, key=lambda one: one.spent_rho).spent_parts,
+            identities=joined.identities or shard.identities,
         )
     return joined
 

@@ -1,5 +1,6 @@
 """Tensors of every type that checkpoints use, in safetensors files, without PyTorch."""
 
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
@@ -49,6 +50,8 @@ _LIMITS = Limits(DTYPES, header_bytes=100_000_000, tensors=1_000_000)
 
 RHO_NOTE, PARTS_NOTE = "layerfold_privacy_rho", "layerfold_privacy_parts"
 VERSION_NOTE, UNPROTECTED_NOTE = "layerfold_version", "layerfold_unprotected"
+WEIGHTS_NOTE = "layerfold_weights"
+_MOST_IDENTITIES = 8
 
 
 class Stored(NamedTuple):
@@ -61,6 +64,8 @@ class Stored(NamedTuple):
     """It was exported after rounds that had no budget, or by a release that did not say."""
     spent_parts: Mapping[str, float] = {}
     """Which models spent that, by their ids."""
+    identities: tuple[str, ...] = ()
+    """`weights.identities` of the version that was exported."""
 
 
 def encode(tensors: Mapping[str, Tensor]) -> bytes:
@@ -108,6 +113,7 @@ def open_file(path: Path) -> Stored:
         spent_rho,
         notes.get(UNPROTECTED_NOTE, notes.get(VERSION_NOTE, "0")) != "0",
         parts,
+        tuple(re.findall("[0-9a-f]{64}", notes.get(WEIGHTS_NOTE, ""))[:_MOST_IDENTITIES]),
     )
 
 

@@ -25,7 +25,7 @@ from layerfold.protocol import names
 from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
-from layerfold.protocol.weights import decode_tensors
+from layerfold.protocol.weights import decode_tensors, identities
 from layerfold.support import files
 from layerfold.support.tasks import each
 
@@ -162,6 +162,7 @@ async def _write_weights(
     metadata = {alias: layout.tied[alias] for alias in layout.unwritten}
     metadata |= {"format": "pt", tensor_files.VERSION_NOTE: str(manifest.version)}
     metadata[tensor_files.UNPROTECTED_NOTE] = str(int(bool(unprotected(manifest))))
+    metadata[tensor_files.WEIGHTS_NOTE] = " ".join(identities(manifest))
     if manifest.privacy:
         metadata[tensor_files.RHO_NOTE] = repr(manifest.privacy.rho)
         metadata[tensor_files.PARTS_NOTE] = json.dumps(parts_of(manifest))

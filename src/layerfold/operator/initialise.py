@@ -89,7 +89,7 @@ async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint:
             }
         )
 
-    return Manifest(
+    written = Manifest(
         version=0,
         previous=None,
         layout=layout,
@@ -101,3 +101,4 @@ async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint:
         privacy=first_spending(checkpoint),
         began_unprotected=checkpoint.is_unprotected,
     )
+    return weights.loaded_from(written, checkpoint.identities)

@@ -18,7 +18,7 @@ MOST_KEPT = 8
 
 class Weights(NamedTuple):
     ref: VersionRef
-    identity: str
+    identities: tuple[str, ...]
 
 
 def _harmed_sides(one: Judged, weights: str) -> list[int]:
@@ -62,9 +62,9 @@ def harm(
         is_own = asked.made_in == own.ref.model
         if is_own and asked.round in known and (result.unreadable or not known[asked.round].unreadable):
             continue
-        for at in _harmed_sides(one, own.identity):
+        for at in (at for weights in own.identities for at in _harmed_sides(one, weights)):
             rival = asked.sides[1 - at].ref
-            shipped = release.ref if release and one.weights[1 - at] == release.identity else None
+            shipped = release.ref if release and one.weights[1 - at] in release.identities else None
             if _is_first_progress(asked, at) and not (shipped or is_own):
                 continue
             if not may_see(asked.made_in):

@@ -383,6 +383,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """Version 0 came from another cluster's rounds without privacy. They are listed as round 0."""
     inherited: dict[str, float] | UnsetType = UNSET
     """Another model's id -> the part of the account's rho that came from its rounds."""
+    exported_as: dict[str, tuple[str, ...]] | UnsetType = UNSET
+    """The hash of weights that were loaded from an export -> those by which earlier verdicts know them."""
     model: str | UnsetType = UNSET
     """Its id, unless that is empty."""
 

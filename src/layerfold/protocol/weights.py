@@ -1,6 +1,6 @@
 """A version's files: its layers and its signed manifest."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import ml_dtypes
@@ -157,6 +157,17 @@ def identity(manifest: Manifest) -> str:
     """The same for every version that ships these weights, whatever its model and its number."""
     files = manifest.frozen, *(layer.file("average") for layer in manifest.layers)
     return names.digest(" ".join(file.name.rpartition(".")[2] for file in files if file).encode())
+
+
+def identities(manifest: Manifest) -> tuple[str, ...]:
+    """With those that it had before an export, when its tensors were grouped in other files."""
+    return (own := identity(manifest)), *(manifest.exported_as or {}).get(own, ())
+
+
+def loaded_from(manifest: Manifest, earlier: Sequence[str]) -> Manifest:
+    own = identity(manifest)
+    others = tuple(one for one in earlier if one != own)
+    return msgspec.structs.replace(manifest, exported_as={own: others}) if others else manifest
 
 
 def _tensors(layout: Layout) -> object:

@@ -7,6 +7,7 @@ transaction, so a crash leaves either the request or its result.
 
 import math
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from layerfold.aggregator.state.durable import top_up
@@ -61,6 +62,7 @@ def reverted(trained: Manifest, older: Manifest) -> Manifest:
         trained,
         layers=tuple(layer.without_state() for layer in older.layers),
         frozen=older.frozen,
+        exported_as=(trained.exported_as or {}) | (older.exported_as or {}) or UNSET,
         learning=older.learning,
         round=replace(record, layers=outcomes),
     )

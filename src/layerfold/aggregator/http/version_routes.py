@@ -322,7 +322,7 @@ class VersionRoutes:
         if entry := entries.get(version):
             await verdicts.catch_up_all(host.first.tracker.ledger, host.blobs)
             own = await self._scores.weights(entry.ref)
-            if judged := await verdicts.against(self._ledger, own.identity):
+            if judged := [one for its in own.identities for one in await verdicts.against(self._ledger, its)]:
                 release = await self._scores.weights(ref) if (ref := state.view.shipping.target) else None
                 found = [*found, *foreign_verdicts.harm(judged, own, release, found, who.may_use)]
         return json_answer(found)

@@ -28,7 +28,7 @@ from layerfold.protocol.scores import (
     RoundScores,
     VersionScores,
 )
-from layerfold.protocol.weights import decode_manifest, identity
+from layerfold.protocol.weights import decode_manifest, identities, identity
 from layerfold.storage import paging, verdicts
 from layerfold.storage.interfaces import Span
 from layerfold.support.clock import now_s
@@ -189,9 +189,9 @@ class ScoreReports:
     async def weights(self, ref: VersionRef) -> Weights:
         """A lost manifest equals no other."""
         try:
-            return Weights(ref, await self._identity(ref.manifest))
+            return Weights(ref, identities(decode_manifest(await self._tracker.blobs.get(ref.manifest))))
         except Missing:
-            return Weights(ref, ref.manifest)
+            return Weights(ref, ())
 
     async def _identities(
         self, refs: Sequence[VersionRef], entries: Mapping[int, records.VersionEntry]
