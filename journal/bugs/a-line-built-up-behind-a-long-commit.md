@@ -9,6 +9,7 @@
 **Fix.** It remembers every size that was nearly the cheapest. Once two unlike sizes cost the same for each update, no more may wait than 5.3 s would store. Now 4 of the same 40 seeds pass 8 s, at 8.1, 10.7, 14.8 and 16.1. The first change alone took seeds 0 to 19 from 7 to 6. Rationing from twice the size as well gained nothing. Two other rules for ending the rationing each failed an older test: one was slow to lift it after a fault, and one lifted it at any small gain. So that rule is as it was.
 
 **A second fix.** A server whose small commits queue behind another's cannot see that time grows, and even took their like times for proof that it does not. Beats now say who has seen it grow. If half have, no server believes in flat times, and each lets only as many wait as its last two commits would have stored in 5.3 s. Of the same 40 seeds one passes 8 s, at 10.6. Without the rule on flat times three did, at about 16.
+Also believing one commit that was far larger and longer than the one before left that seed as it was, and one of twenty new ones at 9.2 s, so it was not kept.
 
 **When every commit takes 7 s,** the ration grew by 8/7 for two commits, and invitations stayed low. A round of 600 counted 382 if that began late. The door now takes the steepest slope that recent commits of like length allow, and grows as far as that stays within 8 s. With such commits from the start, 40 seeds count 587 to 609. A first try, which waited for four commits and left the invitations alone, counted 164.
 
