@@ -25,6 +25,13 @@ def app(cluster, saved=None, name="p"):
     return Client(cluster.urls, token, max_epsilon=4.5, seen_models=saved)
 
 
+async def affords_the_other(cluster, earlier):
+    with contextlib.suppress(NotPrivate):
+        async with app(cluster, earlier.seen_models) as phone:
+            return (await phone.invitation(Profile(2))).model == "default"
+    return False
+
+
 async def end_its_round(cluster):
     await (operator := cluster.operator_of("de")).end_round(1)
     await published(operator, 1)
@@ -38,9 +45,7 @@ async def test_an_invitation_is_free_once_its_round_has_closed_unless_some_clien
         async with app(two, first.seen_models) as second:
             await second.submit(invitation, {}, 1)
     await end_its_round(two)
-    async with app(two, first.seen_models) as third:
-        with pytest.raises(NotPrivate) if is_used else contextlib.nullcontext():
-            assert (await third.invitation(Profile(2))).model == "default"
+    assert await affords_the_other(two, first) != is_used
 
 
 @pytest.mark.parametrize("has_spent_all", [False, True])
@@ -55,9 +60,7 @@ async def test_one_of_a_deleted_model_costs_what_that_model_spent(two, has_spent
         return await two.operator.model_names() == ["default"]
 
     await until(is_gone)
-    async with app(two, phone.seen_models) as phone:
-        with pytest.raises(NotPrivate) if has_spent_all else contextlib.nullcontext():
-            assert (await phone.invitation(Profile(2))).model == "default"
+    assert await affords_the_other(two, phone) != has_spent_all
 
 
 @pytest.mark.parametrize("has_closed", [False, True])
