@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from layerfold.protocol import records
 from layerfold.storage import membership, messages, outage, roles
 from layerfold.storage.node import refill, serving, state
-from layerfold.storage.node.etcd import child, database, joining, links
+from layerfold.storage.node.etcd import child, database, joining, links, states
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember
 from tests.kit.node_faults import one_node_in_this_process, overwrite, value_at
 from tests.storage import model, model_world
@@ -159,6 +159,13 @@ def test_members_that_hold_every_place_and_cannot_reach_each_other_give_one_up(m
     (world := World(model.Model(mishap="damaged"), nodes, 0, model_world.Ledger())).run()
     assert world.asked_to_stop == [2] * is_cut, "never the better log"
     assert world.node.phase == "waiting"
+
+
+def test_a_founder_that_had_a_quorum_for_a_moment_stops_once_the_others_have_founded_anew():
+    nodes = model.Node(formed=False), *[model.Node(cluster=1)] * 4
+    world = model_world.World(model.Model(size=5), nodes, 0, model_world.Ledger())
+    after = world._turn(states.Voting(states.Record(), model_world.NOW_S))
+    assert isinstance(after, states.Stopping) and after.stop.why.words == "another founder restarted"
 
 
 class Cut:

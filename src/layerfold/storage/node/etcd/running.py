@@ -72,13 +72,13 @@ class _Watch:
             return Next(self.state, WATCH_S)
         with contextlib.suppress(Unavailable, OSError):
             if isinstance(self.state, Joining):
-                if self._join(self.state, hearing.survey(self._turn)):
+                if self._join(self.state, self._survey()):
                     return Next(Voting(self.state.record, self.state.glanced_s))
             else:
                 hearing.ask(self._turn, {})  # Without a quorum, it cannot read a newer list itself.
                 self._require_not_outgrown()
                 if self._is_comparison_due(self.state):
-                    self._compare(self.state, hearing.survey(self._turn))
+                    self._compare(self.state, self._survey())
                     return Next(self.state)
         if self._me.now_s - self.state.glanced_s > self._glance_every_s():
             self.state = replace(self.state, glanced_s=self._me.now_s)
@@ -86,6 +86,11 @@ class _Watch:
                 self._glance()
         me = self._me
         return Next(self.state, SETTLED_WATCH_S if me.is_settled else WATCH_S if me.serving else JOINING_S)
+
+    def _survey(self) -> Survey:
+        if self._founding_failed(others := hearing.survey(self._turn)):
+            raise _MustStop("another founder restarted", same_life=True)
+        return others
 
     def _glance_every_s(self) -> float:
         state, me = self.state, self._me
@@ -116,8 +121,6 @@ class _Watch:
             raise _MustStop("enough disks have come back, so there is no rescue")
         if sum(info.serving for info in others.values()) >= majority(len(me.voters)):
             self._require_the_lists()
-        if self._founding_failed(others):
-            raise _MustStop("another founder restarted", same_life=True)
         voting = [i for i in others.values() if i.running and i.follows >= memory.follows and not i.learner]
         closed = turn.do(Hands.closed_peer_ports, others)
         if len(voting) + 1 < majority(len(me.voters)) and not memory.in_rescue:
