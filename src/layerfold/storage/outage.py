@@ -116,7 +116,10 @@ def no_ledger(nodes: Sequence[NodeHealth]) -> str:
             f"{', '.join(full)}, or if this lasts, go on without: `layerfold nodes declare-lost "
             f"{' '.join(full)}` loses nothing beside sound disks."
         )
-    return f"Rounds wait while the {kind_of(*nodes)}s form a majority. `layerfold nodes list` shows each one."
+    return (
+        f"Rounds wait while the {kind_of(*nodes)}s form a majority. `layerfold nodes list` shows each one. "
+        "If two go on waiting for each other, mend the link between them."
+    )
 
 
 def _unsound(node: NodeHealth, down: Sequence[str]) -> str:
