@@ -228,3 +228,4 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [The fault runs of release 0.3.0](fault-runs-of-0.3.0.md)
 - [The final fault runs of release 0.5.0](final-fault-runs.md)
 - [The last check of 0.5.0](final-check.md)
+- [Promises that had grown weaker](weaker-promises.md)

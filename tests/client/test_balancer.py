@@ -25,6 +25,7 @@ from layerfold.operator.client import OperatorClient
 from layerfold.protocol import names, tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
+from layerfold.sim import shapes
 from layerfold.trust.authority import Authority
 from tests.aggregator.phones import until
 from tests.kit import browser
@@ -75,13 +76,15 @@ async def cluster(start_cluster, tiny_settings, tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def invited(cluster, port, ca, name):
+async def invited(cluster, port, ca, name, models=()):
     token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=name)
     async with Client(f"https://127.0.0.1:{port}", token, ca=ca) as client:
-        while not isinstance(invitation := await client.check_in(Profile(2)), Invitation):
+        while not isinstance(invitation := await client.check_in(Profile(2), models), Invitation):
             await asyncio.sleep(0.05)
         layout = (await client.download(invitation)).manifest.layout
-        deltas = {n: np.random.default_rng(n).normal(size=VALUES).astype("f4") for n in range(2)}
+        deltas = {
+            n: np.random.default_rng(n).normal(size=layout.layers[n].size).astype("f4") for n in range(2)
+        }
         yield client, invitation, encode_update(layout, deltas, 1)
 
 
@@ -221,6 +224,31 @@ async def test_no_phone_is_kept_on_an_aggregator_that_answers_and_cannot_serve(c
         url, trust = f"https://127.0.0.1:{port}/v1/updates/0", ssl.create_default_context(cafile=ca)
         async with aiohttp.ClientSession() as session, session.put(url, data=b"0", ssl=trust) as answer:
             assert (await answer.json())["reason"], "with none ready, an aggregator still answers"
+
+
+async def test_no_phone_is_kept_on_an_aggregator_that_serves_only_other_models(
+    cluster, tiny_settings, tmp_path
+):
+    await (small := cluster.aggregators[1]).stop()
+    huge = shapes.filled(shapes.of_sizes([72, 72, 9_000_000]), 0)
+    await cluster.add_model("huge", huge, replace(tiny_settings, goal=10))
+    small.config_path.write_text("memory_gb = 1\n" + small.config_path.read_text())
+    await small.start()
+
+    async def leaves_it_out():
+        async with aiohttp.ClientSession() as session:
+            answer = await session.get(f"{small.url}/readyz", ssl=cluster.ssl_context)
+            return answer.ok and "memory_gb" in await answer.text()
+
+    await small.ready()
+    await until(leaves_it_out)
+    async with balancing(cluster, tmp_path) as (port, ca), asyncio.timeout(120):
+        await until(
+            OperatorClient([f"https://127.0.0.1:{port}"], "", ssl.create_default_context(cafile=ca)).is_alive
+        )
+        for name in "abcdef":
+            async with invited(cluster, port, ca, name, ["huge"]) as (client, invitation, body):
+                assert (await client.upload(invitation, body)).phone == name
 
 
 async def test_a_dead_aggregator_does_not_hide_the_others_refusal(cluster, tmp_path):
