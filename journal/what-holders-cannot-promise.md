@@ -41,3 +41,8 @@ The other makers' rounds go on, and their limit of seats is lifted if they need 
 | Five rivals, each the whole | Sound, but the round has 13 draws in place of 8. That pays only for a maker with over 22% of the phones. |
 | The noise that five rivals add anyway | A draw can be in only one bucket, so six makers would share one, and one phone could spoil it for all. |
 | Its own holder, for rounds to come | A draw is bound to its terms, and may follow only [a round that has a plan](holders-noise.md#rounds-out-of-order). |
+
+## Ten storms
+
+`experiments/masked_storm/storm.py --seconds 150 --varied --wait-s 30` ran seeds 8101 to 8110 on `e08428e2`, with faults of up to a minute and with holders' and makers' keys replaced under load. They gave 32,286 receipts and no violation.
+The only honest drops were 857 phones' layers, all `too_small`. The storm's phones ignore prices and its operator ends rounds early, so the wait cannot fill their buckets. We did not check that these two explain every drop.
