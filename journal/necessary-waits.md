@@ -44,3 +44,17 @@ The model finds these steps, as an expected failure in `tests/known_issues/test_
 
 The machine and its clients get no message in either. The first must serve, so the second does. To wait would need an operator's word at every start of every cluster, since any may have been outgrown.
 [Everyone who can know](telling-an-old-disk.md) already tells it. This too is an expected failure.
+
+## The waits of a storm
+
+`experiments/ledger_storm/storm.py SEED 70` ran seeds 7100 to 7129, ten each on three, four and five nodes, with TLS. Ten ran at once on four cores, so each got through few episodes: 71 faults, 15 changes of nodes, and beside a dead node five restarts and two new authorities.
+None of 2,586 receipts was lost, and none of 109 versions went back. Once the faults had ended, all nodes were ready within 22 s. Twelve times a fault was held for a minute with no receipt:
+
+| Seeds | Waits | What had happened | Necessary |
+|---|---|---|---|
+| 7108, 7127 | 3 | No node ran: the storm's own full stop was waiting to kill a node with a hung disk | Yes |
+| 7116, 7121, 7122 | 4 | A full stop, with a node still silent | Yes |
+| 7114, 7117, 7120, 7129 | 4 | A restart beside a dead node of four. `declare-lost` ended each. | No |
+| 7110 | 1 | [A full stop across a cut link](bugs/a-full-stop-across-a-cut-link-waits.md) | No |
+
+Ten seeds from 7000 on were given up, since the storm's tokens did not yet name their cluster.

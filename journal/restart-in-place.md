@@ -30,6 +30,7 @@ Unlike [a farewell](farewell.md), the proof is in no file and no other node's me
 | In place, with no look at the disk | 3 | 1 | 664 | Loses a write |
 | Ours, before this work | 3 | 1 | 4,700 | [Loses a removal](bugs/a-removed-member-voted-for-an-old-disk.md), with no restart in place |
 | Ours | 3 | 4 | 101,918 | Safe |
+| Ours, while a fourth is added | 4 | 2 | 162,038 | Safe |
 
 With Raft's elections, in `model.py`, three nodes with two terms, two restarts and one restart in place are safe in 39,926 states.
 Both models take the restart as one step that keeps the disk. That the node's look at the disk is right is tested on real nodes, with a log put back in place and as a new file.

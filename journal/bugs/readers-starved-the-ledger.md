@@ -11,3 +11,7 @@
 |---|---|---|---|
 | Before | 8.6 | 2 | 366 |
 | With turns | 1.2 | 0 | 319 |
+| Before, again | 12.9 | 3 | 343 |
+| With turns, again | 1.2 | 0 | 329 |
+
+In one run each of `lossy`, the slowest of three first reads took 1.7 s with turns, and 0.8 s without.
