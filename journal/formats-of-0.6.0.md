@@ -6,12 +6,12 @@ This list comes from comparing the fields of every record in the two sources.
 
 | Where | What is new | Format |
 |---|---|---|
-| The ledger | Verdicts by content, declared spending, keys that are bound to the cluster, holders' certificates, dropped keys, relisted models and their tokenizers. More fields in kits, drawn terms, channels, releases, comparisons, commands, clocks and beats. | 5 to 6 |
+| The ledger | Verdicts by content, declared spending, keys that are bound to the cluster, holders' certificates, dropped keys, relisted models and their tokenizers, and aggregators' room. More fields in kits, drawn terms, channels, releases, comparisons, commands, clocks and beats. | 5 to 6 |
 | A backup | Those of the ledger's records that it keeps, and the deleted models. | 1 to 2 |
 | A storage node's folder | Former voters, whether it is refilling or may vote, etcd's version, and blobs of declared spending. | 1 to 2 |
 | A key holder's file | Which key each open round needs. | 1 to 2 |
 | A masked round | Its terms, bodies, envelopes and commitments. | 1 to 2 |
-| A manifest | A layer's `age` and `keyed_hash`, and a round's `goal`, `fleet` and `least_phones`. | 1 |
+| A manifest | `exported_as`, a layer's `age` and `keyed_hash`, and a round's `goal`, `fleet` and `least_phones`. | 1 |
 | Receipts | Each layer's `check` and `recent_agreement`. | 2 |
 | The learning state | Makers' rests and reversals, closed layers, and the pace's units. | 3 |
 | A kit | The kinds of its tokens. | 1 |

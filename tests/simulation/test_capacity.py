@@ -381,7 +381,7 @@ def test_a_server_whose_commits_queue_behind_anothers_hears_that_they_grow():
 
 
 def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
-    for seed in range(4):
+    for seed in range(10):
         vars(cluster := Cluster(SMALL, 2, seed)).update(
             sizes_mb=LEAN, slowness=0.5, capacity_per_s={"cdn": 1000}
         )
