@@ -47,7 +47,7 @@ The rule that stands:
 | 3 | 3 | 4 | 5 | 2,668,842 | safe |
 | 3, from empty disks | 2 | 3 | 4 | 681,166 | safe |
 | 5 | 1 | 3 | 5 | 369,264 | safe |
-| 5 | 2 | 3 | 2 | 1,278,250 | safe, before the later term replaced joining anew. Not run to its end since. |
+| 5 | 2 | 3 | 2 | 1,278,250 | safe, before the later term replaced joining anew. Not run to its end since: a later run was stopped at 6.2 million states, with no loss found. |
 | 5 | 2 | 2 | 3 | 4,681,574 | The same |
 
 That model had only odd sizes and sound disks, and did not ask whether nodes ever start. Four bugs lay in what it left out. It now has even sizes, a node that is
