@@ -31,4 +31,17 @@ The chosen rule leaves the first 75 rounds as they were. It passes 2 near round 
 We had expected ties. The narrow model loses up to 1.3% of its gain, and its small maker, whose text it was pre-trained on, forgets more: 4.390 against 4.324 with 128 phones.
 Its blocks were all pre-trained together, whereas most of the quarter model's began nearly untrained. A real model may be more like the narrow one. We kept the rule all the same, because blocks that average a handful of phones break a promise.
 
-No model of full size has run under it, and no masked run. [`learning_variants.py`](experiments/learning_variants.py) has the rivals, as `levelled_2` and `levelled_0`.
+[`learning_variants.py`](experiments/learning_variants.py) has the rivals, as `levelled_2` and `levelled_0`.
+
+## At full size, and under masks
+
+We later ran one pair of the 21M stand-in, with 256 phones that choose by price, no codes, and under a fifth of its usual pre-training. The two runs share their first 75 rounds. *Moved* and the fewest phones are of the last 25.
+
+| From 5.668 | Round 100 | 150 | 200 | Moved | Phones on blocks 0, 7, 14 and 23 |
+|---|---|---|---|---|---|
+| Before | 4.912 | 4.791 | 4.720 | 0.06 | 8, 11, 7, 135 |
+| Now | 4.912 | 4.796 | **4.729** | **0.07** | 7, 11, 26, 83 |
+
+**So by round 200 the rule had cost 1% of the gain, and had not yet reached the bottom third.** The slope is still 2.6 then, and the quarter model too was behind at that round and ahead by 400. This run is too short to say whether the full size follows it.
+
+Under masks the rule hardly matters with 3,000 phones, because filling the buckets already levels the coverage. We gave the narrow model the slope of one with 21M weights, for 300 rounds. It gained 0.688 before and 0.690 now, and on both sides every block had about 400 phones, and the bottom third moved as far as the top.

@@ -8,6 +8,6 @@
 
 **Fix.** From round 75 it [also falls with the rounds](../levelling.md), from 7 to 1. On a model a quarter as wide, the bottom third then moved half as far as the top third, where it had moved under a quarter as far.
 
-**Cost.** That model gained 0.020 by it, and a narrow one lost 0.004 and 0.009. At full size it was not measured.
+**Cost.** That model gained 0.020 by it, and a narrow one lost 0.004 and 0.009. At full size, [200 rounds](../levelling.md#at-full-size-and-under-masks) lost 0.009, and the bottom third was still starved.
 
 **Test.** `test_no_model_is_so_wide_that_its_bottom_blocks_stay_starved_if_phones_reach_them`, in `tests/learning/test_policy.py`. It replaces an assertion that they did stay so.
