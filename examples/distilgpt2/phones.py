@@ -53,11 +53,12 @@ async def main(options):
     module = AutoModelForCausalLM.from_pretrained(options.model)
 
     # An app ships with its root_key. This one runs on the operator's machine, and asks.
-    pins = await OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context()).pins()
+    operator = OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context())
+    pins, cluster_id = await operator.pins(), await operator.cluster_id()
 
     def phone(index):
         maker, key = makers[index % len(makers)]
-        token = tokens.sign(key, "phone", maker=maker, subject=f"phone-{index}")
+        token = tokens.sign(key, "phone", maker=maker, subject=f"phone-{index}", cluster=cluster_id)
         return Client(cluster.aggregators, token, ca=cluster.ssl_context(), use_cdn=False, **pins)
 
     async with phone(0) as client:

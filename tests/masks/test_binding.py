@@ -57,6 +57,7 @@ HARMLESS = {
     "usual_norms": (1e9, 1e-9),
     "sealed_url": "http://other",
     "part_bytes": 1,
+    "counted_in": {"other": Bound(1, 1e-7)},
     "kit": SignedKit(
         "other", 1
     ),  # The library, which alone uses it, refuses this: tests/phone/test_masks.py.
