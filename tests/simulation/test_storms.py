@@ -17,10 +17,10 @@ from tests.simulation.world import simulate
 # Each with the seed that finds it.
 GUARDS = {
     ("claim", records.CLAIMS): 0,
-    ("commit", records.ROUND): 26,
+    ("commit", records.ROUND): 59,
     ("commit", records.SEQUENCE): 24,
     ("commit", records.STORAGE): 3,
-    ("close", records.ROUND): 4,
+    ("close", records.ROUND): 2,
 }
 JUDGES = {"is_durable": 0, "does_its_part": 0}
 
