@@ -29,7 +29,7 @@ The model broke our first draft too: a learner that began to join again forgot t
 | 4 | One is added | 3 | 1 | 351,047 | safe, before the changes below |
 | 4 | One joins anew | 3 | 1 | 238,533 | safe, in an earlier draft of the model |
 | 3 | Two are added to one | 4 | 1 | 67,019 | safe |
-| 5 | Two are added to three | 4 | 1 | over 6,400,000 | No loss found, but unfinished after 70 minutes of a core. It began before [one more stop](bugs/a-removed-member-voted-for-an-old-disk.md) was added. See below. |
+| 5 | Two are added to three | 4 | 1 | 6,679,528 | safe, on the rule before [one more stop](bugs/a-removed-member-voted-for-an-old-disk.md) was added. See below. |
 
 The tests run smaller bounds, a third node being added, and one growing to three.
 

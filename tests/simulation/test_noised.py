@@ -309,6 +309,21 @@ async def test_a_close_waits_a_moment_for_noise_that_a_holder_has_already_drawn(
 
 
 @simulated
+async def test_a_close_does_not_wait_out_a_holder_that_died_as_it_drew(world):
+    send = world.send
+
+    async def dying(url, body):
+        world.holders["bolt"].is_up &= not ("//bolt/" in url and url.endswith("/codes"))
+        return await send(url, body)
+
+    world.send = dying
+    await world.start(servers=1)
+    await world.until(lambda: "acme" in world.noises())
+    await fill(world, layers=(1, 2))
+    assert fates(await world.published(1, within_s=5)) == (True, 4, []) and not world.holders["bolt"].is_up
+
+
+@simulated
 async def test_a_budget_comes_after_masked_rounds_and_a_maker_without_a_seat_sits_out(world):
     [server] = await world.start(servers=1, privacy="off", masks=MASKS)
     seats = {name: seat for name, seat in world.config.holders.items() if name != "bolt"}

@@ -5,6 +5,7 @@ That comes before any of the maker's phones is invited, so no receipt ever depen
 
 import asyncio
 import logging
+import math
 
 import msgspec
 from msgspec import Struct
@@ -89,7 +90,12 @@ class Noises:
             return name
 
         opened = (await self._ledger.read(key := records.OPENED + maker)).decoded(key, Certificate)
-        await self._holders.require_awake(round, maker)
+        try:
+            await self._holders.require_awake(round, maker)
+        except LayerfoldError:
+            if maker in self._drawn_s:  # No close waits for the draw of a holder that has since gone.
+                self._drawn_s[maker] = -math.inf
+            raise
         if not self.is_open:
             return
         self._drawn_s.setdefault(maker, now_s())
