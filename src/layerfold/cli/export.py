@@ -118,6 +118,10 @@ def export(
         )
     elif disks or without_ledger:
         lines.append("Only the ledger knows the release, so this may not be it. `--version` chooses another.")
+        lines.append(
+            "Its privacy account has only what these disks show. Give `init` whatever else was spent or "
+            "declared, as privacy.spent_at_least."
+        )
     else:
         lines.append("No version is released to every phone.")
     if done.widened:

@@ -229,6 +229,8 @@ def _records(log: memoryview) -> Iterator[memoryview]:
     """Each has an 8-byte header: 7 bytes of length, and one that gives the padding."""
     offset = 0
     while size := int.from_bytes(log[offset : offset + 7], "little"):
+        if offset + 8 + size + -size % 8 > len(log):  # A full disk cut it short, and etcd will drop it.
+            return
         yield log[offset + 8 : offset + 8 + size]
         offset += 8 + size + (log[offset + 7] & 7)
 
