@@ -144,6 +144,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [The privacy account, and its proof](privacy-accounting.md)
 - [Private turns for 50 million phones](turns-on-disk.md)
 - [Learning under noise, and what a budget costs](private-learning.md)
+- [Brakes that did not end the private overshoot](private-brakes.md)
 - [What secure aggregation would cost](secure-aggregation.md)
 - [One authority, and the price of a handshake](certificates.md)
 - [One pinned key, which no server holds](replaceable-keys.md)

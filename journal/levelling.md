@@ -45,3 +45,33 @@ We later ran one pair of the 21M stand-in, with 256 phones that choose by price,
 **So by round 200 the rule had cost 1% of the gain, and had not yet reached the bottom third.** The slope is still 2.6 then, and the quarter model too was behind at that round and ahead by 400. This run is too short to say whether the full size follows it.
 
 Under masks the rule hardly matters with 3,000 phones, because filling the buckets already levels the coverage. We gave the narrow model the slope of one with 21M weights, for 300 rounds. It gained 0.688 before and 0.690 now, and on both sides every block had about 400 phones, and the bottom third moved as far as the top.
+
+## Is the bottom third starved?
+
+**It is thinly served for some 300 rounds, and no way that we tried of moving it further lowered the loss.** So the rule stays, and so does the known issue.
+
+The cause has two parts. At round 200 the slope still leaves the bottom blocks near their least share of 5%, which is 13 phones. Their own searches, on so few, found anchors near 0.0006, against 0.003 to 0.017 in the top third.
+So they sit on a borrowed floor, which is capped at their first rate of 0.003 and multiplied by their `supply` of about a seventh.
+
+We went on with the same run. *Moved* is of the last 25 rounds.
+
+| Round | 200 | 250 | 300 | 325 | 350 | 400 | 500 |
+|---|---|---|---|---|---|---|---|
+| Loss | 4.729 | 4.682 | 4.622 | 4.596 | 4.571 | 4.533 | 4.465 |
+| Moved | 0.068 | 0.079 | 0.088 | 0.099 | 0.112 | 0.129 | 0.158 |
+
+These branch off at round 200, with the same phones and text. One run each.
+
+| At round 250 | Loss | Moved |
+|---|---|---|
+| No change | 4.6817 | 0.08 |
+| Four times the bottom third's floors | 4.6818 | 0.26 |
+| A slope of 1 at once | 4.6861 | 0.15 |
+| Q = 20, the default, where the study has 5 | 4.6962 | 0.23 |
+| The bottom third does not step | 4.6836 | 0.01, as its average catches up |
+
+We had suspected the cap on the borrowed floor. But longer steps bought nothing, and phones that were taken from the top cost up to a third of those rounds' gain.
+A short branch favours the top, and this model had little pre-training, so a longer run or another model may differ.
+
+The study's low Q matters. Under the default, prices aim at 38 of 256 phones for every block from the first round. With 1,024 phones or more the least share is 5% again. We did not run those sizes under today's rule.
+`tests/known_issues/test_learning.py` shows the floors of round 200.
