@@ -25,4 +25,4 @@ This list comes from comparing the fields of every record in the two sources.
 
 **A phone's folder has no number to raise.** Both clients of 0.5.0 were given one of 0.6.0. Neither can read its saved turns, and the library then refused a new private turn and left that file alone. It sent the saved update, and dropped the newer notes: the times of check-ins, and the guard against a deleted model's release. It knows nothing of used text. So an app that goes back has 0.5.0's faults again, but gets no budget back. Notes that it could not read would make it start afresh, and forget which versions it had seen.
 
-**The archives.** `make fixtures` writes 0.6.0's. They hold declared spending and open masked rounds, but no verdict, bound key or mark of used text.
+**The archives.** `make fixtures` writes 0.6.0's. They hold declared spending, open masked rounds, a verdict, a bound key, and both clients' marks of used text.

@@ -1,18 +1,37 @@
 """Every release opens the clusters of several models that earlier ones stored, and what their apps saved."""
 
 import json
+import shutil
 
+import msgspec
 import pytest
 
-from layerfold.client import NotPrivate
+from layerfold.client import Client, NotPrivate, used_text
 from layerfold.operator.backup import Backup
 from layerfold.operator.restore import restore
-from layerfold.protocol import names, sealed_files
+from layerfold.protocol import names, records, sealed_files, tokens
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.scores import ComparisonResult
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import connect
 from tests.aggregator.phones import Phones, until
-from tests.kit.stored_clusters import ABOVE, OF_SEVERAL_MODELS, app_of, extract, opened, publish
+from tests.kit.apps import App
+from tests.kit.native import needs_library
+from tests.kit.stored_clusters import (
+    ABOVE,
+    OF_SEVERAL_MODELS,
+    USED_TOKENS,
+    app_of,
+    extract,
+    masked_turn,
+    opened,
+    publish,
+)
+
+since_0_6_0 = pytest.mark.parametrize(
+    "stored", [name for name in OF_SEVERAL_MODELS if name != "models-0.5.0.tar.xz"], indirect=True
+)
 
 
 @pytest.fixture(params=OF_SEVERAL_MODELS)
@@ -39,6 +58,11 @@ async def check_a_sealed_file(cluster, name, sealed):
         return answer.status == 200 and answer.body
 
     assert await until(served) == sealed and names.matches(name, sealed_files.cipher(name).update(sealed))
+
+
+async def check_the_verdict(cluster, stored):
+    due = msgspec.convert(stored["verdict"], ComparisonResult)
+    assert await cluster.operator_of("judged").comparisons(1) == [due] and due.verdict == "worse"
 
 
 def outcome(manifest):
@@ -79,6 +103,7 @@ async def test_a_stored_backup_brings_back_every_model(stored, start_cluster, tm
     cluster, backup = await start_cluster(checkpoint=None), Backup(tmp_path / "backup")
     async with connect(cluster.storage_urls) as storage:
         await restore(storage.ledger, storage.blobs, backup, cluster.operator_key, above=ABOVE)
+        config = (await storage.ledger.read(records.CONFIG)).required(records.CONFIG, records.Config)
     await cluster.ready()
     for name, model in stored["models"].items():
         await check_the_kit(operator := cluster.operator_of(name), model)
@@ -90,3 +115,38 @@ async def test_a_stored_backup_brings_back_every_model(stored, start_cluster, tm
         if not old.privacy:  # Those are found by the seal key, which this cluster does not share.
             await check_receipts(cluster, [one for one in model["updates"] if one["receipt"]["round"] == 1])
     assert list((await cluster.status()).held) == ["maker-1"]
+    if "verdict" in stored:
+        await check_the_verdict(cluster, stored)
+        assert config.bound_keys == tuple(config.makers["maker-1"]) != ()
+
+
+@since_0_6_0
+async def test_a_verdict_a_bound_key_and_an_apps_used_text_are_kept(stored, tmp_path):
+    async def latest(maker, named=""):
+        token = tokens.sign(cluster.maker_keys[maker], "phone", maker=maker, subject="p", cluster=named)
+        async with Client(cluster.urls, token) as phone:
+            return (await phone.latest()).version
+
+    async with opened(tmp_path) as cluster:
+        await check_the_verdict(cluster, stored)
+        await cluster.operator_of("masked").resume()
+        async with app_of(cluster, "masked-1-0", stored["root_key"]) as app:
+            app.masking.turns_file, new = tmp_path / "marks/turns", USED_TOKENS[::-2]
+            invitation = await app.invitation(Profile(2), ["masked"])
+            assert used_text.unused(app.masking, invitation, [USED_TOKENS, new]) == [new]
+    async with opened(tmp_path, is_public=True) as cluster:
+        assert await latest("maker-0") == await latest("maker-1", await cluster.operator.cluster_id()) == 1
+        with pytest.raises(Refusal, match='needs the claim "cluster"'):
+            await latest("maker-1")
+
+
+@needs_library
+@since_0_6_0
+async def test_the_library_reads_its_stored_marks_of_used_text(stored, tmp_path):
+    async with opened(tmp_path) as cluster:
+        await cluster.operator_of("masked").resume()
+        # Marks that it could not read would bar the new text too.
+        for text, status in (USED_TOKENS, "no_text"), (USED_TOKENS[::-1], "ok"):
+            (phone := await App.of(cluster, tmp_path, name=status)).folder.mkdir()
+            shutil.copy(tmp_path / "marks/used", phone.folder)
+            assert (await masked_turn(phone, text)).status == status

@@ -22,6 +22,7 @@ from tests.fixtures.store_cluster import MAKERS
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 FIRST_SQLITE = FIXTURES / "cluster-0.1.0-sqlite.tar.xz"
 OF_SEVERAL_MODELS = sorted(path.name for path in FIXTURES.glob("models-*.tar.xz"))
+USED_TOKENS = list(range(10, 20))
 ABOVE = 100
 """Every stored number. A restore needs one if this machine's date is before the backup's."""
 
@@ -62,14 +63,14 @@ def unpack(archive, folder):
 
 
 @contextlib.asynccontextmanager
-async def opened(folder, aggregators=1, **options):
+async def opened(folder, aggregators=1, is_public=False, **options):
     def has_the_ports():
         """Another test may have the same archive open, and a copy passes for the same cluster."""
         with contextlib.suppress(BlockingIOError):
             return fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
 
     plan = json.loads((folder / "cluster/cluster.json").read_text())
-    settings = {"commit_interval_s": 0.05, "poll_s": 0.1, "bookkeepers": 1}
+    settings = {"commit_interval_s": 0.05, "poll_s": 0.1, "bookkeepers": 1, "proxy_ends_tls": is_public}
     lock = f"layerfold-stored-{os.getuid()}-{names.digest(first_manifest(folder))[:16]}"
     with Path(tempfile.gettempdir(), lock).open("w") as turn:
         while not has_the_ports():
@@ -92,6 +93,10 @@ def app_of(cluster, name, root_key, folder=None, maker="maker-0"):
             options |= json.loads(saved.read_text())
     token = tokens.sign(key, "phone", maker=maker, subject=name)
     return Client(cluster.urls, token, root_key=root_key, masking=masks, **options)
+
+
+async def masked_turn(phone, text):
+    return await phone.turn(models=[{"model": "masked", "budget": 2}], texts=[{"name": "a", "tokens": text}])
 
 
 async def publish(operator, number):
