@@ -40,6 +40,7 @@ test-faults: JOBS ?= $(shell echo $$((($(TEST_WORKERS) + 1) / 4)))
 test-faults: setup
 	status=0; for kind in '' --private --masked '--masked --private' '--masked --models 2'; do \
 		.venv/bin/layerfold chaos $$kind --seed $(SEED) --seeds 12 --jobs $(JOBS) || status=1; done; \
+	LAYERFOLD_COMMIT_SEEDS=40 .venv/bin/pytest -q -n $(TEST_WORKERS) tests/simulation/test_capacity.py || status=1; \
 	.venv/bin/python -m tests.audit.run --seeds $(SEED) $$(($(SEED) + 1)) --jobs $(JOBS) \
 		$(if $(OLD_RELEASE),--old-release $(OLD_RELEASE)) && exit $$status
 

@@ -17,3 +17,5 @@
 | Storage tests write until damage shows (`d9318a76`, `71b1ec5b`, `1b32cf87`). | Sound where read: the set-up changed, and no assertion. The tests that place pieces were not read. |
 
 **Still missing.** The audit has no masks and no second model. Chaos recomputes a masked step only under `mean` or a budget, since makers' credits are never served, and its buckets are smaller than the default's.
+
+**Since.** [Stricter checkers](strict-checkers.md) closed these gaps, and brought `busy-upgrade` back.

@@ -41,6 +41,30 @@ A fault test may be replaced only by one as strict, and not on its author's word
 | A CDN that falls to half | **Fewer seeds, mended.** The limit rose from 50% to 75%, but ten seeds became four. All ten are back, and pass. |
 | Slow commits | **Narrower.** The limits stay, but each case runs one seed of 40. By hand, seeds 0 to 24 passed with fixed commits, and 0 to 17 with growing ones. Seed 19 is still an expected failure. The rest were not run, and the 40 were not put back: they take minutes. |
 
+## The rest, by a third reader
+
+These are by reading, unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| Slow commits, again | **Narrower, mended.** `make test-faults` runs all 40 seeds, and CI two. In one run of all, fixed commits counted 587 to 609 phones. Growing ones had a p99 of at most 7.4 s, but for seed 19, the expected failure, with 10.6 s. |
+| `test_stalls.py` | As strict. The closed port must be told by a ready node. The scratch case reaches the disk sooner, with the same assertions. The frozen case required a wait that is gone, and `test_startup.py` now requires a ready node under that fault. |
+| `test_startup.py` | Stricter. The silent member's etcd stays frozen, and ten seen calls replace a second's sleep. |
+| `test_membership.py` | Sound. Adding beside a frozen node is no longer refused, and `test_joining.py` requires it to work. The refusal that remains is tested, and must leave the list unchanged. |
+| `test_old_lists.py` | Sound. The old disk's first start must be empty, which rules out its old log. A count of peers only implied that. |
+| `model_world.py` | As strict. Reports gain the members that real ones now carry, and no check changed. A node's members are the true ones unless it is outgrown, so lists that lag are left to `model_members.py`. |
+| `test_bare.py`, and storage's `test_turns.py` | Sound. The deleted cases were of bytes outside TLS, a path that is gone, and `test_wire_secrecy.py` guards against its return. The pacer must now be seen to look four times. |
+| `test_what_phones_get.py` | Stricter on weights and shares. One phone's place in a trial was certain, and is now so only at the highest of four shares. At the others its lot must stay consistent. |
+| `test_door.py`: stalled readers | **Not as strict.** The expected failure wanted a tenth of the budget free at once, and would still fail. Its successor fakes a short budget and wants the reader cut off. That tests the fix, but no test has a hundred real readers give the budget back. |
+| `test_checks.py` | As strict on its subject: no second file is made. It no longer says which memory is used. |
+| `test_room.py` | Stricter. A warning became a refusal that must leave no model. |
+| Two seeds in `test_storms.py` | As strict. A recorded seed only sets the order of a search through the same 300. In a run, each found its plant. |
+| `counted_in` in `test_binding.py` | Sound. The test requires the same masked contents with it. The Python client uses it only to add spending where it has no record. |
+| The fuzzers of receipts and of `examine` | As strict for `examine`, whose two sets of signs both get every check. The receipts' fuzzer gains the new column, and no longer starts from a table without it. |
+| Three testers' rigs, whose tokens now name their cluster | As strict. No check changed. |
+| The script for a token on two clusters | **Narrower.** It now has public clusters and a new key. The first form, with two trials, still shows, [on purpose](bugs/a-token-with-no-cluster-worked-everywhere.md). |
+| The script for a third release on a small disk | **Narrower.** Its app now drops the older release. Without that the disk still fills, since the library [must not delete what may be in use](bugs/a-full-disk-deleted-a-release-in-use.md). |
+
 ## Changed before 0.5.0
 
 | Change | Verdict |

@@ -5,3 +5,5 @@
 - **Cause.** `init` ranked it on top, and phones accepted a layer of which they had no parameter.
 - **Fix.** [`init` freezes such blocks, and phones refuse them](../what-init-can-know.md#blocks-that-the-loss-never-uses).
 - **Test.** `tests/models/test_unfit_models.py`.
+
+**Cost.** It was not recorded.

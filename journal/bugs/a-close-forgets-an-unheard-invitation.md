@@ -9,3 +9,5 @@
 **Fix.** It came later, and has [its own entry](close-forgot-an-invitation-that-nobody-heard-of.md).
 
 **Test.** `test_a_close_waits_for_a_phone_that_a_dead_aggregator_had_just_invited` in `tests/simulation/test_arrived.py`.
+
+**Cost.** It was not recorded.

@@ -7,3 +7,5 @@
 **Fix.** The check waits for a fresh view if the server has dozed, as other answers from memory do.
 
 **Test.** `test_a_ticket_key_that_was_replaced_in_a_doze_counts_no_update`.
+
+**Cost.** It was not recorded.

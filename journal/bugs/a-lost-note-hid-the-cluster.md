@@ -11,3 +11,5 @@
 **Test.** `test_an_emptied_node_catches_up_though_its_settings_list_a_replaced_one[node.json]` in `tests/storage/test_joining.py`.
 
 **Tries that failed.** The first draft counted every address in those lists. A silent address counts for any cluster that lists it, so a lone old disk would have vouched for itself.
+
+**Cost.** It was not recorded.

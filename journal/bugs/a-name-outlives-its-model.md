@@ -16,3 +16,5 @@ The tests are in `tests/operator/test_several_models.py` and `test_experiments.p
 
 A deleted model's receipts, which name phones, stayed in backups for ever, since only a model that is copied expired its own. Its last retention now ends them by date. One model's folder can no longer be restored as if it were a cluster.
 And a first model whose manifest was gone stopped `makers revoke` and `pause` for all, because every command waited for that model's round. Shared changes now need only the ledger.
+
+**Cost.** It was not recorded.

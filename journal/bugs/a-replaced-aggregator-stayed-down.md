@@ -9,3 +9,5 @@
 **Fix.** One is missed beside its namesake only if it fell silent and no younger one has its name. The metric is 1 whenever one of that name is ready.
 
 **Test.** `test_an_aggregator_that_is_replaced_under_its_name_is_up` in `tests/simulation/test_status.py`.
+
+**Cost.** It was not recorded.

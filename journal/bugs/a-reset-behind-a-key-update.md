@@ -21,3 +21,5 @@ Seed 92 asks once, so its first record was the echo. It lost none of 200. With b
 **Fix.** While a link reads, an answer to a peer that has gone is dropped. The test's peer waits for decrypted bytes. Its seeds and its assertions are unchanged.
 
 **Test.** `tests/support/test_hostile_peers.py`: `test_bytes_that_came_before_a_reset_are_read_though_no_answer_can_go_back`.
+
+**Cost.** It was not recorded.

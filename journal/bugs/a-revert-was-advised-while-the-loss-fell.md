@@ -10,3 +10,5 @@ Under privacy, the first scores after a revert were also cut to a range around t
 **Fix.** [One watch](../one-watch-on-the-loss.md), which starts afresh with the weights.
 
 **Test.** `tests/learning/test_trends.py`, and from `test_no_loss_that_falls_after_a_revert_is_warned_of` on in `tests/simulation/test_status.py`.
+
+**Cost.** It was not recorded.

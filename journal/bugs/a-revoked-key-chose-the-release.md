@@ -10,3 +10,5 @@ That maker's phones still got version 0 after the key was revoked again and vers
 **Test.** `test_a_rescued_ledger_takes_no_makers_token_on_its_word`, for each role in that list.
 
 The same tester found that restoring an older backup dropped a hold that the folder's newest one showed. Holds now come from the newest too, as the budget does.
+
+**Cost.** It was not recorded.

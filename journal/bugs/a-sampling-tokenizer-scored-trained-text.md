@@ -5,3 +5,5 @@
 - **Cause.** The split hashes tokens, which changed from run to run.
 - **Fix.** Sampling is switched off in a copy of the tokenizer, or refused.
 - **Test.** `test_a_sampling_tokenizer_is_read_without_sampling_and_left_as_it_was`.
+
+**Cost.** It was not recorded.

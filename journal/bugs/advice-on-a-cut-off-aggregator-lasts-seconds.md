@@ -9,3 +9,5 @@
 **Fix.** At first only the test's cluster changed, to one with a ledger node. Now an aggregator without the ledger says which nodes it reaches, in the header `Layerfold-Reaches`, and the advice uses that.
 
 **Test.** `test_status_advises_on_an_aggregator_that_has_lost_the_ledger_too` in `tests/operator/test_watching.py`.
+
+**Cost.** It was not recorded.

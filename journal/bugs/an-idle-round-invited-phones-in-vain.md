@@ -8,7 +8,7 @@
 
 **Fix.** If `fleet` less the resting phones is under Q, an aggregator invites nobody until it has seen more phones with a turn than that. A round that might reach Q still invites, and may fall short.
 
-**Test.** `test_a_round_in_which_fewer_than_q_have_a_turn_invites_nobody_unless_more_come` in `tests/simulation/test_thin_rounds.py`.
+**Test.** `test_a_round_that_may_pass_idle_invites_nobody_until_enough_come_for_q` in `tests/simulation/test_thin_rounds.py`.
 
 **Cost.** Where `fleet` is too low, each aggregator turns away fewer than Q phones for one round.
 

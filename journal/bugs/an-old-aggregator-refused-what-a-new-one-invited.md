@@ -9,3 +9,5 @@
 **Fix.** None in the code, since the refusal is the old release's. The upgrade steps now stop aggregators of 0.2.0 or earlier first. The open round could have been kept without factors instead, which we did not try.
 
 **Test.** None of its own. The drill still upgrades with the old ones running, and can fail on it.
+
+**Cost.** It was not recorded.

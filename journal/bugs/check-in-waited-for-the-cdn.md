@@ -16,3 +16,5 @@ Two other ways were weighed. Returning the answer unchecked brings the older bug
 **Test.** `test_check_in_and_latest_answer_while_the_cdn_is_down` in `tests/client/test_cdn.py`, with a CDN that is busy, silent, trickling, spoiling, forgetful or apologising, and `test_a_call_waits_only_once_for_a_manifest_that_no_server_has` in `test_answers.py`. The Java phone's CDN in `tests/trust/test_java.py` now answers for a manifest with an endless page. That file's last test, of a phone built with three attempts, shows that it does not check in again once the manifest has used them.
 
 **Cost.** While a CDN is down, aggregators send one manifest to each phone that is invited or sees a new version. A silent CDN adds 4 s to such a call.
+
+**Since.** The Java phone and its tests went in `5f68bad1`, when the phone library took its place.

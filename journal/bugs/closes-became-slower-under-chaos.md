@@ -35,3 +35,5 @@ It also left a maker three short of its share in a test: all who waited were ref
 
 **Wrong guesses.** We first thought that a close waited for [phones that were turned away](body-turned-away-missed-the-close.md). Samples then showed second requests waiting in `Uploads.look_up`, but those only waited for first ones, which were queueing for seats.
 Our first comparison was also unfair: the seed draws seven storage nodes now, and drew five in 0.3.0. With seven, 0.3.0 took 2.2 to 3.4 s a round.
+
+**Cost.** It was not recorded.

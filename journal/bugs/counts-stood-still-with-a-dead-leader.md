@@ -10,3 +10,5 @@
 Waiting for the fence would have been less code, but would refuse the operator just when a fault needs a look.
 
 **Test.** `test_counts_are_not_old_after_the_leader_died_in_an_outage_of_the_ledger` and the test after it, in `tests/simulation/test_status.py`.
+
+**Cost.** It was not recorded.

@@ -9,3 +9,5 @@
 **Fix.** An aggregator that hears from no leader reads the commits itself before it gives counts (`aggregator/http/counts.py`). Refusing `status` while the digest stands still was rejected on paper: it would also refuse whenever nobody can lead, which is when an operator needs it most.
 
 **Test.** `test_counts_are_not_old_after_the_leader_died_in_an_outage_of_the_ledger` in `tests/simulation/test_status.py`.
+
+**Cost.** It was not recorded.

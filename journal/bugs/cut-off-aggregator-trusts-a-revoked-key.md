@@ -24,3 +24,5 @@ To end it at once, restart that aggregator. One that has read no keys accepts no
 **Test.** `test_a_revoked_key_reads_no_nodes_from_an_aggregator_that_is_cut_off` in `tests/known_issues/test_status.py`, an expected failure.
 
 **Since.** From `96d9964a`, no token is judged without the ledger, and the test is `test_a_key_that_may_have_been_revoked_reads_no_nodes`.
+
+**Cost.** It was not recorded.

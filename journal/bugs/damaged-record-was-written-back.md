@@ -13,3 +13,5 @@
 - **Tests.** `tests/storage/test_damage.py`, and release 0.3.0 in `tests/test_rolling_upgrade.py`.
 - **Cost.** 32 bytes and a CRC for each record, on the path of every claim and commit. A process reads each old record once from a second member, and
   waits if it reaches only one. A single node cannot check old records.
+
+**Since.** Rolling upgrades and their test went in `49d0b121`.

@@ -17,3 +17,5 @@ Before the Python client begins again elsewhere, it asks the server that it was 
 The Java phone first kept one furthest offset for all servers. A model restarted its server at 60%, and no later pass counted as getting further.
 
 **What is left.** A phone that times out at its server cannot tell a tunnel from a freeze, and begins again at the next. The Java phone does so after any failed look-up, which `tests/known_issues/test_java_phone.py` shows.
+
+**Since.** The Java phone and its tests went in `5f68bad1`, when the phone library took its place.

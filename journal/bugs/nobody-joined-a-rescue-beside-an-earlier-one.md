@@ -13,3 +13,5 @@ A learner would have asked for its vote there too.
 That model had missed it because its stories ended as a rescue began. Some now begin there.
 
 **Not taken.** Beginning anew from the returned log, which is newer. Its node was declared lost, and may be unable to stop its member.
+
+**Cost.** It was not recorded.

@@ -12,3 +12,5 @@ With none, the model comes back as broken as it was, beside the others. A file c
 Leaving the first model out would have been less code, but no cluster runs without it. So one that has no manifest left at all still stops a backup.
 
 **Test.** `tests/operator/test_absent_models.py::test_a_backup_has_all_that_storage_has_not_lost`.
+
+**Cost.** It was not recorded.

@@ -10,3 +10,5 @@ A model testing several models on real servers found these, before any release. 
 | With the first model's manifest lost, no new phone could use any model. | `/v1/info` was the first model's to answer, and it has the keyring. | Any model that can gives it. |
 
 The first two have one root: the desk of one model answered as if the phone had no other.
+
+**Cost.** It was not recorded.

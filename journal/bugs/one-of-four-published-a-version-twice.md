@@ -10,3 +10,5 @@ The model check passed 1.3 million states, because it has no change of members i
 
 **The fix.** The rule is gone. A check of the node's own voters would stop this run, but two neighbouring cases were found by argument within minutes, and the rule only saved an operator's command.
 The lesson is that a new way in needs the model to cover every guard that it rests on.
+
+**Cost.** It was not recorded.

@@ -15,3 +15,5 @@ But the wait that three nodes need is needless among four.
 The model had missed it because it thawed a frozen node whenever there was no quorum.
 
 **That fix was [taken out again](one-of-four-published-a-version-twice.md), with its tests.** The wait is the start-up rule's price, as it is among three.
+
+**Cost.** It was not recorded.

@@ -11,3 +11,5 @@
 **Test.** None, since there is no fault to show. A bias of under about 0.002 is not ruled out.
 
 **Tries and wrong guesses.** We had suspected the phones' bfloat16, and the centre's own sample of text. Scoring centrally in bfloat16, and on a second sample, each moved no comparison by more than 0.0004.
+
+**Cost.** It was not recorded.

@@ -11,3 +11,5 @@
 **What was left.** A first rescue that no node had marked yet: [fixed since](receipts-could-not-list-a-dropped-round.md).
 
 **Test.** `tests/operator/test_rescue.py`: `test_a_second_rescue_from_an_older_ledger_keeps_the_first_ones_list`.
+
+**Cost.** It was not recorded.

@@ -7,3 +7,5 @@
 - **Test.** `test_the_only_node_is_replaced_under_another_name_when_it_might_not_restart` in `tests/storage/test_full_cluster.py`.
 - **What is left.** The name cannot be kept until there is room. `tests/known_issues/test_storage.py` shows it.
 - **Tries and wrong guesses.** Restarting it all the same was dropped on paper. If etcd then did not start, the only ledger would be down, on a disk where nothing can be deleted without it.
+
+**Cost.** It was not recorded.

@@ -19,3 +19,5 @@
 **Fix.** Every private ticket needs a proof. The answer is `no_longer_known`, in the open round too: `bad_ticket` is final, and would deny an update that 0.2.0 counted.
 
 **Test.** `test_a_stored_private_period_goes_on_with_the_same_noise_turns_and_account`, in `tests/test_stored_clusters.py`, on the cluster that 0.2.0 stored.
+
+**Cost.** It was not recorded.

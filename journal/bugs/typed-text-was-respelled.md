@@ -5,3 +5,5 @@
 - **Cause.** NFC also splits letters and reorders marks.
 - **Fix.** [Only a decomposed script is composed](../text-as-typed.md#mending-without-respelling).
 - **Test.** `test_typed_text_gets_the_tokenizers_own_tokens`.
+
+**Cost.** It was not recorded.

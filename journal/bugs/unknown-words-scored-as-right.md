@@ -5,3 +5,5 @@
 - **Cause.** The unknown token was scored as any other.
 - **Fix.** It is a miss, at [a cost that no version can lower](../text-as-typed.md#what-an-unknown-word-costs).
 - **Test.** `tests/client/test_training_vocabulary.py`, with eight kinds of tokenizer.
+
+**Cost.** It was not recorded.

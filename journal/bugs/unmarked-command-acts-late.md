@@ -13,3 +13,5 @@
 **Test.** `test_a_request_with_no_mark_changes_nothing_and_is_told_what_to_send` in `tests/operator/test_once.py`. `tests/test_rolling_upgrade.py` runs the new command against each old release, and theirs against the new.
 
 **Cost.** Commands of 0.3.0 and earlier can read a new cluster, but not change it. That includes an `evaluate --follow` that is left running.
+
+**Since.** Rolling upgrades and their test went in `49d0b121`.

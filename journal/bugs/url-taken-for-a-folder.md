@@ -9,3 +9,5 @@ To the system such a URL is a good relative path. `support/paths.py` now refuses
 Scanning the arguments for `://` would have been shorter, but `--storage`, `--server` and `nodes add` take real URLs, and each new such option would have needed an exception.
 
 Test: `tests/operator/test_urls_as_paths.py`.
+
+**Cost.** It was not recorded.
