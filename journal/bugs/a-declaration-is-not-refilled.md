@@ -1,4 +1,4 @@
-# Declared spending is not copied to a new disk (open)
+# Declared spending is not copied to a new disk
 
 **Found by.** A model testing the fixes to phones and budgets.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The declaration's file is written once, and is never among the names that a node refills. Nothing writes one for a figure that is already in the ledger.
 
-**Fix.** None yet. It is in the README's known issues. The command's warning, which the first fix had removed, is back.
+**Fix.** Each storage node makes the file from the ledger's figure, as it makes a version's marker, and an emptied one is not ready without it. No peer needs to have it, so this also covers an upgrade.
+Copying it from peers was weighed, and would not.
 
-**Test.** `tests/known_issues/scripts/privacy/declaration_is_not_refilled.py`.
+**Test.** `tests/operator/test_one_account.py::test_a_node_writes_the_declaration_that_no_disk_has`.
 
-**Cost.** None.
+**Cost.** A second file of a few bytes for each declaration. The command's warning stays, since old disks and older versions still lack later rounds.

@@ -1,5 +1,6 @@
 """What a model has spent is one fact for every command, from the moment that it is declared."""
 
+import asyncio
 from pathlib import Path
 
 import numpy as np
@@ -253,3 +254,21 @@ async def test_an_export_without_the_ledger_has_what_was_declared(
     for folder in "served", "bare":
         notes, _ = tensor_files.with_notes(Path(folder, "model.safetensors").read_bytes())
         assert float(notes.get(tensor_files.RHO_NOTE, 0)) == pytest.approx(rho_of(6, 1e-7))
+
+
+@pytest.mark.parametrize("then", [[], ["privacy=off"]], ids=["as it is set", "once it is off"])
+async def test_a_node_writes_the_declaration_that_no_disk_has(cli, start_cluster, tiny_settings, then):
+    cli.use(cluster := await start_cluster(having_spent(6, private(tiny_settings))))
+    for setting in then:
+        await cli.text("settings", f"--set={setting}", "--yes")
+        await play(cluster, "default")
+    await until(lambda: any(cluster.storage[0].data_dir.glob("blobs/v0/*published*")))
+    for node in cluster.storage:
+        await node.kill()
+        for path in node.data_dir.glob("blobs/*/*-declared*"):
+            path.unlink()
+    await asyncio.gather(*(node.start() for node in cluster.storage))
+    await until(lambda: any(cluster.storage[0].data_dir.glob("blobs/*/*-declared*")))
+    await cli.text("export", "bare", "--version=0", f"--disk={cluster.storage[0].data_dir}")
+    notes, _ = tensor_files.with_notes(Path("bare/model.safetensors").read_bytes())
+    assert float(notes[tensor_files.RHO_NOTE]) == pytest.approx(rho_of(6, 1e-7))

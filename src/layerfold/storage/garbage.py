@@ -4,8 +4,10 @@ from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
+from layerfold.privacy import accounting
 from layerfold.protocol import formats, names, records
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.privacy import Budget
 from layerfold.protocol.scores import Comparison
 from layerfold.storage.interfaces import Snapshot, under
 
@@ -113,6 +115,28 @@ def marker(ref: VersionRef) -> tuple[str, bytes]:
 def declaration(round_number: int, rho: float) -> dict[str, bytes]:
     """The blob which tells, without the ledger, that so much privacy was declared as spent."""
     return {names.version_file(round_number, "declared", data := msgspec.json.encode(rho)).name: data}
+
+
+class _WithBudget(msgspec.Struct, frozen=True):
+    privacy: Budget | str | None = None
+
+
+class _Declaring(msgspec.Struct):
+    """The config or the round, of any format."""
+
+    settings: _WithBudget = _WithBudget()
+    declared_rho: float = 0.0
+
+
+def standing_declaration(snapshot: Snapshot) -> dict[str, bytes]:
+    """The one that each node makes from the ledger. Its number is 0, so that its name outlasts the round."""
+    rho = 0.0
+    for key in (records.ROUND, records.CONFIG) if records.ROUND in snapshot.entries else ():
+        record = snapshot.decoded(key, _Declaring) or _Declaring()
+        rho = max(rho, record.declared_rho)
+        if isinstance(budget := record.settings.privacy, Budget):
+            rho = max(rho, accounting.rho_before(budget, None))
+    return declaration(0, rho) if rho else {}
 
 
 def is_declaration(name: str) -> bool:

@@ -56,6 +56,7 @@ class Shelf:
         self._wanted: set[str] = set()
         """Version files that are needed and not here."""
         self._unlisted: set[str] = set()
+        self._declared: dict[str, bytes] = {}
         self.due_at = 0.0
         """When it needs a turn even with no news."""
         self._news, self._reread_at = 0, 0.0
@@ -126,7 +127,8 @@ class Shelf:
 
     async def _want_unlisted(self, snapshot: Snapshot) -> None:
         sides = await asyncio.to_thread(garbage.unlisted_sides, snapshot, self._held_manifest)
-        files = self._stored([*garbage.unlisted_kit(snapshot), *sides])
+        self._declared = garbage.standing_declaration(snapshot)
+        files = self._stored([*garbage.unlisted_kit(snapshot), *sides, *self._declared])
         self._wanted -= self._unlisted - files
         self.catalogue.changed.update(map(garbage.number_in, self._unlisted - files))
         self._unlisted = files
@@ -189,9 +191,9 @@ class Shelf:
         if self._wanted:
             newest_first = sorted(self._wanted, key=garbage.number_in, reverse=True)
             marked = (catalogue.entry(garbage.number_in(n)) for n in self._wanted if "-published" in n)
-            made = (garbage.marker(entry.ref) for entry in marked if entry)
-            markers = {names.scoped(name, self.scope): data for name, data in made}
-            stored |= await self.refill.copy(newest_first, markers, hurries=not self._state.synced_epoch)
+            made = dict(garbage.marker(entry.ref) for entry in marked if entry) | self._declared
+            known = {names.scoped(name, self.scope): data for name, data in made.items()}
+            stored |= await self.refill.copy(newest_first, known, hurries=not self._state.synced_epoch)
             self._wanted -= stored
         return stored
 
@@ -214,6 +216,7 @@ class Shelf:
         self._wanted = {name for name in self._wanted if garbage.number_in(name) not in numbers}
         for number in numbers:
             needed, held = catalogue.needed(number), self._disk.names(Folder(number, self.scope))
+            needed |= {name for name in self._stored(self._declared) if garbage.number_in(name) == number}
             self._wanted |= needed - (held - self._disk.set_aside)
             self._drop_pieces_of_whole(held)
             needless = {name for name in held if pieces.blob_of(name) not in needed and not self._is_lost}
