@@ -1,4 +1,4 @@
-# Dropping older releases can delete the one in use (open)
+# Dropping older releases can delete the one in use
 
 **Found by.** A model testing the fixes to phones and budgets.
 
@@ -6,8 +6,13 @@
 
 **Cause.** The call names a version, which two releases can share.
 
-**Fix.** None yet. It is in the README's known issues.
+**Fix.** A fetch gives a `files_id`, a hash of its files' names, and the call takes that. No release had the call yet. A drop also gave a `next_turn_s` of 900, the default for a call that could not begin, and now gives 0.
 
-**Test.** `tests/known_issues/scripts/phone_faults/drop_deletes_the_version_in_use.py`.
+| Also weighed | Why not |
+|---|---|
+| The release's number | An app can fetch one release in two precisions, and the number would have to be saved. |
+| Delete nothing if both have the version | A phone with room for two would never get another release. |
 
-**Cost.** None.
+**Test.** `tests/phone/test_saved_state.py::test_a_drop_tells_two_precisions_of_one_version_apart`, in C and through Java.
+
+**Cost.** `lf_result` gains a field at its end.

@@ -109,8 +109,8 @@ jobjectArray array_of(JNIEnv* env, const char* type, const std::vector<std::stri
 jobjectArray parts_of(JNIEnv* env, const lf_result* result) {
     std::vector<std::string> parts{lf_status_name(result->status), result->message, result->reason,
                                    result->receipt, result->model};
-    for (int64_t number :
-         {int64_t(std::ceil(1000 * result->next_turn_s)), int64_t(result->release), int64_t(result->version)})
+    for (int64_t number : {int64_t(std::ceil(1000 * result->next_turn_s)), int64_t(result->release),
+                           int64_t(result->version), int64_t(result->files_id)})
         parts.push_back(std::to_string(number));
     for (size_t i = 0; i < result->file_count; i++)
         parts.insert(parts.end(), {result->files[i].name, result->files[i].path});
@@ -199,9 +199,9 @@ NATIVE(jobjectArray, Phone_release)
     return out_of_memory<jobjectArray>(env);
 }
 
-NATIVE(jobjectArray, Phone_drop)(JNIEnv* env, jobject self, jlong handle, jobject model, jlong version) try {
+NATIVE(jobjectArray, Phone_drop)(JNIEnv* env, jobject self, jlong handle, jobject model, jlong files_id) try {
     Copies copy(env);
-    return parts_of(env, lf_drop_releases_before(phone_for(env, self, handle), copy.text(model), version));
+    return parts_of(env, lf_drop_releases_before(phone_for(env, self, handle), copy.text(model), files_id));
 } catch (const std::bad_alloc&) {
     return out_of_memory<jobjectArray>(env);
 }

@@ -230,18 +230,22 @@ const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const c
                 "the precision must be int8, average, float32, bfloat16 or int6");
     };
     auto work = [&](Visit& visit) {
-        const auto& [number, version, paths] = phone->released = visit.release(phone->model.text, precision);
+        const auto& [number, version, files_id, paths] = phone->released =
+            visit.release(phone->model.text, precision);
         phone->files.clear();
         for (const auto& [name, path] : paths) phone->files.push_back({name.c_str(), path.c_str()});
         phone->result = {LF_OK, "", "", 0, "", number, version, phone->files.data(), phone->files.size()};
-        phone->result.model = phone->model.text;
+        phone->result.model = phone->model.text, phone->result.files_id = files_id;
     };
     return phone ? phone->visit(token, check, work) : &NO_PHONE;
 }
 
-const lf_result* lf_drop_releases_before(lf_phone* phone, const char* model, uint64_t version) {
+const lf_result* lf_drop_releases_before(lf_phone* phone, const char* model, uint64_t files_id) {
     auto check = [&] { phone->model = model_in(model).c_str(); };
-    auto work = [&](Visit& visit) { visit.drop_releases_before(phone->model.text, version); };
+    auto work = [&](Visit& visit) {
+        visit.drop_releases_before(phone->model.text, files_id);
+        phone->result.next_turn_s = 0;
+    };
     return phone ? phone->visit("unsent", check, work) : &NO_PHONE;
 }
 

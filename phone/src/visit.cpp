@@ -1,5 +1,8 @@
 #include "visit.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <filesystem>
@@ -36,6 +39,13 @@ double padding_s(double taken_s, double left_s) {
     for (double part : {3 / 4.0, 7 / 8.0, 15 / 16.0, 31 / 32.0})
         if (part * left_s >= taken_s) end_s = std::min(end_s, part * left_s);
     return end_s - taken_s;
+}
+
+/// Names hold their files' hashes. It has 53 bits, so that a double or a Java long keeps it.
+uint64_t id_of(const Names& files) {
+    uint64_t id = 0;
+    for (const std::string& name : files) id = XXH3_64bits_withSeed(name.data(), name.size(), id);
+    return id >> 11;
 }
 
 Profile profile_of(const lf_task* task) { return {task->budget, task->reach, task->device_class}; }
@@ -413,13 +423,10 @@ void Visit::fail_for_room(const ModelNotes& own) {
                   "the later one, it should call lf_drop_releases_before");
 }
 
-void Visit::drop_releases_before(const std::string& model, uint64_t version) {
+void Visit::drop_releases_before(const std::string& model, uint64_t files_id) {
     require(!is_anothers_folder(), LF_BAD_ARGUMENT, "the folder is another cluster's");
     Shelf& place = shelf(model);
-    const Names& last = place.notes.release_files;
-    std::string start = "v" + std::to_string(version) + "-manifest.";
-    auto manifest = last.lower_bound(start);
-    if (manifest == last.end() || manifest->rfind(start, 0)) return;
+    if (files_id != id_of(place.notes.release_files)) return;
     place.notes.earlier_release_files.clear();
     place.folder.keep_only(place.kept_files());  // First, since the notes may need the room.
     save();
@@ -440,7 +447,7 @@ Visit::Released Visit::fetch_release(Shelf& place, Release& release, const std::
     if (names != own.release_files) own.earlier_release_files = std::exchange(own.release_files, names);
     save();
     place.folder.keep_only(place.kept_files());
-    Released released{release.number, release.target.version, {}};
+    Released released{release.number, release.target.version, id_of(names), {}};
     released.paths.emplace_back("manifest", place.folder.path_of(release.target.manifest));
     for (const auto& [role, file] : manifest.files())
         released.paths.emplace_back(role, place.folder.path_of(file.name));

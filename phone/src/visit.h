@@ -9,7 +9,7 @@ namespace layerfold {
 class Visit {
   public:
     struct Released {
-        uint64_t number, version;
+        uint64_t number, version, files_id;
         std::vector<std::pair<std::string, std::string>> paths;
     };
 
@@ -27,7 +27,7 @@ class Visit {
     /// Why a private turn sent zeros or blank scores. No server learns of it.
     const std::string& hidden_failure() const { return hidden_failure_; }
     Released release(const std::string& model, const std::string& precision);
-    void drop_releases_before(const std::string& model, uint64_t version);
+    void drop_releases_before(const std::string& model, uint64_t files_id);
 
   private:
     Notes loaded(const std::string& cluster);

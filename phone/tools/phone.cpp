@@ -2,7 +2,7 @@
 //
 // SETTINGS is a JSON file with a `token` and the fields of lf_config and lf_task, where `runtime` is the path
 // of libonnxruntime. It prints the result and what Linux counted. SIGTERM cancels it.
-// For several models, `models` lists each task's own fields. `drop` needs the `version` that is in use.
+// For several models, `models` lists each task's own fields. `drop` needs the `files_id` that is in use.
 #include <layerfold/phone.h>
 
 #include <csignal>
@@ -55,7 +55,7 @@ int main(int count, char** arguments) try {
     std::signal(SIGXFSZ, SIG_IGN);
     const char* model = string_of(given.value("model", ""));
     const lf_result& result = *(call == "turn"   ? lf_turn_among(phone, token, tasks.data(), tasks.size())
-                                : call == "drop" ? lf_drop_releases_before(phone, model, given.at("version"))
+                                : call == "drop" ? lf_drop_releases_before(phone, model, given.at("files_id"))
                                                  : lf_fetch_release_of(phone, token, model, nullptr));
     for (size_t i = 0; i < result.file_count; i++) files[result.files[i].name] = result.files[i].path;
     print_with_costs({{"status", lf_status_name(result.status)},
@@ -66,6 +66,7 @@ int main(int count, char** arguments) try {
                       {"receipt", *result.receipt ? Json::parse(result.receipt) : Json()},
                       {"release", result.release},
                       {"version", result.version},
+                      {"files_id", result.files_id},
                       {"files", files}});
     std::signal(SIGTERM, SIG_IGN);
     lf_phone_free(phone);

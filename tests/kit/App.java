@@ -37,7 +37,7 @@ public final class App {
             sun.misc.Signal.handle(new sun.misc.Signal("TERM"), signal -> phone.cancel());
             String token = given.getProperty("token");
             Phone.Result result = arguments[0].equals("turn") ? phone.turn(token, tasks)
-                    : arguments[0].equals("drop") ? phone.dropReleasesBefore(null, Long.parseLong(given.getProperty("version")))
+                    : arguments[0].equals("drop") ? phone.dropReleasesBefore(null, Long.parseLong(given.getProperty("files_id")))
                     : given.containsKey("model") ? phone.fetchReleaseOf(token, given.getProperty("model"), null)
                     : phone.fetchRelease(token, null);
             print("model", result.model);
@@ -48,6 +48,7 @@ public final class App {
             print("next_turn_s", result.nextTurnMillis / 1000.0);
             print("release", result.release);
             print("version", result.version);
+            print("files_id", result.filesId);
             result.files.forEach(App::print);
         }
     }

@@ -230,5 +230,6 @@ def _printed_by_java(out):
     pairs = (line.split(" ") for line in out.decode().splitlines())
     found = {name: base64.b64decode(value).decode() for name, value in pairs}
     result = {name: found.pop(name) for name in ("status", "message", "reason", "model")}
-    result |= {name: json.loads(found.pop(name)) for name in ("receipt", "next_turn_s", "release", "version")}
+    for name in "receipt", "next_turn_s", "release", "version", "files_id":
+        result[name] = json.loads(found.pop(name))
     return result | {"files": found}

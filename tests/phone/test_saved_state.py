@@ -10,6 +10,7 @@ from blake3 import blake3
 
 from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end
+from tests.kit.apps import by_both_hosts
 from tests.kit.native import needs_library
 from tests.trust.callers import layerfold, published
 
@@ -79,20 +80,22 @@ async def test_a_release_that_cannot_be_read_stays_until_a_new_copy_is_whole(pho
 async def test_a_full_disk_costs_the_earlier_release_only_once_the_app_drops_it(phone_in):
     cluster, trainer = await phone_in()
     phone, roomy, releases = await trainer.another("tight"), await trainer.another("roomy"), []
+    ids = []
     for version in range(3):
         await cluster.operator.release(version)
         if version < 2:
-            releases.append({*map(Path, (await phone.release()).files.values())})
+            releases.append({*map(Path, (fetched := await phone.release()).files.values())})
+            ids.append(fetched.files_id)
             assert (await (await trainer.another(f"p{version}")).turn()).status == "ok"
             await published(cluster.operator, version + 1)
     manifest = phone.folder / "files" / Path((await roomy.release()).files["manifest"]).name
     done = await phone.release(prefix=failing("pwrite64", "ENOSPC", manifest, 1))
     assert done.status == "disk" and "lf_drop_releases_before" in done.message
-    for version in 0, 2, 11:
-        assert (await phone.call("drop", version=version)).status == "ok"
-    assert (await phone.call("drop", version=1, cluster="ab" * 8)).status == "bad_argument"
+    for files_id in ids[0], (await roomy.release()).files_id, 1, 11:
+        assert (await phone.call("drop", files_id=files_id)).status == "ok"
+    assert (await phone.call("drop", files_id=ids[1], cluster="ab" * 8)).status == "bad_argument"
     assert all(map(Path.exists, releases[0] | releases[1]))
-    assert (await phone.call("drop", version=1)).status == "ok"
+    assert (await phone.call("drop", files_id=ids[1])).status == "ok"
     assert all(map(Path.exists, releases[1])) and not any(map(Path.exists, releases[0] - releases[1]))
     assert (await phone.release()).version == 2
     await cluster.operator.release(1)
@@ -182,3 +185,19 @@ async def test_a_saved_private_update_needs_no_room_to_be_counted_again(phone_in
     await saved_update(cluster, phone, max_epsilon=8)
     prefix = failing("pwrite64", "ENOSPC", phone.folder / "turns.partial")
     assert (await phone.turn(prefix=prefix, max_epsilon=8)).status == "ok"
+
+
+@by_both_hosts
+async def test_a_drop_tells_two_precisions_of_one_version_apart(phone_in):
+    cluster, phone = await phone_in()
+    await cluster.operator.release(0)
+    used = await phone.release()
+    await cluster.operator.release(0, precision="int8")
+    later = await phone.release()
+    old, new = ({*map(Path, each.files.values())} for each in (used, later))
+    assert old - new and used.version == later.version
+    assert (await phone.call("drop", files_id=used.files_id)).status == "ok"
+    assert all(map(Path.exists, old | new))
+    done = await phone.call("drop", files_id=later.files_id)
+    assert (done.status, done.next_turn_s) == ("ok", 0)
+    assert {path for path in old | new if path.exists()} == new

@@ -62,6 +62,7 @@ typedef struct {
     const lf_file* files;
     size_t file_count;
     const char* model; /* Of the task that had the turn, or of the release. It may be empty. */
+    uint64_t files_id; /* Of the files. It tells apart two precisions of one version. */
 } lf_result;
 
 /* NULL if there is no memory. A mistake in the config is the result of every call. */
@@ -81,10 +82,10 @@ const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task
 const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision);
 const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const char* model,
                                      const char* precision);
-/* Says that the app now uses `version`, and no file that was fetched before it. Those are deleted, so that
- * the next release fits where there is room for only two. It deletes nothing unless that version is the last
- * that was fetched. `model` may be NULL. */
-const lf_result* lf_drop_releases_before(lf_phone* phone, const char* model, uint64_t version);
+/* Says that the app now uses the files of the result that had this `files_id`, and none that was fetched
+ * before them. Those are deleted, so that the next release fits where there is room for only two. It deletes
+ * nothing unless these files are the last that were fetched. `model` may be NULL. */
+const lf_result* lf_drop_releases_before(lf_phone* phone, const char* model, uint64_t files_id);
 
 /* From any thread, or a signal handler. The running call, and every later one, ends with LF_CANCELLED. */
 void lf_phone_cancel(lf_phone* phone);

@@ -71,11 +71,11 @@ public final class Phone implements Closeable {
     public static final class Result {
         public final Status status;
         public final String message, reason, receipt, model;
-        public final long nextTurnMillis, release, version;
+        public final long nextTurnMillis, release, version, filesId;
         public final Map<String, File> files = new LinkedHashMap<>();
 
         private static Result ofAClosedPhone() {
-            String[] fields = {"cancelled", "the phone is closed", "", "", "", "900000", "0", "0"};
+            String[] fields = {"cancelled", "the phone is closed", "", "", "", "900000", "0", "0", "0"};
             byte[][] parts = new byte[fields.length][];
             for (int i = 0; i < parts.length; i++) parts[i] = bytes(fields[i]);
             return new Result(parts);
@@ -90,7 +90,8 @@ public final class Phone implements Closeable {
             nextTurnMillis = Long.parseLong(text(parts[5]));
             release = Long.parseLong(text(parts[6]));
             version = Long.parseLong(text(parts[7]));
-            for (int i = 8; i < parts.length; i += 2) files.put(text(parts[i]), new File(text(parts[i + 1])));
+            filesId = Long.parseLong(text(parts[8]));
+            for (int i = 9; i < parts.length; i += 2) files.put(text(parts[i]), new File(text(parts[i + 1])));
         }
     }
 
@@ -132,10 +133,10 @@ public final class Phone implements Closeable {
         return new Result(release(handle, bytes(token), bytes(model), bytes(precision)));
     }
 
-    /** Call it once the app uses that version and no earlier release. {@code model} may be null. */
-    public synchronized Result dropReleasesBefore(String model, long version) {
+    /** Call it once the app uses that result's files and no earlier ones. {@code model} may be null. */
+    public synchronized Result dropReleasesBefore(String model, long filesId) {
         if (isClosed) return Result.ofAClosedPhone();
-        return new Result(drop(handle, bytes(model), version));
+        return new Result(drop(handle, bytes(model), filesId));
     }
 
     /** From any thread. The running call, and every later one, ends as CANCELLED. */
@@ -181,7 +182,7 @@ public final class Phone implements Closeable {
 
     private native byte[][] release(long handle, byte[] token, byte[] model, byte[] precision);
 
-    private native byte[][] drop(long handle, byte[] model, long version);
+    private native byte[][] drop(long handle, byte[] model, long filesId);
 
     private static native void stop(long handle);
 
