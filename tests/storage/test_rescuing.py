@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import membership
-from layerfold.storage.messages import Position, Report, majority
+from layerfold.storage.messages import RESTART, Position, Report, majority
 from layerfold.storage.node.datadir import read_memory
 from layerfold.storage.node.etcd import child, joining, startup, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
@@ -352,6 +352,80 @@ async def test_a_second_rescue_is_joined_though_a_member_of_the_first_has_come_b
         await go_on_without(rig, [emptied, ran_on], rig.nodes)
         assert len({read_memory(node.data).follows for node in (emptied, old)}) == 1
         await until(lambda: read_memory(ran_on.data).follows == read_memory(old.data).follows)
+
+
+@pytest.mark.parametrize("has_one_served", [False, True])
+async def test_rescuers_that_are_asked_to_stop_at_the_last_moment_all_stop_or_all_serve(
+    tmp_path, monkeypatch, has_one_served
+):
+    """The test asks as a better log would, which has seen both still in the rescue."""
+    async with Rig(tmp_path, 3) as rig:
+        survivor, emptied, away = rig.nodes
+        away.kill()
+        survivor.kill()
+        emptied.wipe()
+        make, held, gates = Member._make, {}, {node.name: asyncio.Event() for node in (survivor, emptied)}
+
+        async def hold_the_end_of_the_rescue(member, call):
+            if {"formed", "follows"} <= call.kwargs.keys():
+                held[member._node.settings.name] = member
+                await gates[member._node.settings.name].wait()
+            return await make(member, call)
+
+        async def lets_go(node, condition):
+            async def holds():
+                return condition(await node.info())
+
+            gates[node.name].set()
+            await until(holds)
+
+        monkeypatch.setattr(Member, "_make", hold_the_end_of_the_rescue)
+        async with one_node_in_this_process(rig, survivor), one_node_in_this_process(rig, emptied):
+            await declared(rig, [emptied, away], lambda _: len(held) == 2)
+            lives = {node: (await node.info()).life for node in (survivor, emptied)}
+            if has_one_served:
+                await lets_go(emptied, is_serving)
+                await rig.peers.call(emptied.url + RESTART, lives[emptied], bool, 30)
+                assert not held[emptied.name]._me().is_asked_to_stop
+            await rig.peers.call(survivor.url + RESTART, lives[survivor], bool, 30)
+            if has_one_served:
+                await lets_go(survivor, is_serving)
+                await rig.set({"x": b"1"})
+            else:
+                for node in lives:
+                    await lets_go(node, lambda info: not info.running)
+            assert [read_memory(node.data).in_rescue for node in lives] == [not has_one_served] * 2
+
+
+async def test_a_better_log_joins_a_rescue_that_only_one_node_served_before_the_power_went(
+    tmp_path, monkeypatch
+):
+    async with Rig(tmp_path, 3) as rig:
+        emptied, better, old = rig.nodes
+        old.kill()
+        emptied.wipe()
+        emptied.start()
+        await go_on_without(rig, [emptied, old], [emptied, better])
+        better.kill()
+        emptied.wipe()
+        old.start()
+
+        async def one_serves():
+            await membership.declare_lost(rig.cluster, [emptied.name, better.name])
+            return (await old.info()).serving
+
+        with monkeypatch.context() as slow:
+            slow.setattr(_Watch, "_serve", Mock(side_effect=Unavailable("held")))
+            async with one_node_in_this_process(rig, emptied):
+                for condition in (emptied.info, old.info, one_serves):
+                    await until(condition)
+                old.kill()
+        served = read_memory(old.data).follows
+        for node in rig.nodes:
+            node.start()
+        await go_on_without(rig, [emptied, better], rig.nodes)
+        assert read_memory(better.data).follows >= served
+        assert any(better.data.glob("etcd.lost-*/member/wal/*.wal"))
 
 
 @pytest.mark.parametrize("is_tried_first", [False, True])

@@ -168,7 +168,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     stranded_blobs: int = 0
     """Those that no listed node can give, and that the silent node which left the list last may have."""
     life: str
-    """Changes whenever its etcd member stops."""
+    """Changes whenever its etcd member stops, or ends a rescue."""
     launched_in: str
     """The generation in which its member started, unless that was through a barrier."""
     cluster: str

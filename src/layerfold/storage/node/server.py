@@ -162,7 +162,7 @@ class _Handler:
         elif self.path == messages.GROWN:
             state.told_of(self._json(Listing))
         elif self.path == messages.RESTART:
-            state.life_to_end = self._json(str)
+            state.ask_to_stop(self._json(str))
         elif self.path == messages.DOUBT:
             state.is_doubted = self._json(bool) or state.is_doubted
         elif self.path == messages.LEAD:

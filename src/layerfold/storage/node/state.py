@@ -118,7 +118,7 @@ class NodeState:
             self.listing = self.listing._replace(map=settings.map)
         self.learn_nodes(data.memory.heard or self.listing)
         self.listening_since_s = time.monotonic()
-        self._lock = threading.Lock()
+        self._lock, self._life_lock = threading.Lock(), threading.Lock()
         self._touched: set[Folder] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
         self._obstacles = dict.fromkeys(("member", "space", "ledger", "reach", "blobs", "loops"), Obstacle())
@@ -177,6 +177,20 @@ class NodeState:
         self.serving = serving
         if serving:
             self.served_history = self.data.memory.follows
+
+    def ask_to_stop(self, life: str) -> None:
+        with self._life_lock:
+            self.life_to_end = life
+
+    def end_rescue(self, /, **remembered: Any) -> bool:
+        """Not if it has been asked to stop. Its new life makes void any such request that is on its way."""
+        with self._life_lock:
+            if self.life_to_end == self.life:
+                return False
+            self.data.remember(**remembered, in_rescue=False)
+            self.amend_report(in_rescue=False)
+            self.life = secrets.token_hex(8)  # Last, since `info` reads it before the report.
+        return True
 
     def attach(self, is_attached: bool) -> None:
         self.report, self.is_attached = None, is_attached

@@ -70,11 +70,11 @@ def step(turn: Turn, state: Starting) -> Next:
 
 def _histories(others: Survey) -> dict[str, history.History]:
     """Of those that run or have a log, but for a rescue that has yet to serve."""
-    return {
-        name: info.follows
-        for name, info in others.items()
-        if (info.running or (info.report and info.report.position)) and not info.in_rescue
-    }
+    return {name: info.follows for name, info in others.items() if _has_log(info) and not info.in_rescue}
+
+
+def _has_log(info: NodeInfo) -> bool:
+    return info.running or bool(info.report and info.report.position)
 
 
 class _Start:
@@ -485,6 +485,11 @@ class _Start:
         if not (self._wait.log.position or self._wait.log.unreadable):
             return
         histories, voters, memory = list(_histories(others).values()), self._me.voters, self._me.memory
+        # Once one node has served a rescue, the logs of those that were about to are of its history too.
+        rivals = set(histories) - {memory.follows}
+        histories += [
+            i.follows for i in others.values() if i.in_rescue and _has_log(i) and i.follows in rivals
+        ]
         if joins := self._decision(others).action == "join":
             histories += [info.follows for info in others.values() if info.running and info.in_rescue]
         heard = {self._name, *self._excused, *(name for name, info in others.items() if info.report)}

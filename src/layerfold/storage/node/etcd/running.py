@@ -7,7 +7,7 @@ from dataclasses import replace
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.operator import Cause
-from layerfold.storage import listing
+from layerfold.storage import listing, messages
 from layerfold.storage.client.identity import is_stranger
 from layerfold.storage.messages import Obstacle, majority
 from layerfold.storage.node.etcd import folder, hearing, outgrown, startup, votes
@@ -63,7 +63,7 @@ class _Watch:
         return self._turn.me
 
     def look(self) -> Next:
-        if self._me.is_asked_to_stop:
+        if self._me.is_asked_to_stop and self._may_stop():
             raise _MustStop("the ledger lost its majority, and every member starts again")
         # A retired voter runs on until etcd drops it, since that may need its vote.
         if not self._me.is_voter and not self._me.serving:
@@ -86,6 +86,29 @@ class _Watch:
                 self._glance()
         me = self._me
         return Next(self.state, SETTLED_WATCH_S if me.is_settled else WATCH_S if me.serving else JOINING_S)
+
+    def _may_stop(self) -> bool:
+        """A rescue's members all stop or all serve. Otherwise its history might have no majority.
+
+        One that has been asked cannot end the rescue. So this asks the others, and then sees if any has.
+        """
+        turn = self._turn
+        if not self._me.memory.in_rescue or (isinstance(self.state, Joining) and self.state.must_mark):
+            return True
+        for info in (one for one in self._fellows() if one.in_rescue):
+            with contextlib.suppress(Unavailable):  # As after a power cut, the rescue may need to begin anew.
+                turn.do(Hands.call, info.url, messages.RESTART, info.life, bool)
+        if all(info.in_rescue for info in self._fellows()) or not self._has_quorum():
+            return True
+        turn.node(NodeState.ask_to_stop, "")
+        return False
+
+    def _fellows(self) -> list[messages.NodeInfo]:
+        """The other members that run in this one's history."""
+        me = self._me
+        found = hearing.ask(self._turn, {name: url for name, url in me.voters.items() if name != me.name})
+        ours = (info for info in found.values() if not is_stranger(info, me.memory.cluster))
+        return [info for info in ours if info.running and info.follows == me.memory.follows]
 
     def _survey(self) -> Survey:
         if self._founding_failed(others := hearing.survey(self._turn)):
@@ -254,9 +277,13 @@ class _Watch:
         turn, memory = self._turn, self._me.memory
         cluster = next((i.cluster for i in others.values() if i.formed and i.cluster), memory.cluster)
         marked = memory.follows | turn.etcd(self._url, EtcdAdmin.marked_rescues)
-        turn.remember(formed=True, learner=False, cluster=cluster, in_rescue=False, follows=marked)
+        served = {"formed": True, "learner": False, "cluster": cluster, "follows": marked}
+        if not memory.in_rescue:
+            turn.remember(**served)
+        elif not turn.node(NodeState.end_rescue, **served):
+            return
         outgrown.inherit_former_voters(turn, others.values())
-        turn.node(NodeState.amend_report, formed=True, learner=False, in_rescue=False)
+        turn.node(NodeState.amend_report, formed=True, learner=False)
         self.state = replace(state, record=Record())
         turn.node(NodeState.set_serving, True)
         turn.say(*(Obstacle(LAST_COPY, "damaged") if self._me.has_damaged_folder else Obstacle()))
