@@ -7,9 +7,10 @@ from layerfold.client.comparing import compare
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.score_report import doubt
 from layerfold.protocol import foreign_verdicts
-from layerfold.protocol.messages import Profile, VersionRef
-from layerfold.protocol.scores import Comparison, ComparisonResult, Estimate, Figures, Judged, Score
+from layerfold.protocol.messages import Origin, Profile, VersionRef
+from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Estimate, Figures, Judged, Score
 from layerfold.protocol.shipping import Audience, Shipping, Trial
+from layerfold.protocol.weights import identities, identity
 from tests.aggregator.phones import until
 from tests.kit.rescues import forgotten
 from tests.kit.several import phone, play
@@ -297,3 +298,44 @@ async def test_a_verdict_follows_an_export_into_another_layout(cli, experiment):
     await cli.text("adopt", "again-1:0", "--name=again-2", "--yes")
     for version in 0, 1:
         assert "worse for 1" in await cli.error("release", version, f"--name=again-{version + 1}")
+
+
+async def test_a_verdict_in_another_layout_comes_back_to_the_exports_source(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    found, source = [await cluster.operator.manifest(0)], "default"
+    for name, freeze in ("other", ["--freeze=blocks.3"]), ("third", ["--freeze=embedding"]), ("back", []):
+        await cli.text("export", name, "--version=0", f"--name={source}")
+        await cli.text("init", name, f"--name={name}", "--layers=blocks.{n}", *freeze)
+        found.append(await cluster.operator_of(source := name).manifest(0))
+    assert len(identities(found[2])) == 3
+    assert {identity(one) for one in found} == set(identities(found[0]))
+
+
+def test_beating_version_0_pushes_out_no_result_that_other_models_heed():
+    first, later = (VersionRef(number, f"v{number}", "", "exp.1") for number in (0, 5))
+
+    def asks(*results):
+        kept = []
+        for number, (one, sides, weights) in enumerate(results, 1):
+            one = replace(one, comparison=Comparison(number, *sides, 60, "average"))
+            kept = foreign_verdicts.with_result(kept, Judged(one, weights), "old")
+        own = foreign_verdicts.Weights(TRIAL, ("old",))
+        return any(foreign_verdicts.harm(kept, own, None, [], lambda _: True))
+
+    def progress(rival, verdict="better"):
+        return result(verdict), (later, first), (rival, "old")
+
+    harm = result("worse"), (first, later), ("old", "new")
+    assert asks(harm) and not asks(progress("new")) and not asks(harm, progress("new", "unclear"))
+    many = map(progress, map(str, range(foreign_verdicts.MOST_KEPT)))
+    assert (asks(harm, progress("new")), asks(harm, *many)) == (True, True)
+
+
+def test_beating_a_later_model_of_the_same_name_clears_no_loss():
+    def against(model, verdict):
+        asked = Comparison(3, TRIAL, replace(RELEASE, model=GUEST), 60, "average", Origin(model, 1))
+        return replace(result(verdict), comparison=asked)
+
+    for winner, asks in ("exp.1", False), ("exp.2", True):
+        results = [against(winner, "better"), against("exp.1", "worse")]
+        assert bool(doubt(results, Shipping(), 2, True)) == asks

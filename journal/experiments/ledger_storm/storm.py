@@ -387,4 +387,5 @@ async def case(folder):
         )
 
 
-rig.main(case, SECONDS + 1200)
+if __name__ == "__main__":
+    rig.main(case, SECONDS + 1200)

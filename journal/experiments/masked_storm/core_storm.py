@@ -604,4 +604,5 @@ for settings in MODELS.values():
 if options.noised:
     MODELS["private"] |= {"masks.bits": 12, "goal": 48, "quorum": 10}
     WORKERS["private"] = 21
-rig.main(case, 1.5 * options.seconds + 600, isolated=True)
+if __name__ == "__main__":
+    rig.main(case, 1.5 * options.seconds + 600, isolated=True)

@@ -5,7 +5,15 @@ from collections.abc import Sequence
 
 from layerfold.operator.tables import table
 from layerfold.protocol.recipe import ReleasePrecision
-from layerfold.protocol.scores import ComparisonResult, Estimate, Figures, VersionScores, leaning, verdict_of
+from layerfold.protocol.scores import (
+    GUEST,
+    ComparisonResult,
+    Estimate,
+    Figures,
+    VersionScores,
+    leaning,
+    verdict_of,
+)
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 
@@ -116,7 +124,7 @@ def doubt(
                 released_as,
             ):
                 continue
-            rival = asked.label(other.ref)
+            rival = repr(asked.guest) if other.ref.model == GUEST else asked.label(other.ref)  # by id
             scored = rival, own.precision, other.precision
             shipped = rival, precision, released_as if rival == release else "average"
             since = judged[scored] | judged[shipped]

@@ -33,14 +33,25 @@ def _pair(one: Judged) -> set[tuple[str, str]]:
 
 def with_result(kept: Iterable[Judged], new: Judged, weights: str) -> list[Judged]:
     """What one model then holds against those weights, newest first. A maker's last word on a pair stands."""
+
+    def is_only_progress(one: Judged) -> bool:
+        return all(_is_first_progress(one.result.comparison, at) for at in _harmed_sides(one, weights))
+
+    def overruled(one: Judged, later: Judged) -> Iterator[str]:
+        """Other models may pass over `later`, so it cannot stand for a harm that it confirms."""
+        is_weaker = later.weights[1] == weights and _is_first_progress(later.result.comparison, 1)
+        for maker, own in later.result.makers.items() if _pair(later) == _pair(one) else ():
+            if not (is_weaker and leaning(own) == "better") or is_only_progress(one):
+                yield maker
+
     by_round, found = {one.result.comparison.round: one for one in (new, *kept)}, list[Judged]()
     for _, one in sorted(by_round.items(), reverse=True):
-        since = {maker for later in found if _pair(later) == _pair(one) for maker in later.result.makers}
+        since = {maker for later in found for maker in overruled(one, later)}
         makers = {maker: own for maker, own in one.result.makers.items() if maker not in since}
         if makers or not since:
             found.append(replace(one, result=replace(one.result, makers=makers)))
     standing = (one for one in found if _harmed_sides(one, weights))
-    return sorted(standing, key=lambda one: one.result.unreadable)[:MOST_KEPT]
+    return sorted(standing, key=lambda one: (is_only_progress(one), one.result.unreadable))[:MOST_KEPT]
 
 
 def _is_first_progress(asked: Comparison, at: int) -> bool:

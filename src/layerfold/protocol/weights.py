@@ -154,19 +154,23 @@ def first_version(manifest: Manifest) -> int:
 
 
 def identity(manifest: Manifest) -> str:
-    """The same for every version that ships these weights, whatever its model and its number."""
+    """The same for every version that ships these weights, whatever its model, number and layout."""
+    return identities(manifest)[-1]
+
+
+def _identity_of_files(manifest: Manifest) -> str:
     files = manifest.frozen, *(layer.file("average") for layer in manifest.layers)
     return names.digest(" ".join(file.name.rpartition(".")[2] for file in files if file).encode())
 
 
 def identities(manifest: Manifest) -> tuple[str, ...]:
-    """With those that it had before an export, when its tensors were grouped in other files."""
-    return (own := identity(manifest)), *(manifest.exported_as or {}).get(own, ())
+    """One for each way in which exports have grouped its tensors in files, the newest first."""
+    return (own := _identity_of_files(manifest)), *(manifest.exported_as or {}).get(own, ())
 
 
 def loaded_from(manifest: Manifest, earlier: Sequence[str]) -> Manifest:
-    own = identity(manifest)
-    others = tuple(one for one in earlier if one != own)
+    own = _identity_of_files(manifest)
+    others = tuple(earlier[earlier.index(own) + 1 :] if own in earlier else earlier)
     return msgspec.structs.replace(manifest, exported_as={own: others}) if others else manifest
 
 

@@ -15,9 +15,12 @@ class FairRoom:
     def held_by_all(self) -> int:
         return sum(self._held.values())
 
+    @property
+    def is_modest(self) -> bool:
+        return self._held.get(self, 0) * len(self._held) < self._total
+
     def has(self, amount: int) -> bool:
-        is_modest = self._held.get(self, 0) * len(self._held) < self._total
-        return self.held_by_all + amount <= self._total * (1 if is_modest else 1 - _KEPT_BACK)
+        return self.held_by_all + amount <= self._total * (1 if self.is_modest else 1 - _KEPT_BACK)
 
     def take(self, amount: int) -> None:
         """Or give it back, if it is negative."""

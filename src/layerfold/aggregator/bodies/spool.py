@@ -75,8 +75,9 @@ class Spools:
         def is_full() -> bool:
             return not (self._bytes.has(total_bytes) and self._files.has(1))
 
-        while is_full() and self._parked:
-            Spools.forget(*next(iter(self._parked)))
+        for owner, key in list(self._parked) if is_full() else ():
+            if is_full() and (owner is self or not (owner._bytes.is_modest and owner._files.is_modest)):
+                owner.forget(key)
         if is_full():
             raise Refusal(Reason.OVERLOADED, "this server has no room for another slow upload", 5)
         self._bytes.take(total_bytes)
