@@ -1,4 +1,4 @@
-# An idle private round turns a quorum away
+# An idle private round turns a quorum away (open)
 
 **Found by.** A model testing the fixes to phones and budgets.
 
@@ -6,13 +6,8 @@
 
 **Cause.** By reading, each aggregator counts the waiting phones by itself, and invites none until it has seen enough for some layer to reach Q.
 
-**Fix.** An aggregator counts the layers that the waiting phones would train, and needs only its share of Q times the layers. That is its share of all check-ins, which beats already tell, and at least an even one. Once one has given a receipt, all invite.
+**Fix.** One was tried and undone: [each aggregator needed only its share](../experiments/fix_checks/idle-round-by-shares.patch) of the waiting phones' layers. The script then counted 60 phones of 60. But a model testing that fix [showed](../experiments/fix_checks/few_phones_keep_an_idle_round_open.py) that 8 phones were invited under Q = 20, and their receipts kept the round open until an operator ended it. Turns come back only as rounds close, so that is worse than one round's wasted budget. An exact count needs each beat to list its waiting phones, which changes the ledger's format.
 
-| Also weighed | Why not |
-|---|---|
-| Always an even share | Where all phones try one address first, a few would open a round that they cannot fill. |
-| Each beat lists its waiting phones | Exact, but it changes the ledger's format. |
+**Test.** `tests/known_issues/scripts/privacy/idle_round_turns_a_quorum_away.py`.
 
-**Test.** `tests/simulation/test_thin_rounds.py::test_a_round_that_may_pass_idle_invites_nobody_until_enough_come_for_q`.
-
-**Cost.** With several aggregators it is an estimate. If the phones with a turn bunch at one, or ask at several, fewer than Q can be invited. The round then spends nothing, and stays open until more come or the operator ends it.
+**Cost.** None.

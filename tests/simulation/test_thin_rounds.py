@@ -187,32 +187,16 @@ def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6
     assert seen[True, True] and seen[False, False] and not seen[False, True], seen
 
 
-@pytest.mark.parametrize(
-    ("servers", "in_use", "layers", "turned_away"),
-    [(1, 1, 1, 2 * QUORUM - 1), (1, 1, 2, QUORUM - 1), (3, 1, 2, QUORUM - 1), (3, 3, 2, 3), (3, 3, 1, 9)],
-)
 @simulated
-async def test_a_round_that_may_pass_idle_invites_nobody_until_enough_come_for_q(
-    world, servers, in_use, layers, turned_away
-):
-    started = await start(
-        world, servers, goal=30, deadline_s=300, fleet=62, privacy=replace(BUDGET, rounds=8, turns=2)
-    )
-    world.history.allows_idling = True
+async def test_a_round_that_may_pass_idle_invites_nobody_until_enough_come_for_q(world):
+    [server] = await start(world, 1, goal=30, fleet=62, privacy=replace(BUDGET, rounds=8, turns=2))
     with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
         for number, name in enumerate("ab", 1):
-            await send(world, started[0], name, 30)
+            await send(world, server, name, 30)
             await world.published(number)
-
-        async def invites(at, phone):
-            return isinstance(await started[at % in_use].check_in(phone, profile=Profile(layers)), Invitation)
-
-        for at in range(150):
-            assert not await invites(at, f"a{at % 30}")
-            await asyncio.sleep(0.1)
-        for at in [0, *range(turned_away)]:
-            assert not await invites(at, f"new{at}")
-        assert world.history.round.number == 3 and await invites(turned_away, "last")
+        scheme = (await server.core.tracker.fresh()).book.scheme
+        waits = [await scheme.rounds_to_wait("acme", phone) for phone in ("x", "a0", *"x123456789")]
+    assert waits == [1, 2, *[1] * (2 * QUORUM - 1), 0]
 
 
 @simulated

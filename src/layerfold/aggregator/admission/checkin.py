@@ -215,9 +215,6 @@ class Desk:
             view, caller.maker, caller.subject, request.profile, is_proven=True, token=token
         )
         resting_rounds = await book.scheme.rounds_to_wait(caller.maker, caller.subject)
-        if book.scheme.is_out_of_turns and not resting_rounds:
-            share = admission.share_of_check_ins(view)
-            resting_rounds = int(book.scheme.would_train_in_vain(applicant.phone, request.profile, share))
         reason: ComeBackReason | None
         if resting_rounds or not book.scheme.can_invite(caller, request):
             reason = "not_sampled"

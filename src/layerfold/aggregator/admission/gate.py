@@ -224,12 +224,6 @@ class Admission:
         has_won = applicant.is_proven and applicant.phone in current.invited
         return self._returns.send_away_s(applicant, is_needed, has_won, is_genuine, now_s)
 
-    def share_of_check_ins(self, view: View) -> float:
-        """At least an even one, so that a few phones at a quiet server do not stand for a crowd."""
-        own_per_s = self._returns.arriving_per_s
-        all_per_s = own_per_s + view.others.check_ins_per_s
-        return max(1 / max(1, len(view.members)), own_per_s / all_per_s if all_per_s else 1.0)
-
     def rounds_s(self, rounds: int) -> float:
         """About how long so many rounds take."""
         return rounds * max(self._returns.recall.round_s, self._window_s)

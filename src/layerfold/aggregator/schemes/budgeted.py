@@ -14,7 +14,7 @@ from layerfold.learning.optimiser import Step
 from layerfold.learning.state import LearningState
 from layerfold.privacy import accounting, across_models, worth
 from layerfold.privacy.rounds import PrivateRound
-from layerfold.protocol.messages import Invitation, Profile
+from layerfold.protocol.messages import Invitation
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.tickets import phone_key
@@ -28,7 +28,6 @@ class BudgetedScheme(Scheme[TotalT]):
     hides_lengths = needs_proofs = True
     keeps_average = False
     _declared_rho = 0.0
-    _spared_layers = 0
 
     def _spend(self, round: PrivateRound, files: TurnFiles) -> None:
         """The end of `__init__`."""
@@ -50,22 +49,19 @@ class BudgetedScheme(Scheme[TotalT]):
             self.least_phones = worth.least_phones(self.round.period, bool(self.settings.masking))
 
     async def rounds_to_wait(self, maker: str, phone: str) -> int:
-        return await self.rounds_of_rest(phone_key(maker, phone))
+        key = phone_key(maker, phone)
+        return await self.rounds_of_rest(key) or int(self._would_train_in_vain(key))
 
     async def rounds_of_rest(self, phone_key: str) -> int:
         return await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, phone_key))
 
-    def would_train_in_vain(self, phone_key: str, profile: Profile, share: float) -> bool:
-        """A round that may pass idle invites nobody until so many have come that a layer should reach Q."""
+    def _would_train_in_vain(self, phone: str) -> bool:
+        """A round that may pass idle invites nobody until so many have come that some layer must reach Q."""
         if self.has_receipts or not (self.is_out_of_turns and self.least_phones):
             return False
-        enough = self.quorum(self.least_phones) * len(self.layers)
-        if self._spared_layers < enough and phone_key not in self._spared:
-            self._spared.add(phone_key)
-            self._spared_layers += len(self.round.assign(phone_key, profile, self.settings.max_layers, ()))
-        if self._spared_layers >= enough * share:
-            self._spared_layers = enough  # Whatever its share becomes, it goes on inviting.
-        return self._spared_layers < enough
+        if len(self._spared) < (enough := self.quorum(self.least_phones) * len(self.layers)):
+            self._spared.add(phone)
+        return len(self._spared) < enough
 
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         private, phone = self.round, phone_key(guest.maker, guest.phone)

@@ -224,10 +224,6 @@ class Scheme(ABC, Generic[TotalT]):
     async def rounds_to_wait(self, maker: str, phone: str) -> int:
         return 0
 
-    def would_train_in_vain(self, phone_key: str, profile: Profile, share: float) -> bool:
-        """For a phone that has a turn. This aggregator gets that `share` of all check-ins."""
-        return False
-
     async def rounds_of_rest(self, phone_key: str) -> int:
         """That are left after the phone's last private turn."""
         return 0

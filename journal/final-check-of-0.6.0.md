@@ -1,0 +1,17 @@
+# The last check of 0.6.0
+
+These ran on `19020a1e`, before the last fixes to verdicts, cut uploads, declared spending and the end of a rescue. Other tests shared the 32 cores.
+
+| Run | Outcome |
+|---|---|
+| The chaos of `make test-faults SEED=41000`: 12 seeds each of plain, private, masked, masked and private, and two masked models | 58 of 60 passed. All 60 had 79,199 receipts, 963 faults and no violation. |
+| `make test-new-seeds SEED=40001` | 1,299 passed, and one failed. |
+| `experiments/masked_storm/storm.py --seconds 150 --varied --wait-s 30`, seeds 9101 and 9102 | 5,680 receipts, 75 faults and no violation. 115 honest phones' layers were dropped as `too_small`. |
+| `make demo` and `make test` from a fresh clone, on two cores | Both passed. The 4,718 tests took 83 minutes, and 325 more were skipped. |
+| `layerfold demo --masked` | It passed. |
+
+## What failed
+
+**Seed 41003 missed the pace twice,** with `--masked --private` and with `--masked --models 2`. While a minority kept pausing, 12 rounds took over 45 s. The cores were 44% and 13% idle, so unlike [the earlier stalls](stalled-runs.md) the first cannot be put down to the machine. The cause was not traced, and no limit was changed.
+
+**A slow aggregator was given a layer to reduce,** in `test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too[3]`. The round had all its phones. The leader may have made its plan before that member's beat told its speed. That was not traced either.
