@@ -15,3 +15,5 @@ These ran on `19020a1e`, before the last fixes to verdicts, cut uploads, declare
 **Seed 41003 missed the pace twice,** with `--masked --private` and with `--masked --models 2`. While a minority kept pausing, 12 rounds took over 45 s. The cores were 44% and 13% idle, so unlike [the earlier stalls](stalled-runs.md) the first cannot be put down to the machine. The cause was not traced, and no limit was changed.
 
 **A slow aggregator was given a layer to reduce,** in `test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too[3]`. The round had all its phones. The leader may have made its plan before that member's beat told its speed. That was not traced either.
+
+**A storage test lost its port,** in one run of the whole suite beside other clusters on the same loopback: a node of `test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_nothing` found its address in use. What took it was not traced.

@@ -9,11 +9,10 @@ import asyncio
 import sys
 import time
 
-from tests.known_issues.rigs.masked import CONTROL, MAKERS, delta, each, finish, running
-
 from layerfold.client import Client
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
+from tests.known_issues.rigs.masked import CONTROL, MAKERS, delta, each, finish, running
 
 ROAM, CHURN = "--roam" in sys.argv, "--churn" in sys.argv
 BUDGET = {"privacy.epsilon": 20, "privacy.rounds": 3, "privacy.turns": 1, "privacy.layers": 2}
