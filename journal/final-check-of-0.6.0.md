@@ -17,3 +17,13 @@ These ran on `19020a1e`, before the last fixes to verdicts, cut uploads, declare
 **A slow aggregator was given a layer to reduce,** in `test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too[3]`. The round had all its phones. The leader may have made its plan before that member's beat told its speed. That was not traced either.
 
 **A storage test lost its port,** in one run of the whole suite beside other clusters on the same loopback: a node of `test_no_second_node_is_added_to_full_ones_while_the_first_has_copied_nothing` found its address in use. What took it was not traced.
+
+## A record on the later code
+
+A model that wrote none of the code ran `experiments/pressure_storm/run.sh` and the masked storm, on `6c02fd07` (seeds 4401 and 4411) and `888af57e` (4402 and 4412). They had 10,551 receipts and 114 faults, of up to 125 s. No receipt was lost or counted twice, and no version went back. No run had a restore, a rescue or a native phone.
+
+Of 61 flags, 58 were readings of three scores that left out a small group of reports, and one was the known wait for key holders. **Two are unexplained.** In seed 4402, during and just after slow storage, a masked and a plain round stayed open for 59 and 46 s while `status` said that they were about to close. That was not repeated, and the harness is not ruled out.
+
+## The audit
+
+Of 42 runs of the audit on `19020a1e`, with seeds 41000 and 41001, 40 had no violation. The variant `tiny` had one with seed 41001, which was not traced.
