@@ -17,6 +17,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -48,6 +49,8 @@ FIRST = {"quorum": 3, "learning.optimiser": "mean"}
 # Beyond its seconds, for a run that must still have each fault once.
 RUN_LIMIT_S = 3600
 SHOWN_OF_EACH = 6
+# In the checkout, because a temporary folder is cleared, and its random name is known only to one terminal.
+FAILED_RUNS = Path(__file__).parents[2] / "build" / "failed-audits"
 
 
 class Audit:
@@ -321,6 +324,13 @@ def run(folder, variant, seed, seconds, namespaces, more=()):
     return report
 
 
+def keep_failure(folder, report, under=FAILED_RUNS):
+    """Moves a failed run's record and logs to a lasting place, with all its violations. Returns the place."""
+    (folder / "violations.txt").write_text("".join(f"{name}: {text}\n" for name, text in report.violations))
+    under.mkdir(parents=True, exist_ok=True)
+    return Path(shutil.move(folder, under / f"{datetime.now():%Y%m%d-%H%M%S}-{folder.name}"))
+
+
 def run_within(command, limit_s):
     """The exit status, or words if the command and all that it started had to be ended."""
     environment = os.environ | {"OMP_NUM_THREADS": "1"}
@@ -360,6 +370,8 @@ def run_and_summarise(variant, seed, releases, given):
     began = time.monotonic()
     report = run(folder, variant, seed, given.seconds, not given.loopback, more)
     failed = summarise(report, variant=variant, seed=seed, took_s=round(time.monotonic() - began))
+    if failed:
+        folder = keep_failure(folder, report)
     if failed or given.keep:
         print(f"The record and logs are in {folder}", flush=True)
     else:

@@ -15,7 +15,7 @@ from tests.audit.checker import Report, check
 from tests.audit.cluster import why_no_partitions
 from tests.audit.corruptions import CORRUPTIONS
 from tests.audit.record import load
-from tests.audit.run import run, run_within
+from tests.audit.run import keep_failure, run, run_within
 
 
 class Noticed(Exception):
@@ -61,6 +61,16 @@ def test_the_audits_arithmetic_gives_the_protocols_test_vectors():
 def test_a_run_that_never_ends_is_ended():
     assert run_within(["sh", "-c", "exit 3"], 600) == 3
     assert run_within(["sleep", "600"], 0.1).startswith("no end")
+
+
+def test_a_failed_run_is_kept_with_every_violation(tmp_path):
+    (tmp_path / "run/record").mkdir(parents=True)
+    report = Report()
+    for number in range(10):
+        report.require(False, "progress", f"stall {number}")
+    kept = keep_failure(tmp_path / "run", report, tmp_path / "failed")
+    assert (kept / "record").is_dir() and kept.parent == tmp_path / "failed"
+    assert (kept / "violations.txt").read_text().count("stall") == 10
 
 
 @pytest.fixture
