@@ -33,6 +33,14 @@ def own_state_home(tmp_path_factory, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.getbasetemp() / f"state-{uuid.uuid4().hex}"))
 
 
+@pytest.fixture(autouse=True)
+def own_ports():
+    from tests.kit import ports
+
+    yield
+    ports.OF_THIS_TEST.release()
+
+
 @pytest.fixture
 def tiny_checkpoint():
     """Four blocks of 72 values, a frozen embedding and one asset."""

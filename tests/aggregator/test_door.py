@@ -21,6 +21,7 @@ from layerfold.support.wire.lanes import Figures, Lane
 from layerfold.trust.authority import Authority
 from tests.aggregator.connection import Connection
 from tests.kit.door import answer, ask, serving
+from tests.kit.ports import free_address
 
 
 async def test_a_phone_that_stops_reading_is_cut_off_after_the_idle_limit():
@@ -157,8 +158,7 @@ async def answering(request, tmp_path):
         door = doors.Door(settings, Load(settings), 1000)
         ends.callback(door.close)
         ends.callback(door.stop_listening)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = free.getsockname()
+        address = free_address()
         door.listen(*address, welcome)
         door.batch(0.01 * ("batches" in request.param))
         return door, connect

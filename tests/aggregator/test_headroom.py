@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import socket
 from statistics import fmean
 from unittest import mock
 
@@ -14,6 +13,7 @@ from layerfold.aggregator.http.answers import connection_of
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.settings import RoundSettings
 from tests.kit.door import answer, ask
+from tests.kit.ports import free_address
 
 LINK, STEP_S = 100e6, 0.05
 UPDATE_BYTES, UPDATES_PER_S, COPIES = 4e6, 2, 3
@@ -100,8 +100,7 @@ async def test_downloads_keep_to_the_headroom_and_new_ones_are_refused_meanwhile
     monkeypatch.setattr(doors, "_TICK_S", 0.01)
     monkeypatch.setattr(load, "observe", observe := mock.Mock())
     load.headroom.downloads_bytes_per_s = 1
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
+    address = free_address()
     door.listen(*address, lambda connection: connection.attach(server()))
     watching = asyncio.create_task(door.watch())
     try:

@@ -17,6 +17,7 @@ from layerfold.protocol.messages import CheckIn
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.hearing import Hearing
 from tests.aggregator.connection import Connection, connect
+from tests.kit.ports import free_address
 from tests.simulation.world import PROFILE
 
 BODY = msgspec.json.encode(CheckIn(PROFILE))
@@ -215,8 +216,7 @@ async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fa
         return_value=mock.Mock(got=failing), side_effect=(fails_in == "route" and failing.side_effect) or None
     )
     monkeypatch.setattr(quick_routes, "note_refusal", mock.Mock(side_effect=ValueError))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
+    address = free_address()
     door.listen(*address, routes.welcome)
     try:
         reader, writer = await asyncio.open_connection(*address)

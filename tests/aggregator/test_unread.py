@@ -21,6 +21,7 @@ from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
 from tests.aggregator.connection import begun, connect
 from tests.aggregator.phones import Phones, until
 from tests.kit.door import ask
+from tests.kit.ports import free_address
 
 ROOM_FOR_ONE = AGGREGATOR | {"memory_mb": 2, "idle_s": 60}
 
@@ -84,8 +85,7 @@ async def test_the_door_can_hand_over_every_upload_before_its_batch_is_due():
 
     door = Door(settings := AggregatorSettings(storage=["unused"]), Load(settings), 1000)
     heard, server = [], web.Server(note)
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
+    address = free_address()
     door.listen(*address, lambda connection: connection.attach(server()))
     door.batch(1e12)
     phones = [ask(address, f"PUT /v1/updates/{number}") for number in range(40)]

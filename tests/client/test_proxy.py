@@ -3,7 +3,6 @@
 import asyncio
 import os
 import shutil
-import socket
 import subprocess
 
 import numpy as np
@@ -14,6 +13,7 @@ from layerfold.client import Client
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
+from tests.kit.ports import free_address
 
 NGINX = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
 pytestmark = pytest.mark.skipif(not NGINX, reason="nginx is not installed")
@@ -41,8 +41,7 @@ http {{
 @pytest.fixture
 async def proxied(start_cluster, tiny_settings, tmp_path):
     cluster = await start_cluster(replace(tiny_settings, goal=1, quorum=1))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = free_address()[1]
     user = "user root;" if os.geteuid() == 0 else ""
     (tmp_path / "nginx.conf").write_text(CONFIG.format(user=user, port=port, upstream=cluster.urls[0]))
     with subprocess.Popen([NGINX, "-p", tmp_path, "-c", "nginx.conf", "-e", "stderr"]) as nginx:

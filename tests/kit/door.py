@@ -10,6 +10,7 @@ from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import door as doors
 from layerfold.aggregator.settings import AggregatorSettings
 from tests.aggregator.connection import Connection
+from tests.kit.ports import free_address
 
 
 @contextlib.asynccontextmanager
@@ -18,8 +19,7 @@ async def serving(handler, load=None, **settings):
         doors.Door(own := AggregatorSettings(storage=["unused"], **settings), load or Load(own), 1000),
         web.Server(handler),
     )
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
+    address = free_address()
     door.listen(*address, lambda connection: connection.attach(server()))
     watching = asyncio.create_task(door.watch() if load else asyncio.sleep(0))
     await asyncio.sleep(0)

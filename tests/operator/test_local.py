@@ -97,6 +97,24 @@ def test_ports_stay_reserved_while_nothing_listens():
     ours.release()
 
 
+def test_a_released_block_is_drawn_last_and_can_be_taken_back(monkeypatch):
+    ours, theirs = Ports(), Ports()
+    # On another address, where no cluster beside this test can take a block.
+    monkeypatch.setattr("layerfold.local.ports._HOST", own_loopback_address())
+    monkeypatch.setattr("layerfold.local.ports.BLOCKS", BLOCKS[:20])
+    port = ours.reserve()
+    ours.release()
+    assert {theirs.reserve() for _ in range(19)} == set(BLOCKS[:20]) - {port}
+    assert ours.reserve(port) == port
+    ours.release()
+    assert theirs.reserve() == port
+    theirs.release()
+
+
+def own_loopback_address():
+    return "127.200.{}.{}".format(*divmod(os.getpid() % 60_000, 250))
+
+
 def test_no_block_holds_the_port_on_which_an_aggregator_of_another_hears_its_peers():
     ports = {block + offset for block in BLOCKS for offset in range(BLOCK)}
     assert ports.isdisjoint(map(peer_port, ports))

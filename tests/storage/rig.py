@@ -16,6 +16,7 @@ import tomli_w
 
 from layerfold.errors import Unavailable
 from layerfold.local.ports import Ports
+from layerfold.local.process import is_alive, members_of
 from layerfold.protocol import names, records
 from layerfold.storage import connect, gateway, salvage
 from layerfold.storage.interfaces import Transaction
@@ -66,10 +67,14 @@ class Node:
         os.killpg(self.process.pid, number)
 
     def kill(self):
+        """Returns once its etcd is dead too. In an fsync, that outlives the node and holds its ports."""
         if self.process:
             with contextlib.suppress(ProcessLookupError):
                 self.signal(signal.SIGKILL)
+            members = members_of(self.process.pid)
             self.process.wait()
+            while any(map(is_alive, members)):
+                time.sleep(0.005)
             self.process = None
 
     def wipe(self):

@@ -40,7 +40,7 @@ class ProcessGroup:
 
     @property
     def running(self) -> bool:
-        return self.returncode is None and _alive(psutil.Process(self.pid))
+        return self.returncode is None and is_alive(psutil.Process(self.pid))
 
     @property
     def returncode(self) -> int | None:
@@ -71,32 +71,33 @@ class ProcessGroup:
         self.signal(signal.SIGKILL)
         self._watchdog.kill()
         self._watchdog.communicate()
-        members = self._members()
+        members = members_of(self.pid)
         async with asyncio.timeout(_DEATH_S):
-            while any(map(_alive, members)):
+            while any(map(is_alive, members)):
                 await asyncio.sleep(_POLL_S)
         self._leader.wait()
 
     def core_seconds(self) -> float:
         if self.returncode is None:
             total = 0.0
-            for process in self._members():
+            for process in members_of(self.pid):
                 with suppress(psutil.NoSuchProcess):
                     times = process.cpu_times()
                     total += times.user + times.system + times.children_user + times.children_system
             self._core_seconds = max(self._core_seconds, total)
         return self._core_seconds
 
-    def _members(self) -> list[psutil.Process]:
-        members = []
-        for pid in psutil.pids():
-            with suppress(OSError, psutil.NoSuchProcess):
-                if os.getpgid(pid) == self.pid:
-                    members.append(psutil.Process(pid))
-        return members
+
+def members_of(group: int) -> list[psutil.Process]:
+    members = []
+    for pid in psutil.pids():
+        with suppress(OSError, psutil.NoSuchProcess):
+            if os.getpgid(pid) == group:
+                members.append(psutil.Process(pid))
+    return members
 
 
-def _alive(process: psutil.Process) -> bool:
+def is_alive(process: psutil.Process) -> bool:
     try:
         # The main thread turns zombie first. The others may still hold the sockets.
         return process.is_running() and (
