@@ -200,28 +200,47 @@ def test_a_stopped_node_counts_against_a_drain(kubernetes, tmp_path):
     assert "disruption budget" in release.evict("storage-2-0").stderr
 
 
-def test_no_change_of_nodes_gives_a_site_the_majority(kubernetes, tmp_path):
+def test_after_any_change_of_nodes_the_rest_are_a_majority_without_any_site(kubernetes, tmp_path):
     """No garbage is collected here, so a replaced node's pod goes on counting in the spread."""
 
     def site_of(name):
         return eventually(lambda: machines(release, name))[0][0]
 
     release = on_three_sites(kubernetes, tmp_path)
-    first, last = site_of("storage-1"), site_of("storage-3")
+    first, second, last = (site_of(f"storage-{n}") for n in (1, 2, 3))
     certs(tmp_path, storage=["storage-4", "storage-5"], forget=["storage-3"])
     assert "one storage node at a time" in release.refusal()
     certs(tmp_path, forget=["storage-5"])
-    assert f"site {first} would have most" in release.refusal(f"sites.of.storage-4={first}")
+    assert f"site {first} would have 2 of the 3" in release.refusal(f"sites.of.storage-4={first}")
     kubernetes.run("kubectl", "taint", "nodes", *(f"{last}{n}" for n in range(3)), "dear:PreferNoSchedule")
     release.install()
     assert site_of("storage-4") == last
 
     certs(tmp_path, storage=["storage-5"])
-    release.install(f"sites.of.storage-5={first}")
-    assert site_of("storage-5") == first
+    assert "one site would have 2 of the 4" in release.refusal()
+    assert f"site {first} would have 2 of the 4" in release.refusal(f"sites.of.storage-5={first}")
+    certs(tmp_path, storage=["storage-6"])
+    given = f"sites.of.storage-5={first},sites.of.storage-6="
+    assert f"site {first} would have 3 of the 5" in release.refusal(given + first)
+    release.install(given + second)
+    assert (site_of("storage-5"), site_of("storage-6")) == (first, second)
     certs(tmp_path, forget=["storage-2"])
+    assert f"site {first} would have 2 of the 4" in release.refusal()
+    certs(tmp_path, forget=["storage-4"])
     assert f"site {first} would have 2 of the 3" in release.refusal()
-    assert "gives site b most" in release.refusal("sites.of.storage-4=b,sites.of.storage-5=b")
+
+
+def test_the_heir_of_one_of_six_nodes_is_barred_from_sites_that_have_two(kubernetes, tmp_path):
+    add_disks(kubernetes, 9)
+    for site in "abc":
+        add_machines(kubernetes, site, 4)
+    (release := Release(kubernetes, "fl", certs(tmp_path, **hosts(6)))).install()
+    eventually(lambda: len(machines(release, "storage")) == 6)
+    ((site, _),) = machines(release, "storage-6")
+    kubernetes.run("kubectl", "taint", "nodes", *(f"{site}{n}" for n in range(4)), "dear:PreferNoSchedule")
+    certs(tmp_path, storage=["storage-7"], forget=["storage-6"])
+    release.install()
+    assert eventually(lambda: machines(release, "storage-7"))[0][0] == site
 
 
 def rendered(tmp_path, *options):

@@ -12,10 +12,13 @@ stop: none
 
 sites:
   label: topology.kubernetes.io/zone
-  # With fewer sites than this, storage and ledger nodes stay Pending, so that no site gets a majority.
+  # Without any one site, the rest of the storage nodes must be a majority, and so must the rest of the ledger nodes.
+  # So a site may hold 1 of 3 or 4 nodes, and 2 of 5 or 6. The chart refuses whatever could give a site more.
+  # With fewer sites than `least`, nodes stay Pending. Four nodes need 4. Below 3, nothing is checked, and the loss of
+  # a site can stop the rounds.
   least: 3
-  # A server's site, such as {storage-4: zone-c}. The rest are spread. An upgrade that removes a node checks that no site
-  # gets a majority, for which Helm must be allowed to read Nodes, unless every node's site is here.
+  # A server's site, such as {storage-4: zone-c}. The rest are spread. To check an upgrade that removes a node, or adds
+  # one that is listed here, Helm must be allowed to read Nodes, unless every node's site is here.
   of: {}
 
 # A disk's class should have volumeBindingMode: WaitForFirstConsumer, or the disk chooses the site.

@@ -13,6 +13,7 @@ import tomli_w
 
 from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
+from layerfold.storage import sites
 from layerfold.support import config, files
 from layerfold.support.tls import Identity, is_loopback
 from layerfold.trust import seal
@@ -75,6 +76,7 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         _write_hosts(folder / _APPLIED_FILE, hosts)
         notes += [f"{path} is yours to renew or replace, with its key." for path in _foreign(folder, hosts)]
         notes += _authorities_elsewhere(folder)
+        notes += _cautions_on_sites(old, hosts)
         return Written([place for place, contents in before.items() if _contents(place) != contents], notes)
     except OSError as error:
         raise LayerfoldError(f"cannot write to {folder}: {error}") from None
@@ -91,6 +93,13 @@ def left_to_replace(folder: Path) -> list[str]:
         *map(_HOLDERS_FILES.format, hosts.holders),
         *(f"Put {seal_key} where the settings of {host} name it." for host in elsewhere),
     ]
+
+
+def _cautions_on_sites(old: Hosts, hosts: Hosts) -> list[str]:
+    """A number of nodes is remarked on when it changes, and not at each year's renewal."""
+    lists = {"storage node": (old.storage, hosts.storage), "ledger node": (old.ledger, hosts.ledger)}
+    changed = {kind: len(now) for kind, (was, now) in lists.items() if now and len(now) != len(was)}
+    return [words for kind, count in changed.items() if (words := sites.caution(count, kind))]
 
 
 def _authorities_elsewhere(folder: Path) -> list[str]:

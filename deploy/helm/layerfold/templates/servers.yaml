@@ -11,12 +11,7 @@
   {{- $taken := list "layerfold" "operator" "viewer" }}
   {{- range $role, $listed := dict "storage" $hosts.storage "ledger" $hosts.ledger "aggregator" $hosts.aggregators }}
     {{- $names := list }}
-    {{- range $host, $_ := $listed }}{{ $names = append $names (splitList "." $host | first) }}{{ end }}
-    {{- $barred := dict }}
-    {{- if and (ne $role "aggregator") (ge (int $.Values.sites.least) 3) }}
-      {{- include "layerfold.sites" (dict "top" $ "role" $role "names" $names "barred" $barred) }}
-    {{- end }}
-    {{- range $host, $port := $listed }}
+    {{- range $host, $_ := $listed }}
       {{- if not (regexMatch (printf `^[a-z][a-z0-9-]{0,51}(\.%s(\.svc(\..+)?)?)?$` $.Release.Namespace) $host) }}
         {{- fail (printf "%s cannot be a Service's name here: give `layerfold certs` NAME or NAME.%s.svc, with at most 52 characters in NAME" $host $.Release.Namespace) }}
       {{- end }}
@@ -25,6 +20,14 @@
         {{- fail (printf "the name %s is taken: each server needs one of its own" $name) }}
       {{- end }}
       {{- $taken = append $taken $name }}
+      {{- $names = append $names $name }}
+    {{- end }}
+    {{- $barred := dict }}
+    {{- if and $names (ne $role "aggregator") (ge (int $.Values.sites.least) 3) }}
+      {{- include "layerfold.sites" (dict "top" $ "role" $role "names" $names "barred" $barred) }}
+    {{- end }}
+    {{- range $host, $port := $listed }}
+      {{- $name := splitList "." $host | first }}
       {{- $server := dict "program" "storage" "ports" (dict "main" $port "etcd" (add $port 1) "peers" (add $port 2)) }}
       {{- if eq $role "aggregator" }}
         {{- $server = dict "program" "aggregator" "ports" (dict "main" $port "peers" (add $port (ternary 1000 -1000 (le $port 64535)))) }}
