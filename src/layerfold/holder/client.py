@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import TypeVar
 
@@ -163,11 +164,13 @@ class Holders:
         for name in self._links.keys() & (round.positions if to_all else first_asked(round)):
             self._links[name].tell(round, head.mark, head.part(envelope, round.positions[name]))
 
-    async def keep(self, round: Round, names: Iterable[str]) -> set[str]:
-        """Ask those holders to keep the round's box key while it is open. Returns those that will."""
-        request, links = messages.Request(terms_digest=round.digest, terms=round.data), self._seated(round)
+    async def keep(self, round: Round, names: Iterable[str], enough: float = math.inf) -> set[str]:
+        """Asks those holders to keep the round's box key until it is finished. Returns those that will."""
+        request = messages.Request(terms_digest=round.digest, terms=round.data)
+        links = self._seated(round)
         calls = {name: links[name].call("keep", request, type(None)) for name in names if name in links}
-        return set((await _gather(calls, _HEARING_S, lambda _: _HEARING_S))[0])
+        kept, _ = await _gather(calls, _HEARING_S, lambda got: _GRACE_S if len(got) >= enough else _HEARING_S)
+        return set(kept)
 
     def flush(self) -> None:
         """When the round begins to close, and after each later commit."""

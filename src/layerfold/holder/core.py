@@ -31,6 +31,8 @@ T = TypeVar("T")
 
 _LEAST_KEY_LIFE_S = 3600
 """By the monotonic clock, so that a date which jumps to and fro cannot push the keys in use out."""
+_LARGEST_INTEGER = 2**63 - 1
+"""That SQLite stores. The terms put no bound on a round's number."""
 
 
 class Trust(NamedTuple):
@@ -136,11 +138,12 @@ class Holder:
         return next((key for key in self._keys if _public_hex(key) == offered), None)
 
     async def keep(self, request: messages.Request) -> None:
-        """The round has counted a phone, so its box key must last until it is finished."""
+        """The round may give receipts from now on, so its box key must last until it is finished."""
 
         def work() -> None:
             if key := self._key_for(round := self._read(request)):
-                self._disk.note_open(repr(round.model), round.digest, key.number)
+                number = min(round.terms.round, _LARGEST_INTEGER)
+                self._disk.note_open(repr(round.model), number, round.digest, key.number)
 
         await _on(self._disk_thread, work)
 

@@ -13,7 +13,9 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.support import files
 
 FILE_NAME = "holder.sqlite"
-_FORMAT = 2
+_FORMAT = 3
+_PROMISES_A_MODEL = 16
+"""One round is open, but leaders that race or wake late also ask for terms that are never stored."""
 
 
 class Replaced(LayerfoldError):
@@ -57,7 +59,11 @@ class Disk:
                 CREATE TABLE IF NOT EXISTS own (format INTEGER, holder TEXT, probes INTEGER);
                 CREATE TABLE IF NOT EXISTS keys (number INTEGER PRIMARY KEY, private, made_s, label);
                 CREATE TABLE IF NOT EXISTS votes (terms BLOB PRIMARY KEY, plan BLOB) WITHOUT ROWID;
-                CREATE TABLE IF NOT EXISTS open_rounds (model TEXT PRIMARY KEY, terms BLOB, key INTEGER);
+                CREATE TABLE IF NOT EXISTS promises (terms BLOB UNIQUE, model TEXT, round INTEGER, key);
+                -- Format 2 had one row for each model.
+                CREATE TABLE IF NOT EXISTS open_rounds (model, terms, key);
+                INSERT INTO promises SELECT terms, model, 0, key FROM open_rounds;
+                DROP TABLE open_rounds;
             """)
             with self._database as database:
                 database.execute("UPDATE own SET format = max(format, ?) WHERE holder = ?", (_FORMAT, holder))
@@ -111,19 +117,28 @@ class Disk:
     def add_key(self, date_s: float, label: str, keep: int, more_if_open: int = 0) -> None:
         """Old keys go by count and not by date, so that a clock's jump deletes at most one."""
         private = X25519PrivateKey.generate().private_bytes_raw()
-        newest, in_use = "(SELECT max(number) FROM keys)", "(SELECT key FROM open_rounds)"
+        newest, in_use = "(SELECT max(number) FROM keys)", "(SELECT key FROM promises)"
         self._write(
             ("INSERT INTO keys VALUES (NULL, ?, ?, ?)", (private, date_s, label)),
-            (f"DELETE FROM open_rounds WHERE key <= {newest} - ?", (keep + more_if_open,)),
+            (f"DELETE FROM promises WHERE key <= {newest} - ?", (keep + more_if_open,)),
             (f"DELETE FROM keys WHERE number <= {newest} - ? AND number NOT IN {in_use}", (keep,)),
         )
 
-    def note_open(self, model: str, terms: bytes, key: int) -> None:
-        """A model has one open round, so this also ends its last."""
-        self._write(("INSERT OR REPLACE INTO open_rounds VALUES (?, ?, ?)", (model, terms, key)))
+    def note_open(self, model: str, round: int, terms: bytes, key: int) -> None:
+        """Promises to keep that key until the round is finished."""
+        latest = "SELECT rowid FROM promises WHERE model = ?1 ORDER BY rowid DESC LIMIT ?2"
+        self._write(
+            ("INSERT OR REPLACE INTO promises VALUES (?, ?, ?, ?)", (terms, model, round, key)),
+            (
+                f"DELETE FROM promises WHERE model = ?1 AND rowid NOT IN ({latest})",
+                (model, _PROMISES_A_MODEL),
+            ),
+        )
 
     def note_finished(self, terms: bytes) -> None:
-        self._write(("DELETE FROM open_rounds WHERE terms = ?", (terms,)))
+        """Ends the promises for that round and for its model's earlier ones, under any terms."""
+        later = "SELECT 1 FROM promises AS done WHERE terms = ? AND model = old.model AND round >= old.round"
+        self._write((f"DELETE FROM promises AS old WHERE EXISTS ({later})", (terms,)))
 
     def probe(self) -> None:
         self._write(("UPDATE own SET probes = probes + 1", ()))

@@ -45,7 +45,7 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     key_life_s: Annotated[float, Meta(ge=1)] = 86_400
     """It then offers a new box key, as it does when `identity_keys` change."""
     kept_keys: Annotated[int, Meta(ge=2, le=1000)] = 14
-    """Older box keys are deleted, unless a round that is still open has counted phones under them."""
+    """Older box keys are deleted, unless a round that is still open has them in its terms."""
     open_round_keys: Annotated[int, Meta(ge=0, le=1000)] = 90
     """Such a round's key lasts this many more changes. After that the round can no longer be opened."""
 

@@ -68,23 +68,24 @@ class Watch:
         self.finding: Finding | None = None
         self._greetings: dict[str, Greeting] = {}
         """The last of each holder. One that had lost its key does not get it back by falling silent."""
-        self._unkept = set(round.positions)
-        """The holders that do not know yet that the round needs its box key."""
+        self._promised: dict[str, str] = {}
+        """By holder, the life in which it promised to keep its box key. A restart may be from an old disk."""
         self._looking: asyncio.Task[None] | None = None
         self._looked_s = -math.inf
 
-    def look(self, view: View, holders: Holders, has_counted: bool) -> None:
+    def look(self, view: View, holders: Holders) -> None:
         """It waits for nothing."""
         if now_s() >= self._looked_s + _EVERY_S and not (self._looking and not self._looking.done()):
-            self._looked_s, self._looking = now_s(), spawn(self._look(view, holders, has_counted))
+            self._looked_s, self._looking = now_s(), spawn(self._look(view, holders))
 
-    async def _look(self, view: View, holders: Holders, has_counted: bool) -> None:
+    async def _look(self, view: View, holders: Holders) -> None:
         try:
             greetings = await holders.greetings(self._round.terms.cluster)
             self._greetings |= greetings
             self.finding = judge(self._round, self._keys, view.config, self._greetings, time.time())
-            if has_counted:
-                self._unkept -= await holders.keep(self._round, self._unkept & greetings.keys())
+            lives = {name: greeting.offer.life for name, greeting in greetings.items()}
+            unasked = [name for name, life in lives.items() if self._promised.get(name) != life]
+            self._promised |= {name: lives[name] for name in await holders.keep(self._round, unasked)}
         except Exception:
             logger.exception("watch_failed")
 

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
-from layerfold.aggregator.closing.failures import unless_passed
+from layerfold.aggregator.closing.failures import Awaiting, unless_passed
 from layerfold.aggregator.masking import cells, checks, drawing, lessons, roster, unmasking
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
@@ -21,7 +21,7 @@ from layerfold.aggregator.state.digest import Counts, Final
 from layerfold.aggregator.state.scheme import Compute, Guest, LayerSum, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
-from layerfold.holder.client import Holders
+from layerfold.holder.client import Holders, listed
 from layerfold.learning import optimiser, rests
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
@@ -116,10 +116,17 @@ class MaskedScheme(Scheme[CellTotals]):
         used = drawing.still_used(view.config, greetings, last.used_keys if last else ())
         keys = drawing.usable_keys(view.config, greetings, used)
         drawn = replace(await self._draw_up(view, offers, keys), seats=view.config.holders, used_keys=used)
-        await self._services.ledger.write(
-            transactions.terms(view, _Terms(drawn).name, msgspec.msgpack.encode(drawn))
-        )
+        made = _Terms(drawn)
+        await self._require_kept(made.round, greetings.keys())
+        await self._services.ledger.write(transactions.terms(view, made.name, msgspec.msgpack.encode(drawn)))
         return True
+
+    async def _require_kept(self, round: terms.Round, asked: Collection[str]) -> None:
+        """Stored terms can give a receipt at once, so holders first promise to keep the keys that open it."""
+        holders, needed = self._services.holders, round.thresholds.votes
+        if len(kept := await holders.keep(round, asked, needed)) < needed:
+            awaited = listed(round.positions.keys() - kept, holders.troubles)
+            raise Awaiting(f"{needed} key holders must promise to keep the round's keys. {awaited}")
 
     async def _draw_up(
         self, view: View, offers: tuple[Offer, ...], keys: dict[str, dict[str, str]]
@@ -156,7 +163,7 @@ class MaskedScheme(Scheme[CellTotals]):
     def lead(self, view: View) -> None:
         if not self._drawn or view.is_ended:
             return
-        self._drawn.watch.look(view, self._services.holders, has_counted=bool(view.sequences))
+        self._drawn.watch.look(view, self._services.holders)
         if found := self._drawn.watch.finding:
             is_idle = view.config.paused or view.round_age_s >= self.settings.deadline_s
             self.found_shut = found.shut
@@ -306,8 +313,8 @@ class MaskedScheme(Scheme[CellTotals]):
         if self._keys is None and sealed.counts.phones:
             round = self._terms.round
             self._cohort = await compute(lambda: Cohort.of(sealed.receipts.whole(), len(self.layers)))
-            listed = await compute(lambda: self._roster(sealed.receipts.commits))
-            self._keys = Keys(round, listed, *self._services)
+            made = await compute(lambda: self._roster(sealed.receipts.commits))
+            self._keys = Keys(round, made, *self._services)
         if keys := self._keys_to_open():
             await keys.certify(sealed.view, self._terms.signers, compute)
         return Final(self.number, sealed.counts, [], "")
