@@ -1,10 +1,53 @@
 # Journal
 
-Each entry records one design decision: the problem, the options tried with their numbers, and the targets met or missed.
-An entry describes the code as it was then, and [the manual](../README.md#documentation) describes it now.
-[`experiments/`](experiments/README.md) keeps the code that lost, and [`bugs/`](bugs) has one file for each bug: how it showed, its cause, its fix and its test.
+Each entry records one design decision: the problem, the options tried with their numbers, the wrong guesses, and the targets met or missed.
+An entry describes the code as it was then, and its figures are of that day's code and machine. [The manual](../README.md#documentation) describes the system now.
 
-## Removing the causes of bugs
+Read [the architecture](../docs/architecture.md) first, and then the twenty decisions below. [The other entries](#every-entry-by-subject) are for when you want to change something, and need to know what was tried.
+[`experiments/`](experiments/README.md) keeps the code that lost. [`bugs/`](bugs) has one file for each bug: how it showed, its cause, its fix and its test.
+
+Older entries use three words more loosely than [the glossary](../docs/glossary.md) does. They also say *sealed* for encrypted, *seat* for a place in a maker's share of a round, and *fence* for a node's term jump.
+
+## The twenty decisions that shape the system
+
+### Counting each update exactly once
+
+1. **[Aggregators add updates up before they store anything.](sums-or-copies.md)** A receipt must outlast lost disks, and the plain way is to copy every upload to most of the nodes. Committing running sums instead took a round of 400 phones from about 86 core-seconds to 34.
+2. **[A commit stores the updates themselves when they are smaller than the sums.](commit-log.md)** Uploads shrank to 4 bits a value and the sums did not, so commits became the largest cost. Storing whichever is smaller took a round's stored bytes from 52.8 GB to 25.5.
+3. **[Sums are exact integers, and each update is rounded on its own scale.](fold-arithmetic.md)** Any server can then redo a sum in any order, and get the same bits. When updates were a hundredth of the guessed size, one shared 32-bit scale gave an error of 1.1e-3, and own scales 3.8e-6. Sums of 64 bits cost 2.7 times as much to fold.
+4. **[An aggregator that is in doubt about a write fences itself.](claims-and-seats.md)** It never tries to undo the write. One rule then covers a stuck claim, commit or close. This was decided by reasoning, and its price is that phones send a few seconds of uploads again.
+5. **[A close takes the sums from the aggregators' memory.](live-sums.md)** Storing every aggregator's 180 MB and reading it back grew with the cluster. With 16 aggregators, a first round's close fell from 43.8 s to 8.5.
+
+### Serving many phones
+
+6. **[Each phone is told when it is wanted.](come-back-times.md)** Two million phones that asked in every round would cost at least 1,600 core-seconds in handshakes. With waits that are set from the fleet's size, ten minutes of check-ins cost 36.
+7. **[Uploads have 4 bits a value, and downloads 6.](packed-codes.md)** A round of 5,000 phones then moves 21.5 GB up and 191 GB down, in place of 150 and 944. That cost the stand-in about 0.006 nats of loss.
+8. **[A loop in C, on threads of its own, runs TLS and moves the bytes.](one-path.md)** Every decision stays in Python. With Python's own TLS on one core, a ten-minute round had counted 345 of its 5,000 phones.
+9. **[Only three aggregators read every commit, and the others read a summary.](bookkeepers.md)** The ledger's load had grown with the square of the aggregators. With 64 of them, its reads fell from 19.4 MB a second to 1.8.
+10. **[Every server runs the same aggregator once for each model.](several-models.md)** One model's trouble then costs no other model a replay, and the promises hold for each by the old tests. The price is that 32 models took about three times the cores of one, for as many updates.
+
+### Storage
+
+11. **[Blobs are stored in erasure-coded pieces, and not as copies.](coded-storage.md)** With copies, each node took over half of all bytes, so more nodes made a cluster slower. On links of 100 Mbit/s, five nodes went from 13 MB a second to 33, and fifteen carry 80.
+12. **[No node trusts its own disk when it starts.](start-up-rule.md)** Plain etcd loses a committed write if one member's disk is put back from an old copy. A model check broke the first rule and four more that seemed complete. The rule that stands was safe in all 2.7 million states of three nodes.
+13. **[A large cluster keeps its ledger on machines of its own.](ledger-machines.md)** At 50,000 phones a round, blobs filled the links that etcd needed. Moving etcd took the 99th percentile of a ledger call from 2.5 s to 0.4.
+
+### Learning from a few layers on each phone
+
+14. **[Prices steer phones to the layers that lack them.](price-controller.md)** Left alone, 77% of 5,000 phones trained the top block and 8 to 23 the bottom one, which needs 20. With prices, only about one round in 60 had a block more than 25% off its target.
+15. **[A layer that few phones can reach learns more slowly.](drift.md)** Cheap phones hold different text, and no weighting can stand in for phones that never train a layer. Slowing such layers took the excess loss from 0.316 to 0.266, where weighting alone gave 0.311.
+16. **[Each layer finds its own learning rate.](feedback-rates.md)** The best rate differs about fifty times between pre-trained models, so no table of rates is safe. With a table, one round had taken pythia-70m's loss from 3.09 to 8.03.
+
+### Privacy, phones and checking
+
+17. **[A private round trains only the top four layers.](private-learning.md)** Each layer gets the same noise, and the layers share the phones. At ε = 8, opening four layers in place of nine gained more than any rule for the rate: a loss of 4.123 against 4.212.
+18. **[Secure aggregation uses lattice masks, whose keys are split among the makers.](masks.md)** A phone is then online only once. The two usual protocols would have needed 60 MB from each phone, and one of them needs it online four times.
+19. **[The phone library multiplies by the weights itself, straight from the downloaded files.](phone-trainer.md)** PyTorch needed 400 to 1,400 MB, and runs on no phone. The library trains six layers in 89 to 116 MB, and in under 0.7 of the time.
+20. **[The real aggregator is tested in simulated time, under a seeded scheduler.](simulation.md)** The promises can break only in orders of events that real processes almost never produce. When 17 guards were taken out of the ledger's transactions one at a time, the tests caught 15. By our reasoning, safety does not need the other two.
+
+## Every entry, by subject
+
+### Removing the causes of bugs
 
 - [What a backup folder may believe](backup-folder.md)
 - [Gradient importance without drift](importance-by-default.md)
@@ -20,7 +63,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Restarting etcd under a node that runs on](restart-in-place.md)
 - [Histories that look the same to the ledger](necessary-waits.md)
 
-## Counting and closing
+### Counting and closing
 
 - [Why running sums are stored, and not each upload](sums-or-copies.md)
 - [A log of bodies, when it is smaller than the sums](commit-log.md)
@@ -51,7 +94,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Serving several models](several-models.md)
 - [Operating several models: shared keys, experiments and one privacy account](operating-several-models.md)
 
-## Admission
+### Admission
 
 - [Pacing invitations, and sharing them fairly](invitations.md)
 - [Inviting only what can finish](capacity.md)
@@ -63,7 +106,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Does admission always find its way back?](way-back.md)
 - [Downloads give way to commits](headroom.md)
 
-## Moving bytes
+### Moving bytes
 
 - [Four bits up and six down](packed-codes.md)
 - [Why downloads are not differences](download-differences.md)
@@ -79,7 +122,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A factor for each column of an upload](column-factors.md)
 - [Fitting the 6-bit grid to the columns that matter](fitted-grids.md)
 
-## Storage
+### Storage
 
 - [Which etcd](etcd-release.md)
 - [Changing the nodes under TLS, wrong clocks and full disks](changes-under-stress.md)
@@ -101,7 +144,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [The ledger on machines of its own](ledger-machines.md)
 - [A rescued ledger that has forgotten versions](forgotten-versions.md)
 
-## Learning
+### Learning
 
 - [Who chooses the layers](selection-bottleneck.md)
 - [One round loop and one kernel for the studies](one-study.md)
@@ -126,7 +169,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [5,000 phones are a thin round for a wide model](wide-models.md)
 - [Steps that swing, which feedback could not see](swings.md)
 
-## Models and phones
+### Models and phones
 
 - [Finding layers without PyTorch](finding-layers.md)
 - [Matching a file's names to a module's](module-names.md)
@@ -138,7 +181,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [One phone, several models](models-on-phones.md)
 - [A second client, from the protocol alone](second-client.md)
 
-## Privacy and trust
+### Privacy and trust
 
 - [Keyrings and tokens name their cluster](cluster-ids.md)
 - [The privacy account, and its proof](privacy-accounting.md)
@@ -167,7 +210,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Tickets that a backup cannot forge](private-tickets.md)
 - [Refusing a budget that cannot teach](useless-budgets.md)
 
-## Operating
+### Operating
 
 - [Releases, trials and reverts](releases-and-revert.md)
 - [A channel for each maker](makers-channels.md)
@@ -183,7 +226,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [A Helm chart, tested without a pod](helm-chart.md)
 - [A first cluster in eleven commands](first-cluster.md)
 
-## Cost
+### Cost
 
 - [The untuned commit that gains are measured from](baseline.md)
 - [The targets for speed with TLS, met and missed](speed-targets.md)
@@ -208,7 +251,7 @@ An entry describes the code as it was then, and [the manual](../README.md#docume
 - [Confirming a write without a barrier](confirming-at-once.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)
 
-## Checking
+### Checking
 
 - [Simulating the commit path](simulation.md)
 - [Tiers of tests, and a generated reference](tiers-and-reference.md)
