@@ -16,7 +16,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 2. **[A commit stores the updates themselves when they are smaller than the sums.](commit-log.md)** Uploads shrank to 4 bits a value and the sums did not, so commits became the largest cost. Storing whichever is smaller took a round's stored bytes from 52.8 GB to 25.5.
 3. **[Sums are exact integers, and each update is rounded on its own scale.](fold-arithmetic.md)** Any server can then redo a sum in any order, and get the same bits. When updates were a hundredth of the guessed size, one shared 32-bit scale gave an error of 1.1e-3, and own scales 3.8e-6. Sums of 64 bits cost 2.7 times as much to fold.
 4. **[An aggregator that is in doubt about a write fences itself.](claims-and-seats.md)** It never tries to undo the write. One rule then covers a stuck claim, commit or close. This was decided by reasoning, and its price is that phones send a few seconds of uploads again.
-5. **[A close takes the sums from the aggregators' memory.](live-sums.md)** Storing every aggregator's 180 MB and reading it back grew with the cluster. With 16 aggregators, a first round's close fell from 43.8 s to 8.5.
+5. **[A close takes the sums from the aggregators' memory.](live-sums.md)** Storing every aggregator's 180 MB and reading it back grew with the cluster. With 16 aggregators, a first round's close fell from 43.8 s to 8.5, on a busy machine.
 
 ### Serving many phones
 
@@ -24,7 +24,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 7. **[Uploads have 4 bits a value, and downloads 6.](packed-codes.md)** A round of 5,000 phones then moves 21.5 GB up and 191 GB down, in place of 150 and 944. That cost the stand-in about 0.006 nats of loss.
 8. **[A loop in C, on threads of its own, runs TLS and moves the bytes.](one-path.md)** Every decision stays in Python. With Python's own TLS on one core, a ten-minute round had counted 345 of its 5,000 phones.
 9. **[Only three aggregators read every commit, and the others read a summary.](bookkeepers.md)** The ledger's load had grown with the square of the aggregators. With 64 of them, its reads fell from 19.4 MB a second to 1.8.
-10. **[Every server runs the same aggregator once for each model.](several-models.md)** One model's trouble then costs no other model a replay, and the promises hold for each by the old tests. The price is that 32 models took about three times the cores of one, for as many updates.
+10. **[Every server runs the same aggregator once for each model.](several-models.md)** One model's trouble then costs no other model a replay, and the promises hold for each by the old tests. The price is that 200,000 phones cost 1.5 times as much over 32 models as in one, where the aim was 1.3.
 
 ### Storage
 
@@ -57,6 +57,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Random changes in mid-training](random-changes.md)
 - [A stalled chaos run checks its receipts](stalled-runs.md)
 - [A second reading of the checks that were loosened](loosened-checks.md)
+- [What comes back after a loss](what-comes-back.md)
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)
 - [A rescue begins with one voter](rescue-from-one-voter.md)
 - [A restart in good order is a pause](farewell.md)
@@ -202,6 +203,9 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [What masks cannot hide without noise](what-masks-cannot-hide.md)
 - [What the fixes since 0.5.0 cost the servers](cost-of-the-fixes.md)
 - [Commitments to a bucket's figures](commitments.md)
+- [Under masks without a budget, text is used once](text-is-used-once.md)
+- [A check of masked sums that adds](checks-of-masked-sums.md)
+- [A kit can signal by time](a-kit-can-signal-by-time.md)
 - [What key holders cannot promise](what-holders-cannot-promise.md)
 - [Masked rounds through a cluster](masked-rounds.md)
 - [Learning from buckets, and steering phones into them](masked-steering.md)
@@ -272,4 +276,5 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The fault runs of release 0.3.0](fault-runs-of-0.3.0.md)
 - [The final fault runs of release 0.5.0](final-fault-runs.md)
 - [The last check of 0.5.0](final-check.md)
+- [The last check of 0.6.0](final-check-of-0.6.0.md)
 - [Promises that had grown weaker](weaker-promises.md)
