@@ -112,24 +112,22 @@ async def measure(phones: int, folder: str, options: argparse.Namespace) -> None
                 pass
 
         await timed("a new bookkeeper reads every commit", catch_up())
-        view, book = server.tracker.state
+        view, book = booked = server.tracker.state.booked()
         view.round, on_thread = msgspec.structs.replace(view.round, phase="sealed"), asyncio.to_thread
         await timed("a full collection of garbage", on_loop(gc.collect))
-        await timed("the layers' rules", book.scheme.finalise(book.sealed(view), on_thread))
+        await timed("the layers' rules", book.scheme.finalise(booked.sealed(), on_thread))
         table, nothing = book.receipts.whole(), scores.RoundScores()
         await timed(
             "all that the leader lists, while reducing",
             on_thread(
-                lambda: listing.summed_up(
-                    view, book, KEY, nothing, listing.in_shards(view, book, listing.Noted())[1]
-                )
+                lambda: listing.summed_up(booked, KEY, nothing, listing.in_shards(booked, listing.Noted())[1])
             ),
         )
         await timed("  the receipts' files", on_thread(archive.encode_shards, table))
         await timed("  the makers' hashes", on_thread(lambda: list_hashes(table.statements().values())))
-        await timed("  the scores", on_thread(summarise.summarise, view, book, KEY, nothing))
+        await timed("  the scores", on_thread(summarise.summarise, booked, KEY, nothing))
         await timed("  the learning state", on_thread(book.scheme.advance, table))
-        await timed("the account and the turns", on_thread(book.scheme.spending, book.sealed(view)))
+        await timed("the account and the turns", on_thread(book.scheme.spending, booked.sealed()))
         later = msgspec.structs.replace(view.round, base=msgspec.structs.replace(view.round.base, version=1))
         await timed("sweeping the claims, with no rests", claims.sweep(ledger, later, 0))
 

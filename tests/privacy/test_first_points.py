@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from layerfold.aggregator.closing import summarise
+from layerfold.aggregator.state.reads import Booked
 from layerfold.privacy import noised_scores
 from layerfold.protocol import records, scores
 from layerfold.protocol.settings import RoundSettings
@@ -32,7 +33,7 @@ def first_point(rng, scoring_phones):
     view.round.base = book.base
     for version in range(1000):
         book.base.version = version
-        made = summarise.summarise(view, book, None, made) or made
+        made = summarise.summarise(Booked(view, book), None, made) or made
         if made.base and made.base.makers:
             return made.base.version, made.base.makers["m"].loss.mean
     raise AssertionError("it was never shown one")

@@ -402,7 +402,7 @@ def test_every_attempt_to_publish_puts_the_same_noise_on_the_scores():
         with mock.patch.object(noised_scores, "figures", figures):
             for loss in (None, UNCHOSEN):
                 world.configure(loss=loss)
-                summarise(*await server.core.tracker.fresh(), worlds.SEAL_KEY, RoundScores())
+                summarise((await server.core.tracker.fresh()).booked(), worlds.SEAL_KEY, RoundScores())
         assert drawn == [drawn[0]] * 2
 
     simulate(main)

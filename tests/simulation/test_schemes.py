@@ -10,6 +10,7 @@ import pytest
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.schemes.opening import Schemes
+from layerfold.aggregator.state.reads import Booked
 from layerfold.aggregator.state.scheme import Guest
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Profile
@@ -144,7 +145,7 @@ async def test_a_total_is_released_alike_by_whatever_way_its_updates_came(world,
 async def test_any_bookkeeper_comes_to_the_same_verdicts_and_record(world, server, scheme, twin):
     view, book = server.core.tracker.state
     await fill(world, server, "second")
-    published, sealed = await world.published(2), book.sealed(view)
+    published, sealed = await world.published(2), Booked(view, book).sealed()
     assert await twin.finalise(sealed, at_once) == book.final
     assert twin.advance(book.receipts.whole()) == scheme.advance(book.receipts.whole())
     spent, files = twin.spending(sealed)

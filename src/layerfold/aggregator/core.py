@@ -31,7 +31,8 @@ from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.notary import Notary
-from layerfold.aggregator.state.tracker import State, Tracker, is_paced
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker, is_paced
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.orphans import Orphans

@@ -9,7 +9,8 @@ import math
 
 from layerfold.aggregator.closing import rules
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.state.tracker import State, is_paced
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import is_paced
 
 _CLOSING_SPEED_UP = 8
 _CLOSING_READS_PER_S = 120

@@ -13,7 +13,8 @@ from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Fatal, Unavailable
 from layerfold.privacy import choice

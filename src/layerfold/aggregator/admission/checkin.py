@@ -20,8 +20,9 @@ from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
+from layerfold.aggregator.state.reads import Bare, Fresh, State
 from layerfold.aggregator.state.scheme import Guest
-from layerfold.aggregator.state.tracker import Bare, State, Tracker
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.turn_counts import TurnCounts
 from layerfold.privacy import lost_rounds
@@ -78,7 +79,7 @@ def authenticate(
     return caller
 
 
-def require_version(state: State, seen: int) -> None:
+def require_version(state: Fresh, seen: int) -> None:
     if seen > (latest := state.view.round.base.version):
         raise Refusal(Reason.BEHIND, f"the latest version here is {latest}, and you have seen {seen}")
 
@@ -204,7 +205,6 @@ class Desk:
 
     async def invite(self, candidate: Candidate) -> Invitation | ComeBack:
         admission, (token, request, caller) = self._admission, candidate
-        # An invitation names a version, so it needs a read that cannot be behind any earlier answer.
         phone = tickets.phone_key(caller.maker, caller.subject) if caller else None
         view, book = state = await self._tracker.fresh_in_time(phone)
         self._require_fit(view)
@@ -253,7 +253,7 @@ class Desk:
             its.turns.add(caller.maker, report)
 
     async def _invitation(
-        self, state: State, caller: tokens.Caller, request: CheckIn, wait_s: float
+        self, state: Fresh, caller: tokens.Caller, request: CheckIn, wait_s: float
     ) -> Invitation:
         (view, book), profile = state, request.profile
         short = book.wanted_of(caller.maker) if book.is_due(now_s()) else None
@@ -265,7 +265,7 @@ class Desk:
         draft = Invitation(
             ticket="",
             round=book.number,
-            base=await self._notary.version(view, view.round.base),
+            base=await self._notary.latest(state),
             deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
             prices=[],
             max_layers=book.settings.max_layers,

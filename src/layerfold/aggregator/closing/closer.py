@@ -25,7 +25,8 @@ from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.peers.messages import Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View, round_in
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
@@ -78,14 +79,17 @@ class Closer:
         self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
         self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
-        self._finaliser, self._lister = Finaliser(tracker, me, settings), Lister(tracker, me, key)
+        self._finaliser, self._lister = (
+            Finaliser(tracker.ledger, me, settings),
+            Lister(tracker.blobs, me, key),
+        )
         self._idle_until: tuple[object, float] = None, 0.0
         self._shares: Shares | None = None
         self._opening_shares = asyncio.Lock()
         self._is_storing_replays = False
         self._reducer: Reducer | None = None
         self._bases: Bases | None = None
-        self._leftovers = Leftovers(tracker, me, key)
+        self._leftovers = Leftovers(tracker.ledger, tracker.blobs, me, key)
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
         self._progress, self._sealed, self._ready = _Stopwatch(), _Stopwatch(), _Stopwatch()
@@ -233,8 +237,9 @@ class Closer:
         shares = plan.assignments(book, view.round.reducers)
         left = {i: owner for i, owner in shares.items() if book.by_layer[i] and i not in results}
         stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, self._flush_s)
-        if view.leader == me.id:
-            self._lister.begin(state)
+        leading = state.booked() if view.leader == me.id else None
+        if leading:
+            self._lister.begin(leading)
         if mine := rules.layers_to_reduce(view, left, me.id, stuck):
             began_s, self.is_reducing = now_s(), True
             try:
@@ -245,10 +250,18 @@ class Closer:
             times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
             said = {"layers": len(mine), **times, **source.sources, **source.slowest()}
             logs.event(logger, "reduced", logging.INFO, round=book.number, **said)
-        elif view.leader == me.id and not left:
+        elif leading and not left:
             if await self._reducer.keep_copies(view, work, results):
-                listing = await self._lister.begin(state)
-                await publish(self._tracker, me, state, results, self._sealed.since_s, listing)
+                listing = await self._lister.begin(leading)
+                await publish(
+                    self._tracker.ledger,
+                    self._tracker.blobs,
+                    me,
+                    leading,
+                    results,
+                    self._sealed.since_s,
+                    listing,
+                )
         else:
             return False
         return True

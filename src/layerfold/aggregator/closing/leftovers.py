@@ -9,10 +9,10 @@ from collections.abc import Sequence
 from layerfold.aggregator.closing import holdings
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.workers import compute
 from layerfold.learning.sums import SumPart
 from layerfold.protocol.records import Part
+from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import spill
 from layerfold.support.sharing import spawn
 from layerfold.support.tasks import each
@@ -22,8 +22,11 @@ from layerfold.trust.seal import SealKey
 class Leftovers:
     """A cache by name. The close reads the ledger for itself, and fetches whatever is not here."""
 
-    def __init__(self, tracker: Tracker, me: Incarnation, key: SealKey) -> None:
-        self._tracker, self._me, self._key = tracker, me, key
+    def __init__(self, ledger: Ledger, blobs: Blobs, me: Incarnation, key: SealKey) -> None:
+        self._ledger = ledger
+        self._blobs = blobs
+        self._me = me
+        self._key = key
         self._expected: object = None
         self._task: asyncio.Task[None] | None = None
         self.parts: dict[str, SumPart] = {}
@@ -43,12 +46,12 @@ class Leftovers:
 
     async def _fetch(self, book: Book, owners: Sequence[str], layers: Sequence[int]) -> None:
         seal = self._key.for_round(book.number).salted(book.seal_salt)
-        held = [await holdings.read(self._tracker.ledger, book, owner) for owner in owners]
+        held = [await holdings.read(self._ledger, book, owner) for owner in owners]
 
         async def fetch(part: Part) -> None:
             has_room = not (self._me.retired.is_set() or spill.is_full())
             if part.dtype == "cells" and part.name not in self.parts and has_room:
-                data = await self._tracker.blobs.get(part.name)
+                data = await self._blobs.get(part.name)
                 cells = await compute(self._me, len(data), seal.open, data, spill.buffer)
                 self.parts[part.name] = SumPart(cells, part.dtype, part.shift)
 

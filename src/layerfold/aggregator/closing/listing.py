@@ -13,7 +13,7 @@ from layerfold.aggregator.state import archive
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import Booked, State
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
@@ -23,6 +23,7 @@ from layerfold.protocol.messages import FileRef
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.receipts import list_hashes
 from layerfold.protocol.scores import RoundScores
+from layerfold.storage.interfaces import Blobs
 from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
@@ -62,20 +63,22 @@ def _note_the_rest(view: View, book: Book, noted: Noted) -> Noted:
     return Noted(noted.commits + len(tables), noted.hashes + archive.hashes_of(rest), statements)
 
 
-def in_shards(view: View, book: Book, noted: Noted) -> tuple[list[tuple[FileRef, bytes]], Noted]:
-    assert view.is_booked and view.round.phase == "sealed"
+def in_shards(state: Booked, noted: Noted) -> tuple[list[tuple[FileRef, bytes]], Noted]:
+    view, book = state
+    assert view.round.phase == "sealed"
     noted = _note_the_rest(view, book, noted)
     encoded = archive.encode_shards(book.receipts.whole(), noted.hashes)
     return [(names.version_file(book.number, "receipts", shard), shard) for shard in encoded], noted
 
 
 def summed_up(
-    view: View, book: Book, key: SealKey, before: RoundScores, noted: Noted
+    state: Booked, key: SealKey, before: RoundScores, noted: Noted
 ) -> tuple[tuple[str, ...], RoundScores | None, LearningState | None, bool]:
     """The last four fields of a `Listing`."""
+    view, book = state
 
     def score() -> list[RoundScores | None]:
-        return [summarise.summarise(view, book, key, before)]
+        return [summarise.summarise(state, key, before)]
 
     scored = unless_passed("summing up the scores", view.is_ended, score, None)
     advance = partial(book.scheme.advance, book.receipts.whole())
@@ -84,8 +87,10 @@ def summed_up(
 
 
 class Lister:
-    def __init__(self, tracker: Tracker, me: Incarnation, key: SealKey) -> None:
-        self._tracker, self._me, self._key = tracker, me, key
+    def __init__(self, blobs: Blobs, me: Incarnation, key: SealKey) -> None:
+        self._blobs = blobs
+        self._me = me
+        self._key = key
         self._mark: tuple[int, int] | None = None
         self._task: asyncio.Task[Listing] | None = None
         self._head_start: tuple[Book, asyncio.Task[Noted]] | None = None
@@ -102,7 +107,7 @@ class Lister:
             size_bytes = BYTES_A_RECEIPT * book.counted
             self._head_start = book, spawn(compute(self._me, size_bytes, _note_the_rest, view, book, noted))
 
-    def begin(self, state: State) -> asyncio.Task[Listing]:
+    def begin(self, state: Booked) -> asyncio.Task[Listing]:
         """Unless it has begun already, under the same configuration, and has not failed."""
         mark, task = (state.book.number, state.view.revision_of(records.CONFIG)), self._task
         if task is None or mark != self._mark or (task.done() and (task.cancelled() or task.exception())):
@@ -115,16 +120,16 @@ class Lister:
         if self._head_start and self._head_start[0] is not book:
             self._head_start = None
 
-    async def _make(self, state: State) -> Listing:
+    async def _make(self, state: Booked) -> Listing:
         view, book = state
-        blobs, size_bytes = self._tracker.blobs, 2 * BYTES_A_RECEIPT * book.counted
+        blobs, size_bytes = self._blobs, 2 * BYTES_A_RECEIPT * book.counted
         before = await summarise.stored(blobs, book.base.round)
         await book.scheme.gather_figures()
         head_start, self._head_start = self._head_start, None
         noted = await head_start[1] if head_start and head_start[0] is book else Noted()
-        shards, noted = await compute(self._me, size_bytes, in_shards, view, book, noted)
+        shards, noted = await compute(self._me, size_bytes, in_shards, state, noted)
         stored = DurableBlobs(blobs, {file.name: data for file, data in shards})
-        summing = spawn(compute(self._me, size_bytes, summed_up, view, book, self._key, before, noted))
+        summing = spawn(compute(self._me, size_bytes, summed_up, state, self._key, before, noted))
         with contextlib.suppress(Unavailable):  # The publisher tries again.
             await stored.store(view)
         return Listing(tuple(file for file, _ in shards), stored, *await summing)

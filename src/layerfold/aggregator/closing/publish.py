@@ -11,7 +11,7 @@ from layerfold.aggregator.closing import revert
 from layerfold.aggregator.closing.listing import BYTES_A_RECEIPT, Listing
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import Booked
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Missing
@@ -33,6 +33,7 @@ from layerfold.protocol.privacy import UNCHOSEN, Runs
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest
 from layerfold.storage import paging, transactions
+from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.trust.seal import new_salt
@@ -68,8 +69,7 @@ def _given_up(book: Book, results: Mapping[int, records.Reduced]) -> list[tuple[
 
 
 def version_files(
-    view: View,
-    book: Book,
+    state: Booked,
     results: Mapping[int, records.Reduced],
     older: Manifest | None,
     listing: Listing,
@@ -77,6 +77,7 @@ def version_files(
     completed: Mapping[int, LayerFiles] = {},
 ) -> tuple[VersionRef, dict[str, bytes]]:
     """All of the new version but its layers and its receipts, which are stored already."""
+    view, book = state
     blobs, scored = dict[str, bytes](), listing.scored
 
     def add(kind: names.Kind, data: bytes) -> FileRef:
@@ -106,7 +107,7 @@ def version_files(
     if view.config.privacy_choice == "fresh" and not book.receipts:
         loss = loss or UNCHOSEN  # Nobody has been invited yet, so correcting the choice costs nothing.
     else:
-        spent, files = scheme.spending(book.sealed(view))
+        spent, files = scheme.spending(state.sealed())
         blobs |= files
     budget = book.settings.budget
     round_rho = spent.rho - accounting.rho_before(budget, book.base.privacy) if spent and budget else 0.0
@@ -157,15 +158,15 @@ def version_files(
     return ref, blobs | {ref.manifest: data}
 
 
-async def _once_private(tracker: Tracker, base: Manifest) -> Runs:
+async def _once_private(ledger: Ledger, blobs: Blobs, base: Manifest) -> Runs:
     """Only in the first close after an upgrade. The new manifest's list is then right, and is handed on."""
     if base.salt or not (base.privacy and record.unprotected(base)):
         return ()
 
     async def read(ref: VersionRef) -> Manifest:
-        return decode_manifest(await tracker.blobs.get(ref.manifest))
+        return decode_manifest(await blobs.get(ref.manifest))
 
-    entries = await paging.version_entries(tracker.ledger)
+    entries = await paging.version_entries(ledger)
     try:
         return await old_runs.private([entry.ref for entry in entries.values()], read)
     except Missing as error:
@@ -174,35 +175,35 @@ async def _once_private(tracker: Tracker, base: Manifest) -> Runs:
 
 
 async def _completed(
-    tracker: Tracker, me: Incarnation, view: View, carried: Manifest, results: Mapping[int, records.Reduced]
+    blobs: Blobs, me: Incarnation, view: View, carried: Manifest, results: Mapping[int, records.Reduced]
 ) -> dict[int, LayerFiles]:
     """The layers that would have no 8-bit file. One at a time, which bounds the memory."""
     found = {}
     for index, layer in enumerate(carried.layout.layers):
         if not (files := results[index].files if index in results else carried.layers[index]).int8:
             given = view.storage, view.round.number, layer, files, partial(compute, me, 4 * layer.size)
-            found[index] = await old_layers.with_8_bits(tracker.blobs, *given)
+            found[index] = await old_layers.with_8_bits(blobs, *given)
     return found
 
 
 async def publish(
-    tracker: Tracker,
+    ledger: Ledger,
+    blobs: Blobs,
     me: Incarnation,
-    state: State,
+    state: Booked,
     results: Mapping[int, records.Reduced],
     sealed_s: float,
     listing: Listing,
 ) -> None:
     view, book = state
-    older = await revert.wanted(view, tracker.blobs)
-    once_private = await _once_private(tracker, book.base)
-    completed = await _completed(tracker, me, view, older or book.base, {} if older else results)
-    ref, blobs = await compute(
+    older = await revert.wanted(view, blobs)
+    once_private = await _once_private(ledger, blobs, book.base)
+    completed = await _completed(blobs, me, view, older or book.base, {} if older else results)
+    ref, files = await compute(
         me,
         BYTES_A_RECEIPT * book.counted,
         version_files,
-        view,
-        book,
+        state,
         results,
         older,
         listing,
@@ -210,10 +211,10 @@ async def publish(
         completed,
     )
     await listing.stored.store(view)
-    await tracker.blobs.put(blobs, view.storage)
+    await blobs.put(files, view.storage)
     date_s, close_s = time.time(), now_s() - sealed_s
     age_s = view.round.service_age_s + book.served.elapsed_s(now_s())
-    made = decode_manifest(blobs[ref.manifest])
+    made = decode_manifest(files[ref.manifest])
     entry = records.VersionEntry(
         ref=ref,
         published_at=date_s,
@@ -231,7 +232,7 @@ async def publish(
         service_age_s=age_s,
         seal_salt=new_salt(),
     )
-    if await tracker.ledger.write(transactions.publish(view, entry, next_round)):
+    if await ledger.write(transactions.publish(view, entry, next_round)):
         carried = sorted(book.shortfalls())
         logs.event(
             logger,

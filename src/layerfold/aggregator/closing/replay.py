@@ -21,7 +21,8 @@ from layerfold.aggregator.counting.layer_sums import SealedPart, Sums, by_layer
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Lost, Unavailable

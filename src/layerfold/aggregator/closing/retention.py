@@ -6,7 +6,7 @@ from itertools import islice
 import msgspec
 
 from layerfold.aggregator.closing import revert
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.protocol import channels, records, scored
 from layerfold.protocol.settings import Retention
 from layerfold.storage import paging, transactions, verdicts

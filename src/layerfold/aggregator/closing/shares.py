@@ -22,8 +22,9 @@ from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
+from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.scheme import LayerTotal
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Lost, Unavailable
 from layerfold.learning.sums import SumPart

@@ -10,7 +10,7 @@ import msgspec
 
 from layerfold.aggregator.closing import revert
 from layerfold.aggregator.counting import sealed_scores
-from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.reads import Booked
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
 from layerfold.learning import scoring, trends
@@ -41,8 +41,9 @@ def centres(view: View, before: RoundScores) -> dict[str, Trend]:
     return {maker: trend for maker, trend in known.items() if trend.recent[-1].version >= since}
 
 
-def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> RoundScores | None:
+def summarise(state: Booked, key: SealKey, before: RoundScores) -> RoundScores | None:
     """None if there is nothing to store."""
+    view, book = state
     comparison, quorum, basis = view.comparison, book.settings.quorum, _basis(view)
     known = before.trends if before.basis == basis else {}
     since = revert.fresh_start(view.config, book.base.version)
@@ -50,7 +51,7 @@ def summarise(view: View, book: Book, key: SealKey, before: RoundScores) -> Roun
     commits = (one.table for one in book.receipts.commits)
     reports = {} if book.is_withheld else sealed_scores.opened(commits, key.for_round(book.number))
     enough = {maker: own for maker, own in reports.items() if len(own) >= quorum}
-    by_maker = book.scheme.figures(book.sealed(view), enough, None if is_unread else centres(view, before))
+    by_maker = book.scheme.figures(state.sealed(), enough, None if is_unread else centres(view, before))
     if by_maker is None:
         return None
     makers: dict[str, Figures] = {}

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -40,7 +41,7 @@ class Claims:
     def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, patience_s: float) -> None:
         """A claim waits up to `patience_s` for others to share its transaction."""
         self._tracker, self._me, self._round, self.patience_s = tracker, me, round_number, patience_s
-        self._finder = Finder(tracker)
+        self._finder = Finder(tracker.ledger)
         self._batch: _Batch | None = None
 
     @property

@@ -4,12 +4,12 @@ import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import round_in
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.receipt_table import Table
-from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.interfaces import Ledger, Snapshot
 from layerfold.support.sharing import SharedRead
 from layerfold.support.tasks import each
 
@@ -32,8 +32,8 @@ class _Published(Exception):
 
 
 class Finder:
-    def __init__(self, tracker: Tracker) -> None:
-        self._ledger = tracker.ledger
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
         self._asked: dict[int, tuple[State, set[str]]] = {}
         self._shared = SharedRead(self._find_asked, 0.0)
 

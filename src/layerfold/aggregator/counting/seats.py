@@ -16,7 +16,8 @@ from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.digest import Seated
 from layerfold.aggregator.state.incarnation import Incarnation
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import records
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
@@ -126,12 +127,13 @@ class Seats:
         }
         for maker, count in wanted.items():
             self._held[maker] = min(self._held[maker], count)
+        booked = state.booked()
         after = await self._tracker.ledger.read(
             *(under(_prefix(maker)) for maker in makers),
-            *(() if view.is_booked else [records.SEATED]),
+            *(() if booked else [records.SEATED]),
             after=transactions.seats(view, self._me.guard, changes) if changes else None,
         )
-        seated = book.seated(view) if view.is_booked else self._told(after)
+        seated = booked.seated() if booked else self._told(after)
         for maker, count in wanted.items():
             self._seen[maker] = _Seen(after, self._others(after, seated, maker))
             if after.applied:

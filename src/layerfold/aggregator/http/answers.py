@@ -14,7 +14,7 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.host import Host
-from layerfold.aggregator.state.tracker import Bare, State
+from layerfold.aggregator.state.reads import Bare, Fresh
 from layerfold.errors import Unavailable, public_words
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Reason, Refusal
@@ -113,7 +113,7 @@ def bearer(request: web.Request) -> str:
     return request.headers.get("Authorization", "").partition(" ")[2].strip()
 
 
-async def caller(request: web.Request, *roles: tokens.Role) -> tuple[State, tokens.Caller]:
+async def caller(request: web.Request, *roles: tokens.Role) -> tuple[Fresh, tokens.Caller]:
     """A linearizable read, and who is calling according to it."""
     state = await request[AGGREGATOR].tracker.fresh_soon()
     return state, authenticate(state, bearer(request), *roles)

@@ -17,7 +17,7 @@ from layerfold.aggregator.http.answers import (
     json_body,
     read_body,
 )
-from layerfold.aggregator.state.tracker import Bare, State
+from layerfold.aggregator.state.reads import Bare, State
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.protocol import commands, names, records, tokens
 from layerfold.protocol.commands import Done

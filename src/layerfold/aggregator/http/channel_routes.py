@@ -7,7 +7,7 @@ from aiohttp import web
 from layerfold.aggregator.http.answers import AGGREGATOR, caller, json_answer, json_body
 from layerfold.aggregator.http.changes import make_change
 from layerfold.aggregator.http.version_routes import Keeper
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import channels, records
 from layerfold.protocol.channels import Channel, Order, Standing

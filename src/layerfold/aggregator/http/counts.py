@@ -2,7 +2,8 @@
 
 import asyncio
 
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol.reasons import Reason, Refusal
 
 _PATIENCE_S = 5.0

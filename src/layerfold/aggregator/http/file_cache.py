@@ -10,7 +10,8 @@ from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator import memory
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.errors import Missing
 from layerfold.protocol import channels, names
 from layerfold.protocol.messages import Manifest

@@ -15,7 +15,7 @@ from layerfold.aggregator.reports import maker_reports, mask_reports
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.reports.status import recovered_from
 from layerfold.aggregator.state.notary import named, sign_receipt
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.errors import Unavailable
 from layerfold.protocol import channels, model_ids, records, shipping_report, wording
 from layerfold.protocol.makers import MakerFigures, MakerRound

@@ -13,7 +13,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import HOST, bare_caller, bearer, caller, json_answer, json_body
 from layerfold.aggregator.http.changes import Across, changes_in, make_change, make_shared_change, patched
 from layerfold.aggregator.reports import evaluations
-from layerfold.aggregator.state.tracker import Bare, State
+from layerfold.aggregator.state.reads import Bare, State
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder.link import require_safe
 from layerfold.models.checkpoint import check_update_limits

@@ -94,7 +94,7 @@ class PhoneRoutes:
         state = await self._aggregator.tracker.fresh_in_time()
         checkin.authenticate(state, token)
         checkin.require_version(state, whole_number(seen, "seen"))
-        return await self._aggregator.notary.version(state.view, state.view.round.base)
+        return await self._aggregator.notary.latest(state)
 
     async def version(self, token: str, number: str) -> VersionRef:
         checkin.authenticate(state := await self._aggregator.tracker.fresh_soon(), token)
@@ -109,7 +109,7 @@ class PhoneRoutes:
         target = shipping.target_for(who.maker, who.subject) if who.role == "phone" else shipping.target
         if target is None:
             raise Refusal(Reason.NOT_FOUND, "no version is released")
-        release = await self._aggregator.notary.release(state.view, shipping, target, token)
+        release = await self._aggregator.notary.release(state, shipping, target, token)
         return self._with_places(release, state.view.model)
 
     def _with_places(self, answer: _Placed, model: str) -> _Placed:

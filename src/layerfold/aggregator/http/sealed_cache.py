@@ -5,7 +5,8 @@ from typing import get_args
 
 from layerfold.aggregator import memory
 from layerfold.aggregator.http.file_cache import KEPT_S, FileCache, bundled, files_of, not_found, room
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import names, sealed_files
 from layerfold.protocol.messages import Precision
 from layerfold.protocol.reasons import Reason, Refusal

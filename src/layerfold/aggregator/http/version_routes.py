@@ -15,7 +15,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.http.answers import HOST, caller, json_answer, json_body
 from layerfold.aggregator.http.changes import changes_in, make_change, patched
 from layerfold.aggregator.reports.score_reports import ScoreReports
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.errors import LayerfoldError
 from layerfold.migrations import old_verdicts
 from layerfold.privacy import across_models, lost_rounds, worth

@@ -3,7 +3,7 @@
 from layerfold.aggregator.closing.rules import hold
 from layerfold.aggregator.masking import drawing
 from layerfold.aggregator.reports import diagnosis, mask_reports
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.protocol.wording import listed
 
 

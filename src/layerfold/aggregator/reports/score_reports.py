@@ -13,7 +13,8 @@ from typing import NamedTuple, Self
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.errors import Missing, Unavailable
 from layerfold.learning import scoring, trends
 from layerfold.protocol import records, scored

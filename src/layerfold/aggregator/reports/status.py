@@ -23,7 +23,7 @@ from layerfold.aggregator.reports import (
     trust_warnings,
 )
 from layerfold.aggregator.reports.score_reports import ScoreReports
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing, Unavailable
 from layerfold.privacy import choice, worth

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.state import maker_caps
 from layerfold.aggregator.state.commits import Commit, Receipts
-from layerfold.aggregator.state.digest import Counts, Digest, Final, Seated
+from layerfold.aggregator.state.digest import Counts, Digest, Final
 from layerfold.aggregator.state.round_clock import RoundClock
-from layerfold.aggregator.state.scheme import AnyScheme, BodyFormat, Sealed
+from layerfold.aggregator.state.scheme import AnyScheme, BodyFormat
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Round
@@ -34,7 +34,7 @@ class Book:
 
         self.receipts = Receipts(self.number)
         """Only a bookkeeper has those that others committed."""
-        self._by_holder: dict[str, dict[str, int]] = defaultdict(Counter)
+        self.by_holder: dict[str, dict[str, int]] = defaultdict(Counter)
         """Maker -> incarnation -> phones."""
         self.sequences: Counter[str] = Counter()
         """Incarnation -> how many of its commits are in here."""
@@ -102,10 +102,6 @@ class Book:
     def has_receipts(self, view: View) -> bool:
         return bool(self.counted) or any(view.sequences.values())
 
-    def sealed(self, view: View) -> Sealed:
-        """`view` must be booked."""
-        return Sealed(view, self.counts, self.receipts, self.is_withheld)
-
     def hear(self, digest: Digest | None, final: Final | None) -> None:
         if final and final.round == self.number:
             self.final = self.final or final
@@ -119,10 +115,6 @@ class Book:
                     counts, by_maker=Counter(counts.by_maker), by_reach=Counter(counts.by_reach)
                 )
 
-    def seated(self, view: View) -> Seated:
-        """`view` must be booked."""
-        return Seated(self.number, view.revision, frozenset(view.members), self._by_holder)
-
     def record(self, incarnation: str, sequence: int, table: Table) -> None:
         """Take a commit that is known to have landed. Seeing it twice changes nothing."""
         if sequence != self.sequences[incarnation] + 1:
@@ -133,7 +125,7 @@ class Book:
         counts.phones += len(table)
         for maker, phones in Counter(phone.partition("/")[0] for phone in table.phones).items():
             counts.by_maker[maker] += phones
-            self._by_holder[maker][incarnation] += phones
+            self.by_holder[maker][incarnation] += phones
         for reach, phones in Counter(table.rows["reach"].tolist()).items():
             counts.by_reach[min(reach, len(counts.by_layer))] += phones
         for layer, weight in zip(table.cells["layer"].tolist(), table.cells["weight"].tolist(), strict=True):

@@ -6,7 +6,8 @@ import functools
 from msgspec.structs import replace
 from nacl.bindings import crypto_sign, crypto_sign_BYTES, crypto_sign_seed_keypair
 
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import Fresh, Lately
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import proofs
 from layerfold.protocol import model_ids, receipts, tickets
@@ -53,6 +54,10 @@ class Notary:
         self._tracker, self._seal_key = tracker, seal_key
         self._signature = Memo(self._sign_manifest, 256)
 
+    async def latest(self, state: Fresh) -> VersionRef:
+        """A version that is named as the latest must not be behind any earlier answer."""
+        return await self.version(state.view, state.view.round.base)
+
     async def version(self, view: View, ref: VersionRef) -> VersionRef:
         """Phones trust only today's key, so a version from before a change of keys is signed again."""
         secrets = view.secrets
@@ -60,7 +65,8 @@ class Notary:
             return ref
         return replace(ref, signature=await self._signature((ref.manifest, secrets.manifest_key)))
 
-    async def release(self, view: View, shipping: Shipping, target: VersionRef, token: str) -> Release:
+    async def release(self, state: Fresh, shipping: Shipping, target: VersionRef, token: str) -> Release:
+        view = state.view
         release, key = (
             Release(shipping.number, await self.version(view, target)),
             _key(view.secrets.manifest_key),
@@ -96,7 +102,7 @@ class Notary:
             return self._tracker.state and tickets.verify_any(text, self._tracker.state.view.secrets)
         return None
 
-    def _verified(self, text: str, state: State) -> tickets.Ticket:
+    def _verified(self, text: str, state: Lately) -> tickets.Ticket:
         view, book = state
         ticket, salt = tickets.verify_any(text, view.secrets), view.secrets.salt
         if ticket.scope != model_ids.scope_of(view.model):

@@ -1,4 +1,4 @@
-"""Follows the ledger: the newest view, and the book of its round.
+"""Follows the ledger: the newest view, and the book of its round. `reads.py` says what each read is good for.
 
 A bookkeeper reads all the live keys and every commit. Any other aggregator reads a fixed few keys, with the
 leader's digest among them, and the list of members only when that has changed.
@@ -10,7 +10,7 @@ import copy
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -20,6 +20,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.pooling import Pooling
+from layerfold.aggregator.state.reads import Bare, Fresh, Lately, State
 from layerfold.aggregator.state.scheme import AnyScheme
 from layerfold.aggregator.state.view import SHARED_KEYS, View, keys_of, round_in
 from layerfold.errors import Fatal, Missing, Unavailable
@@ -34,6 +35,8 @@ from layerfold.support.clock import now_s
 from layerfold.support.sharing import SharedRead, spawn, tick
 from layerfold.support.tasks import each
 from layerfold.trust.seal import SealKey
+
+_Read = TypeVar("_Read", bound=State)
 
 _COMMITS_A_READ = 32
 _READS_A_STEP = 8
@@ -52,19 +55,6 @@ _PATIENT_CROWD = 100
 """So many phones may wait for a poll. Their claims fit in it, and their answers in a turn of the loop."""
 _PROMPT_READS, _POLLS_A_PROMPT_READ = 8, 20
 """On a quiet server, a command that makes a few calls in a row should not wait a poll for each."""
-
-
-class State(NamedTuple):
-    """The book is of the view's round. If `view.is_booked` it has at least the commits in the view."""
-
-    view: View
-    book: Book
-
-
-class Bare(NamedTuple):
-    """A state with no book, for what needs only the ledger."""
-
-    view: View
 
 
 class _Reply(NamedTuple):
@@ -113,7 +103,7 @@ class Tracker:
         self._digest_revision, self._digest_after_s, self._keeps_books_until_s = 0, -math.inf, -math.inf
         self._taking_in = asyncio.Lock()
         self._beside: set[asyncio.Task[None]] = set()
-        self.fresh = SharedRead(self._refresh, settings.poll_s / 4)
+        self.fresh = SharedRead[Fresh](self._refresh, settings.poll_s / 4)
         """A linearizable read."""
 
     def memory(self, book: Book) -> memory.Plan:
@@ -145,7 +135,7 @@ class Tracker:
         self._stirred.clear()
         await self._stirred.wait()
 
-    async def fresh_soon(self) -> State:
+    async def fresh_soon(self) -> Fresh:
         """As `fresh` for a request, which can wait `poll_s`, so that any number share it."""
         self.rouse()
         spacing_s = self._settings.poll_s / (4 if self.has_lost_a_member else 1)
@@ -166,8 +156,8 @@ class Tracker:
         """Just now. Its phones have waited long already, so what is put off to save work is done sooner."""
         return now_s() < self._lost_member_s + _LOST_FOR_S
 
-    async def fresh_in_time(self, phone: str | None = None) -> State:
-        """The same for a phone. In a round that spreads its invitations over minutes, it causes no read.
+    async def fresh_in_time(self, phone: str | None = None) -> Fresh:
+        """As `fresh_soon`, for a phone. In a round that invites for minutes, it waits for the next poll.
 
         If there is room, the read also looks for the phone's claim, for `View.absent`.
         """
@@ -186,19 +176,19 @@ class Tracker:
         return is_allowed
 
     async def recent(self) -> State:
-        """The last state read. Good for what the ledger will check again, and for what cannot be undone."""
+        """The last state that was read, however old."""
         return self.state or await self.fresh()
 
-    async def lately(self) -> State:
-        """The same for an answer from memory, which a server that is cut off must stop giving.
+    async def lately(self) -> Lately:
+        """The last state, or a new one if this server has been out of touch.
 
-        The others may have been rescued or restored since, and would contradict it.
+        The others may have been rescued or restored meanwhile, and would contradict an answer from memory.
         """
         self.rouse()
         is_old = self._has_dozed or now_s() - self.read_at_s > self._settings.give_up_s
-        return self._own(await (self.fresh() if is_old else self.recent()))
+        return self._own(await self.fresh() if is_old else Lately(*await self.recent()))
 
-    def _own(self, state: State) -> State:
+    def _own(self, state: _Read) -> _Read:
         """A ledger with another seal key may be another cluster's, so no request is answered from it."""
         if state.view.seal not in (None, self._fingerprint):
             raise Unavailable("this server's seal key is not the cluster's")
@@ -229,8 +219,8 @@ class Tracker:
         if is_small and told.gone == (view.digest.gone if view.digest else {}):
             return {}
         written = {records.DIGEST: digest.encode(told)}
-        if not is_small and view.is_booked and book.settings.max_maker_share < 1:
-            written[records.SEATED] = digest.encode(book.seated(view))
+        if not is_small and book.settings.max_maker_share < 1 and (booked := state.booked()):
+            written[records.SEATED] = digest.encode(booked.seated())
         return written
 
     async def write(self, transaction: Transaction) -> int | None:
@@ -248,15 +238,15 @@ class Tracker:
             task.add_done_callback(self._beside.discard)
         return reply.snapshot
 
-    async def _take_in_beside(self, reply: _Reply, serve: Callable[[State], None]) -> None:
+    async def _take_in_beside(self, reply: _Reply, serve: Callable[[Fresh], None]) -> None:
         with contextlib.suppress(Unavailable):
             if state := await self._take_in(reply):
-                serve(state)
+                serve(Fresh(*state))
 
-    async def _refresh(self) -> State:
+    async def _refresh(self) -> Fresh:
         for _ in range(_ATTEMPTS):
             if state := await self._take_in(await self._call(self.take_beat("read"))):
-                return state
+                return Fresh(*state)
         raise Unavailable("rounds are being published faster than this server can read them")
 
     def is_bookkeeper(self, view: View) -> bool:

@@ -38,7 +38,7 @@ class View:
         self.is_whole = is_whole
         """If not, it has only the reader's keys, the bookkeepers' beats and the sequences of the fenced."""
         self.is_booked = False
-        """The reader's book has every commit in this view. Only a bookkeeper's can."""
+        """The reader's book has every commit in this view. Only a bookkeeper's can: see `State.booked`."""
         self.others = Others()
         self.absent: frozenset[str | Span] = frozenset()
         """What was asked for with this view and not found, such as the claims of phones that check in."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from layerfold.aggregator.state.tracker import State
+from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.records import Beat
 

@@ -15,7 +15,8 @@ from layerfold.aggregator.patience import Late, Patience
 from layerfold.aggregator.state.archive import Archive
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.notary import Notary
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Awaited, Key, Unsaved
 from layerfold.aggregator.uploads.entrance import Entrance

@@ -11,7 +11,8 @@ from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.counting.seats import maker_full
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.state.archive import Archive
-from layerfold.aggregator.state.tracker import State, Tracker
+from layerfold.aggregator.state.reads import Lately, State
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.uploads.awaited import Awaited
 from layerfold.privacy import blinding, lost_rounds, proofs
 from layerfold.protocol.messages import Receipt
@@ -54,7 +55,7 @@ class Verdicts:
         key: SealKey,
         awaited: Awaited,
     ) -> None:
-        self._key, self._awaited, self._finder = key, awaited, Finder(tracker)
+        self._key, self._awaited, self._finder = key, awaited, Finder(tracker.ledger)
         self._tracker, self._archive, self._tally_for = tracker, archive, tally_for
 
     async def look_up(self, ticket: Ticket, digest: str) -> Receipt | None:
@@ -92,7 +93,7 @@ class Verdicts:
     async def is_counted(self, state: State, phone: str) -> bool:
         """In the round of `state`, when that was read or a little later."""
         view, book = state
-        if phone in book.receipts or view.is_booked or view.round.claim_key(phone) in view.absent:
+        if phone in book.receipts or state.booked() or view.round.claim_key(phone) in view.absent:
             return phone in book.receipts
         fate = await self._finder.find(state, phone)
         return bool(fate and fate.receipt)
@@ -103,7 +104,7 @@ class Verdicts:
         except TimeoutError:
             raise waiting_for_storage() from None
 
-    async def decided(self, state: State, ticket: Ticket, digest: str) -> Receipt | None:
+    async def decided(self, state: Lately, ticket: Ticket, digest: str) -> Receipt | None:
         """The receipt or the final refusal, if this state settles the matter for good."""
         phone = _phone(ticket)
         if ticket.round > state.book.number:
@@ -112,7 +113,8 @@ class Verdicts:
             receipt = await self._archive.receipt(state.view, ticket.round, phone)
         else:
             receipt = state.book.receipts.get(phone)
-            if receipt is None and not (state.view.round.phase == "sealed" and state.view.is_booked):
+            booked = state.booked()
+            if receipt is None and not (booked and booked.is_sealed_without(phone)):
                 return None
         if receipt is None:
             raise _stale(ticket)
