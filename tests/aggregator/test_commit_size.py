@@ -3,7 +3,7 @@ import dataclasses
 import pytest
 
 from layerfold.aggregator.closing import replay
-from layerfold.aggregator.counting import sealed_scores, tally
+from layerfold.aggregator.counting import pending, sealed_scores
 from layerfold.learning.sums import MOST_PARTS
 from layerfold.models.checkpoint import MAX_LAYERS
 from layerfold.protocol import names, receipt_table, records, scores
@@ -39,7 +39,7 @@ async def test_the_largest_commit_that_a_tally_admits_and_the_largest_replay_fit
         for layers in 1, 8, MAX_LAYERS:
             receipt = longest_receipt(layers)
             # The bound is checked before an update is added, so the last may be as large as any.
-            receipts = [receipt] * ((tally.MAX_PENDING_BYTES - 1) // receipt_table.most_bytes(receipt))
+            receipts = [receipt] * ((pending.MAX_UNLISTED_BYTES - 1) // receipt_table.most_bytes(receipt))
             receipts.append(longest_receipt(MAX_LAYERS))
             log, stored = names.log_file(COMMIT, 0, b""), holds(MOST_PARTS)
             table = receipt_table.Table.of(

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Mapping, Sequence
 
 from layerfold.aggregator.counting.layer_sums import PartKey, SealedPart, by_layer
+from layerfold.aggregator.counting.pending import Miscount
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker
@@ -60,6 +61,8 @@ class Committer:
             if layer in changed
         }
         shares, counted = self._shares | stored, records.with_receipts(self._counted, receipts)
+        if counted != list(folded):
+            raise Miscount("the phones and weights in the sums are not those of the receipts")
         holds = transactions.holds(me.id, counted, shares, stored, min(logs, default=name.sequence + 1))
 
         def transaction(view: View) -> Transaction:
