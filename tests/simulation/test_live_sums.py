@@ -163,14 +163,15 @@ async def test_survivors_share_the_layers_of_a_reducer_that_dies(world):
 
 @pytest.mark.parametrize("layers", [3, 8])
 def test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too(layers):
-    async def put_after(seconds, put, *arguments):
-        await asyncio.sleep(seconds)
-        await put(*arguments)
+    async def put_at(bytes_per_s, put, blobs, storage):
+        """Servers are judged by bytes a second, and their commits differ in size by more than two to one."""
+        await asyncio.sleep(sum(memoryview(data).nbytes for data in blobs.values()) / bytes_per_s)
+        await put(blobs, storage)
 
     async def main(world):
         leader, *_, slow = servers = await world.start(5, layers=layers, goal=20)
         for server in servers:
-            server.link.put = partial(put_after, 2 if server is slow else 1, server.link.put)
+            server.link.put = partial(put_at, 400 if server is slow else 800, server.link.put)
         with mock.patch("layerfold.aggregator.counting.speed._ENOUGH_BYTES", 1):
             await fill(world, servers, each=4)  # The plan is made near the goal, once all have committed.
             await close(world, 20)
