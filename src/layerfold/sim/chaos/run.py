@@ -85,6 +85,8 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
             async with AsyncExitStack() as turn:
                 if fault.role in ("aggregator", "all"):
                     await turn.enter_async_context(aggregators)
+                if fault.role == "holder":
+                    await turn.enter_async_context(stage.holders_turn)
                 await asyncio.sleep(rng.uniform(0, 0.5))
                 if time.monotonic() > end_s:
                     return

@@ -63,6 +63,8 @@ class Stage:
     plan: Plan
     backups: dict[str, Path] = field(default_factory=dict)
     at_the_end: AsyncExitStack = field(default_factory=AsyncExitStack)
+    holders_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held by each fault of the key holders until they have recovered, and while rounds are timed."""
 
     @property
     def seal_key(self) -> str:

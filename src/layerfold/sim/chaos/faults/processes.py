@@ -2,8 +2,8 @@
 
 import asyncio
 import signal
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import ExitStack
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import ExitStack, asynccontextmanager
 from functools import partial
 from random import Random
 
@@ -130,20 +130,46 @@ async def _restart(pick: Pick, _: bool, stage: Stage, rng: Random) -> bool:
 
 
 async def _keep_failing(by_kill: bool, stage: Stage, rng: Random) -> bool:
-    """Liveness: a minority fails again and again, and rounds must keep their pace all the while."""
-    nodes, load, failures = stage.minority(rng), stage.load, 0
-    goal = load.reader.seen_version + _ROUNDS_AT_PACE
-    deadline_s = load.wire.recorder.now_s() + load.wire.stall_s
-    while load.reader.seen_version < goal:
-        if load.wire.recorder.now_s() > deadline_s:
-            raise Stall(f"{_ROUNDS_AT_PACE} rounds took over {load.wire.stall_s:g} s")
+    """Liveness: a minority fails again and again, and rounds must keep their pace all the while.
+
+    A masked round has to wait for some faults of the key holders. So the failures begin beside the holders'
+    current fault, the timing begins when that has healed, and the holders' next fault waits for its end.
+    """
+    nodes = stage.minority(rng)
+    load = stage.load
+
+    async def fail_once() -> bool:
         if by_kill:
-            failures += await stage.kill(nodes)
+            fired = await stage.kill(nodes)
             await stage.start(nodes)
         else:
-            failures += await _pause(partial(_these, nodes), False, stage, rng)
+            fired = await _pause(partial(_these, nodes), False, stage, rng)
         await asyncio.sleep(rng.uniform(1, 3))
+        return fired
+
+    async with _with_holders_well(stage, meanwhile=fail_once):
+        goal = load.reader.seen_version + _ROUNDS_AT_PACE
+        deadline_s = load.wire.recorder.now_s() + load.wire.stall_s
+        failures = 0
+        while load.reader.seen_version < goal:
+            if load.wire.recorder.now_s() > deadline_s:
+                raise Stall(f"{_ROUNDS_AT_PACE} rounds took over {load.wire.stall_s:g} s")
+            failures += await fail_once()
     return failures > 1
+
+
+@asynccontextmanager
+async def _with_holders_well(stage: Stage, meanwhile: Callable[[], Awaitable[object]]) -> AsyncIterator[None]:
+    """Takes the holders' turn, and repeats `meanwhile` until their current fault gives it up."""
+    turn = asyncio.ensure_future(stage.holders_turn.acquire())
+    try:
+        await asyncio.sleep(0)
+        while not turn.done():
+            await meanwhile()
+        yield
+    finally:
+        if not turn.cancel():
+            stage.holders_turn.release()
 
 
 async def _these(nodes: Sequence[Node], *_: object) -> Sequence[Node]:
