@@ -41,7 +41,8 @@ class Census(Generic[Node]):
         for k, holders in (self._numbers.get(blob) or {1: {}}).items():
             whole, counted = self._whole.get(blob, set()), set[int]()
             counts = {node: k if node in whole else 0 for node in self._listed}
-            for node in sorted(holders.keys() - whole, key=lambda node: len(holders[node])):
+            partial = [node for node in holders if node not in whole]  # A set would break ties by chance.
+            for node in sorted(partial, key=lambda node: len(holders[node])):
                 counts[node] = len(holders[node] - counted)
                 counted |= holders[node]
             yield k, counts

@@ -1,0 +1,27 @@
+"""A census of pieces gives one answer, however its nodes hash."""
+
+import itertools
+
+from layerfold.storage.coding import pieces
+from layerfold.storage.coding.held_pieces import Census
+from tests.storage.rig import a_sum
+
+DATA = bytes(range(240))
+BLOB = a_sum(DATA)
+NAMES = [name for name, _ in pieces.cut(BLOB, DATA, 3, range(5))]
+
+
+def is_durable(nodes, holdings):
+    census = Census(nodes)
+    for node, numbers in zip(nodes, holdings, strict=True):
+        census.add(node, [NAMES[number] for number in numbers])
+    return census.is_durable(BLOB)
+
+
+def test_a_piece_on_two_nodes_counts_for_the_same_one_whatever_their_hashes():
+    """A small integer is its own hash, so the nodes' numbers set the order of a set of them."""
+    seen = set()
+    for holdings in itertools.product(itertools.combinations(range(5), 2), repeat=3):
+        [answer] = {is_durable(nodes, holdings) for nodes in itertools.permutations(range(3))}
+        seen.add(answer)
+    assert seen == {False, True}
