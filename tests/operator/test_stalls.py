@@ -358,7 +358,7 @@ async def a_failing_loop(case):
 @cause("cannot read the ledger", **THREE)
 async def an_unreadable_ledger(case):
     await case.kill(nodes := case.cluster.storage)
-    (unreadable := nodes[0].data_dir / "etcd/member/wal/z.wal").mkdir()
+    (unreadable := nodes[0].data_dir / f"etcd/member/wal/{9:016x}-{9:016x}.wal").mkdir()
     await case.start(nodes)
     await case.status_says("storage-0 says: cannot read the ledger", first_node="cannot read the ledger")
     unreadable.rmdir()

@@ -54,7 +54,7 @@ PLANTS = {
     "the disk's list wins": [patch.object(joining._Start, "_require_later_nodes", lambda _: None)],
     "any guide": [patch.object(Listing, "outgrows", lambda *_: False)],
     "no listening": [patch.object(outgrown, "LISTEN_S", 0)],
-    "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda _: False)],
+    "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda *_, **__: False)],
     "no log, no disk": [patch.object(startup, "_not_awaited", awaiting_a_log_that_was_given_up)],
     "any history": [patch.object(joining._Start, "_possible_guides", guides_of_any_history)],
     "any learner's word": [patch.object(votes, "believed", dict)],

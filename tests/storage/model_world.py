@@ -344,7 +344,7 @@ class World:
         self._memory = structs.replace(self._memory, **changes)
         self._change(recalls=self.node.recalls or "heard" in changes)
 
-    def mentioned(self, texts):
+    def mentioned(self, texts, _):
         known = self._list(OLD if self.node.is_outgrown else NEW).map.nodes.values()
         return {text for text in texts if text.strip('"') in known}
 

@@ -104,7 +104,7 @@ async def test_a_log_that_cannot_be_read_is_waited_for_or_replaced_through_a_maj
     async with Rig(tmp_path, 3) as rig:
         await commit_on_two_then_forget_on_one(rig)
         knows, *others = rig.nodes
-        (unreadable := knows.data / "etcd/member/wal/z.wal").mkdir()
+        (unreadable := knows.data / f"etcd/member/wal/{9:016x}-{9:016x}.wal").mkdir()
         for node in rig.nodes:
             node.start()
         await knows.says("cannot read the ledger")
@@ -156,12 +156,15 @@ async def test_a_second_host_starts_no_member_while_the_first_is_down(tmp_path):
             twin.wait()
 
 
+FIRST_LOG = f"{0:016x}-{0:016x}.wal"
+
+
 def write_log(path, *entries):
     """etcd's frames, each with one entry of term 1."""
     frames = [bytes([8, 2, 26, 4, 16, 1, 24, entry]) for entry in entries]
     (path / "member/wal").mkdir(parents=True, exist_ok=True)
     log = b"".join(len(frame).to_bytes(8, "little") + frame for frame in frames)
-    (path / "member/wal/0.wal").write_bytes(log.ljust(4096, b"\0"))
+    (path / "member/wal" / FIRST_LOG).write_bytes(log.ljust(4096, b"\0"))
     return log
 
 
@@ -214,7 +217,7 @@ def test_the_cache_is_dropped_for_every_file_of_the_folder_after_a_sync(tmp_path
 
         monkeypatch.setattr(os, call, note)
     folder.read(data)
-    assert calls == {name: ["fsync", "posix_fadvise"] for name in ("0.wal", "db")}
+    assert calls == {name: ["fsync", "posix_fadvise"] for name in (FIRST_LOG, "db")}
 
 
 async def test_a_learner_that_loses_its_disk_still_gets_its_vote(tmp_path):

@@ -142,4 +142,4 @@ async def test_a_members_files_say_who_votes_before_and_after_a_snapshot(tmp_pat
         await membership.retire(rig.cluster, "s2")
         await until(admin.barrier)
     left = urls - {infos[2].peer_url}
-    assert roll.read(folder) == (wal.whole_position(folder), left, left, left)
+    assert roll.read(folder) == (wal.last_position(folder), left, left, left)

@@ -1,6 +1,7 @@
 """etcd's folder, and the one that it replaced. Every call here may wait for the disk."""
 
 import contextlib
+import itertools
 import logging
 import os
 import secrets
@@ -32,7 +33,7 @@ def make_room(data: DataDir) -> int:
     """Return what a stopped member needs to start. It sets aside a file for its log, and one for the next."""
     for unused in data.etcd.glob("member/wal/*.tmp"):
         unused.unlink()
-    return _SLACK_BYTES + _LOG_FILE_BYTES * (1 if any(data.etcd.glob("member/wal/*.wal")) else 2)
+    return _SLACK_BYTES + _LOG_FILE_BYTES * (1 if wal.log_files(data.etcd) else 2)
 
 
 def restart_bytes(data: DataDir) -> int:
@@ -143,7 +144,7 @@ def has_damaged_database(data: DataDir) -> bool:
 
 def can_stand_alone(data: DataDir) -> bool:
     """Whether the database is sound, and the log holds all that it has applied. Either may be copied."""
-    applied, position = database.applied_entry(database_of(data)), wal.whole_position(data.etcd)
+    applied, position = database.applied_entry(database_of(data)), wal.last_position(data.etcd)
     return applied is not None and position is not None and applied <= position.entry
 
 
@@ -162,22 +163,23 @@ def has_damaged_log(data: DataDir) -> bool:
     time.sleep(_APPLIED_AHEAD_S)
     if bad_snapshot and bad_snapshot == _bad_snapshot(data):  # It was not being written.
         return True
-    page_cache.drop(data.etcd.glob("member/wal/*.wal"))
+    page_cache.drop(wal.log_files(data.etcd))
     return bool(applied and applied > (wal.sound_position(data.etcd) or Position(0, 0)).entry)
 
 
 def _bad_snapshot(data: DataDir) -> bytes:
     """The file from which the log is replayed, if its checksum fails."""
-    page_cache.drop(newest := sorted(data.etcd.glob("member/snap/*.snap"))[-1:])
+    stored = (path for _, path in wal.loadable_snapshots(data.etcd) if path.exists())
+    page_cache.drop(newest := list(itertools.islice(stored, 1)))
     content = b"".join(map(Path.read_bytes, newest))
     return content if content and not wal.is_sound_snapshot(content) else b""
 
 
-def mentioned(data: DataDir, texts: Collection[str]) -> set[str]:
-    """Those that may be in some record of the member's log or database. Both keep a record's bytes whole."""
+def mentioned(data: DataDir, texts: Collection[str], is_running: bool) -> set[str]:
+    """The texts that may be in a record of the member's log or database. Both keep a record's bytes whole."""
     absent, overlap_bytes = set(texts), max(len(text.encode()) for text in texts)
     try:
-        for path in [*data.etcd.glob("member/wal/*.wal"), *data.etcd.glob("member/snap/*db")]:
+        for path in [*wal.log_files(data.etcd), *_databases(data, is_running)]:
             with path.open("rb") as file:
                 window = b""
                 while absent and (chunk := file.read(_CHUNK_BYTES)):
@@ -186,6 +188,15 @@ def mentioned(data: DataDir, texts: Collection[str]) -> set[str]:
     except OSError:
         return set(texts)
     return set(texts) - absent
+
+
+def _databases(data: DataDir, is_running: bool) -> list[Path]:
+    """With any that a leader has sent. A member that has stopped takes one only with its snapshot."""
+    found = list(data.etcd.glob("member/snap/*db"))
+    if is_running or found == [database_of(data)]:
+        return found
+    taken = {f"{position.entry:016x}.snap.db" for position, _ in wal.loadable_snapshots(data.etcd)}
+    return [path for path in found if path.name in taken or path == database_of(data)]
 
 
 def last_change_ns(data: DataDir) -> int:

@@ -34,7 +34,7 @@ def inherit_former_voters(turn: Turn, others: Iterable[NodeInfo]) -> None:
     turn.remember(left_urls=turn.me.memory.former_voters.union(*(info.former_voters for info in others)))
 
 
-def lacks_the_lists(turn: Turn) -> bool:
+def lacks_the_lists(turn: Turn, is_running: bool = False) -> bool:
     """Whether its member surely has no entry from the lists that it has heard of, or from after them.
 
     What the node has noted cannot tell, since it notes lists later than its log takes them.
@@ -43,5 +43,5 @@ def lacks_the_lists(turn: Turn) -> bool:
         return False
     # Until a rescue's command has written the newest lists, only etcd's own records name those that joined.
     signs = [(f'"{url}"', f'"name":"{name}"') for name, url in me.voters.items()]
-    found = turn.disk(folder.mentioned, [sign for pair in signs for sign in pair])
+    found = turn.disk(folder.mentioned, [sign for pair in signs for sign in pair], is_running)
     return sum(not found.isdisjoint(pair) for pair in signs) < majority(len(signs))

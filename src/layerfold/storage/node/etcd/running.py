@@ -241,7 +241,7 @@ class _Watch:
 
     def _require_the_lists(self) -> None:
         """Without a quorum it cannot be shown that its ledger is another. So it stops, and keeps its log."""
-        if outgrown.lacks_the_lists(self._turn):
+        if outgrown.lacks_the_lists(self._turn, is_running=True):
             raise _MustStop(listing.OUTGROWN)
 
     def _is_comparison_due(self, state: Voting) -> bool:

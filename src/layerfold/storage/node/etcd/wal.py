@@ -1,9 +1,18 @@
-"""An etcd member's log. etcd tells where that ends, and commits it, only once it has a quorum."""
+"""An etcd member's log. etcd tells where that ends, and commits it, only once it has a quorum.
+
+Every reader here passes over what etcd 3.5 passes over when it starts:
+
+- a file in `wal/` that is not named as a log;
+- a torn record, and all that follows it;
+- a snapshot, unless the log both records and commits it. etcd writes the snapshot's file, then the record and
+  then the state that commits it, and a crash may come between any two.
+"""
 
 import contextlib
 import itertools
 import os
-from collections.abc import Iterator
+import re
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +24,8 @@ _SECTOR_BYTES = 512
 _FENCE_TERMS, _ATTEMPT_TERMS, _RESCUE_TERMS = 1 << 10, 1 << 24, 1 << 52
 """A rescue must pass every fence that its log has missed."""
 _OF_MEMBERS = 1
+_LOG_NAME = re.compile(r"[0-9a-f]{16}-[0-9a-f]{16}\.wal")
+"""The file's number, and that of its first entry."""
 
 
 class Change(NamedTuple):
@@ -40,21 +51,28 @@ class Tail(NamedTuple):
     changes: list[Change]
 
 
-def last_position(folder: Path) -> Position | None:
-    """None if there is no log, and `OSError` if it cannot be read. Checksums are left to etcd."""
+class _Part(NamedTuple):
+    """What one of the log's files says."""
+
+    last_entry: Position | None
+    committed: int | None
+    snapshots: list[Position]
+
+
+def log_files(folder: Path) -> list[Path]:
+    """Oldest first. `OSError` if they cannot be listed."""
     try:
-        paths = [path for path in (folder / "member/wal").iterdir() if path.suffix == ".wal"]
+        return sorted(path for path in (folder / "member/wal").iterdir() if _LOG_NAME.fullmatch(path.name))
     except (FileNotFoundError, NotADirectoryError):
-        return None
-    return next(filter(None, (_end_of(path.read_bytes()) for path in sorted(paths, reverse=True))), None)
+        return []
 
 
-def whole_position(folder: Path) -> Position | None:
-    """The last entry that etcd would keep, since it cuts its log at a record that looks torn."""
-    *older, newest = sorted((folder / "member/wal").glob("*.wal"))
-    log = newest.read_bytes()
-    ends = itertools.chain([log[: _whole_part(log)[0]]], map(Path.read_bytes, reversed(older)))
-    return next(filter(None, map(_end_of, ends)), None)
+def last_position(folder: Path) -> Position | None:
+    """The last entry that etcd would keep. None if there is none, and `OSError` if the log cannot be read.
+
+    Damage that does not look like a torn write is left to etcd, which refuses to start.
+    """
+    return _end_of(_newest_first(folder))
 
 
 def whole_bytes(path: Path) -> int:
@@ -63,8 +81,8 @@ def whole_bytes(path: Path) -> int:
 
 def sound_position(folder: Path) -> Position | None:
     """The last entry before any record whose checksum fails. Each file goes on from the one before."""
-    position, checksum = None, None
-    for path in sorted((folder / "member/wal").glob("*.wal")):
+    parts, checksum = list[_Part](), None
+    for path in log_files(folder):
         log, size_bytes = path.read_bytes(), 0
         with contextlib.suppress(LookupError):
             for record in _records(memoryview(log)):
@@ -74,8 +92,8 @@ def sound_position(folder: Path) -> Position | None:
                 if numbers[2] != (expected := _crc32c(payload, checksum or 0)):
                     break
                 size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, expected
-        position = _end_of(log[:size_bytes]) or position
-    return position
+        parts.append(_part_of(memoryview(log)[:size_bytes]))
+    return _end_of(reversed(parts))
 
 
 def is_sound_snapshot(content: bytes) -> bool:
@@ -86,19 +104,28 @@ def is_sound_snapshot(content: bytes) -> bool:
     return numbers.get(1) == _crc32c(payload, 0)
 
 
+def loadable_snapshots(folder: Path) -> Iterator[tuple[Position, Path]]:
+    """The snapshots that the log records and commits, newest first. A file may be damaged or gone."""
+    committed, has_any = None, any(folder.glob("member/snap/*.snap"))
+    for part in _newest_first(folder) if has_any else ():
+        committed = part.committed if committed is None else committed
+        for taken in sorted(part.snapshots, reverse=True):
+            if taken.entry <= (committed or 0):
+                yield taken, folder / f"member/snap/{taken.term:016x}-{taken.entry:016x}.snap"
+
+
 def last_snapshot(folder: Path) -> tuple[Position, bytes] | None:
-    """Where it was taken, and its list of members. As for etcd, a damaged one does not count."""
-    for path in sorted(folder.glob("member/snap/*.snap"), reverse=True):
-        if is_sound_snapshot(content := path.read_bytes()):
-            store = _fields(snapshot := _fields(memoryview(content))[1])[1]
-            numbers = _fields(_past_first_field(_fields(_past_first_field(snapshot))[1]))[0]
-            return Position(numbers[3], numbers[2]), bytes(store)
+    """Where the snapshot that etcd would load was taken, and its list of members."""
+    for taken, path in loadable_snapshots(folder):
+        with contextlib.suppress(FileNotFoundError):
+            if is_sound_snapshot(content := path.read_bytes()):
+                return taken, bytes(_fields(_fields(memoryview(content))[1])[1])
     return None
 
 
 def tail_after(folder: Path, snapshot: Position) -> Tail:
     """A file's name ends in the number of its first entry. An entry replaces any from its own number on."""
-    starts = {path: int(path.stem[-16:], 16) for path in sorted(folder.glob("member/wal/*.wal"))}
+    starts = {path: int(path.stem[-16:], 16) for path in log_files(folder)}
     first = max((start for start in starts.values() if start <= snapshot.entry), default=None)
     if starts and first is None:
         raise LookupError("the log begins after its last sound snapshot")
@@ -121,7 +148,7 @@ def tail_after(folder: Path, snapshot: Position) -> Tail:
 
 def identity_in(folder: Path) -> Identity:
     """It is the second record of every file. `LookupError` or `ValueError` if that is missing or damaged."""
-    with max((folder / "member/wal").glob("*.wal")).open("rb") as file:
+    with max(log_files(folder)).open("rb") as file:
         first, second = map(_fields, itertools.islice(_records(memoryview(file.read(_SECTOR_BYTES))), 2))
     if second[0] != {1: _IDENTITY, 2: _crc32c(second[1], first[0][2])}:
         raise LookupError("the head of its log is damaged")
@@ -151,7 +178,13 @@ def commit_all(folder: Path, began_from: Position) -> None:
     After a crash the log's own note lags, even behind what the database has applied. If a rescue was
     cut short, `began_from` is where the log ended before that.
     """
-    term, index = whole_position(folder) or Position(0, 0)
+    term, index = last_position(folder) or Position(0, 0)
+    # Once the new history had passed an ignored snapshot, etcd would load that, with its old members.
+    loadable = {path for _, path in loadable_snapshots(folder)}
+    if ignored := set(folder.glob("member/snap/*.snap")) - loadable:
+        for path in ignored:
+            path.unlink()
+        files.sync_directory(folder / "member/snap")
     _move_on(folder, max(term + _ATTEMPT_TERMS, began_from.term + _RESCUE_TERMS), index)
 
 
@@ -165,7 +198,7 @@ def fence(folder: Path, barrier: Position) -> None:
 
 def _move_on(folder: Path, term: int, committed: int = 0) -> None:
     """Append Raft's hard state, with no vote."""
-    with max((folder / "member/wal").glob("*.wal")).open("r+b", buffering=0) as file:
+    with max(log_files(folder)).open("r+b", buffering=0) as file:
         size_bytes, checksum = _whole_part(log := file.read())
         noted = _last_state(memoryview(log)[:size_bytes])
         term, committed = max(term, noted.get(1, 0) + 1), committed or noted.get(3, 0)
@@ -176,7 +209,7 @@ def _move_on(folder: Path, term: int, committed: int = 0) -> None:
 
 
 def _framed(kind: int, payload: bytes, checksum: int) -> bytes:
-    record = b"\x08%c\x10%b\x1a%c%b" % (kind, _as_varint(checksum), len(payload), payload)
+    record = b"\x08%c\x10%b\x1a%b%b" % (kind, _as_varint(checksum), _as_varint(len(payload)), payload)
     padding = -len(record) % 8
     return len(record).to_bytes(7, "little") + bytes([padding and 0x80 | padding]) + record + bytes(padding)
 
@@ -194,9 +227,9 @@ def _whole_part(log: bytes) -> tuple[int, int]:
         for record in map(bytes, _records(memoryview(log))):
             numbers, payload = _fields(memoryview(record))
             may_be_torn = size_bytes and (record[-1] == 0 or bytes(_SECTOR_BYTES) in record)
-            if may_be_torn and not (payload and numbers[2] == _crc32c(payload, checksum)):
+            if may_be_torn and not (payload and numbers.get(2) == _crc32c(payload, checksum)):
                 break
-            size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, numbers[2]
+            size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, numbers.get(2, 0)
     return size_bytes, checksum
 
 
@@ -210,19 +243,35 @@ def _as_varint(value: int) -> bytes:
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _as_varint(value >> 7)
 
 
-def _end_of(log: bytes) -> Position | None:
-    position = None
-    with contextlib.suppress(LookupError):  # A torn or damaged record ends the log.
-        for record in _records(memoryview(log)):
-            numbers, payload = _fields(record)
+def _newest_first(folder: Path) -> Iterator[_Part]:
+    for path in reversed(log_files(folder)):
+        log = path.read_bytes()
+        yield _part_of(memoryview(log)[: _whole_part(log)[0]])
+
+
+def _part_of(log: memoryview) -> _Part:
+    last_entry, committed, snapshots = None, None, list[Position]()
+    with contextlib.suppress(LookupError):  # A damaged record ends the log.
+        for numbers, payload in map(_fields, _records(log)):
             if numbers.get(1) == _ENTRY:
                 entry = _fields(payload)[0]
-                position = Position(entry[2], entry[3])
+                last_entry = Position(entry[2], entry[3])
+            elif numbers.get(1) == _STATE:
+                committed = _fields(payload)[0].get(3, 0)
             elif numbers.get(1) == _SNAPSHOT and (snapshot := _fields(payload)[0]).get(1):
-                # A leader's snapshot replaces the log. The member's own lies behind the log's end.
-                taken = Position(snapshot[2], snapshot[1])
-                position = max(position, taken) if position else taken
-    return position
+                snapshots.append(Position(snapshot[2], snapshot[1]))
+    return _Part(last_entry, committed, snapshots)
+
+
+def _end_of(newest_first: Iterable[_Part]) -> Position | None:
+    """A leader's snapshot replaces the log. The member's own lies behind the log's end."""
+    ends, committed = list[Position](), None
+    for part in newest_first:
+        committed = part.committed if committed is None else committed
+        ends += [taken for taken in part.snapshots if taken.entry <= (committed or 0)]
+        if part.last_entry:
+            return max([part.last_entry, *ends])
+    return max(ends, default=None)
 
 
 def _records(log: memoryview) -> Iterator[memoryview]:
@@ -245,12 +294,6 @@ def _fields(message: memoryview) -> tuple[dict[int, int], memoryview]:
             return numbers, message[offset : offset + value]
         numbers[tag >> 3] = value
     return numbers, message[:0]
-
-
-def _past_first_field(message: memoryview) -> memoryview:
-    """Which is a run of bytes."""
-    size_bytes, offset = _varint(message, 1)
-    return message[offset + size_bytes :]
 
 
 def _varint(message: memoryview, offset: int) -> tuple[int, int]:
