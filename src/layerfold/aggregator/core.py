@@ -394,9 +394,8 @@ class Aggregator:
                 async for attempt in me.attempts("close"):
                     with contextlib.suppress(Unavailable):
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
-                        if self._orphans.are_awaited(state, now_s()) and state.view.round.phase == "closing":
-                            break
-                        if await self._impasses.noting(state.book.number, closer.step(state)):
+                        step = closer.step(state, self._orphans.are_awaited(state, now_s()))
+                        if await self._impasses.noting(state.book.number, step):
                             self._react(me, await self.tracker.fresh())
                         break
 

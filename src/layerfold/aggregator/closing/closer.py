@@ -1,4 +1,4 @@
-"""Takes a round from open to published, a step at a time. `rules.py` has the decisions.
+"""Takes a round from open to published, a step at a time. `actions.py` has the decisions.
 
 Each step starts from a fresh view and ends in one guarded transaction. So any aggregator can take over at
 any point, and two that both believe they lead can waste work but cannot disagree.
@@ -7,11 +7,9 @@ any point, and two that both believe they lead can waste work but cannot disagre
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 
-from msgspec.structs import replace
-
-from layerfold.aggregator.closing import holdings, plan, revert, rules
+from layerfold.aggregator.closing import actions, holdings, plan, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import Finaliser
 from layerfold.aggregator.closing.leftovers import Leftovers
@@ -30,7 +28,6 @@ from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View, round_in
 from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
-from layerfold.privacy import across_models, lost_rounds
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import under
@@ -39,9 +36,6 @@ from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
-
-
-_POLLS_A_GAP = 4
 
 
 class _Stopwatch:
@@ -93,51 +87,52 @@ class Closer:
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
         self._progress, self._sealed, self._ready = _Stopwatch(), _Stopwatch(), _Stopwatch()
-        self._quiet = _Stopwatch(_POLLS_A_GAP * settings.poll_s)
+        self._quiet = _Stopwatch(actions.POLLS_A_GAP * settings.poll_s)
 
-    async def step(self, state: State) -> bool:
+    async def step(self, state: State, awaits_orphans: bool) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
-        if lost_rounds.holds_the_round(view.config.loss):
+        if actions.standstill(view, awaits_orphans):
             return False
+        self._keep_up(state)
+        quiet_s = 0.0
+        if view.round.phase == "closing":
+            quiet_s = self._quiet.unchanged_s(view.revision_of(records.ROUND), view.sequences)
         leads = view.leader == self._me.id
+        if not leads and view.round.phase != "sealed":
+            self._ready.unchanged_s(book.number, True)
+            return False
+        due_for_s, ready_for_s = None, 0.0
+        if view.round.phase == "open" and not actions.must_prepare(state):
+            book.scheme.lead(view)
+            due_for_s = book.due_for_s(now_s())
+            ready_for_s = self._ready.unchanged_s(book.number, bool(rules.hold(view, book, due_for_s)))
+        known = actions.Known(now_s(), due_for_s, awaits_orphans, quiet_s, ready_for_s)
+        match action := actions.next_action(state, known, self._settings):
+            case actions.Wait(is_near=is_near):
+                return is_near and await self._plan(state)
+            case actions.Prepare():
+                return await book.scheme.prepare(view)
+            case actions.Move():
+                return await self._move(state, action)
+            case actions.Finish():
+                self._sealed.unchanged_s(book.number)
+                return await self._finish_unless_idle(state)
+
+    def _keep_up(self, state: State) -> None:
+        """Let go of what served an earlier round, and fetch ahead what this one's close will need."""
+        view, book = state
         if self._bases and self._bases.base is not book.base:
             self._bases.close()
             self._leftovers.forget()
             self._bases = None
         if view.reducers:
             self._fetch_bases(state)
-        if view.round.phase == "sealed":
-            self._sealed.unchanged_s(book.number)
-            return await self._finish_unless_idle(state)
-        self._lister.forget(book)
-        if self._shares and self._shares.book.number < book.number:
-            self._shares.close()
-            self._reducer = self._shares = None
-        if view.round.phase == "closing":
-            quiet_s = self._quiet.unchanged_s(view.revision_of(records.ROUND), view.sequences)
-            fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
-            if not (leads and rules.may_seal(view, quiet_s, self._flush_s, fenced_in_s)):
-                return leads and await self._plan(state)
-            if rules.must_reopen(view, book):
-                return await self._move(state, "reopen", replace(view.round, phase="open"))
-            reducers = view.reducers or plan.reducers(view, book)
-            unsettled = tuple(sorted(rules.unflushed(view)))
-            sealed = replace(view.round, phase="sealed", reducers=reducers, unsettled=unsettled)
-            is_dropped = bool(book.least_phones and revert.pending(view))
-            ended_empty = not any(view.sequences.values())
-            is_dropped |= across_models.overruns(book.base, view.round, view.config, ended_empty)
-            sealed = replace(sealed, least_phones=book.least_phones, is_dropped=is_dropped)
-            return await self._move(state, "seal", sealed)
-        if leads and not (book.scheme.is_prepared or view.is_ended or view.config.paused or book.failure):
-            return await book.scheme.prepare(view)
-        if leads:
-            book.scheme.lead(view)
-        is_held = not leads or bool(rules.hold(view, book, book.due_for_s(now_s())))
-        ready_for_s = self._ready.unchanged_s(book.number, is_held)
-        if is_held or rules.awaits_comparisons(view, book, ready_for_s, now_s()):
-            return leads and rules.is_nearly_due(book, now_s()) and await self._plan(state)
-        return await self._move(state, "close", replace(view.round, phase="closing"))
+        if view.round.phase != "sealed":
+            self._lister.forget(book)
+            if self._shares and self._shares.book.number < book.number:
+                self._shares.close()
+                self._reducer = self._shares = None
 
     async def _plan(self, state: State) -> bool:
         view, book = state
@@ -160,11 +155,11 @@ class Closer:
             self._leftovers.expect(book, sorted(view.sequences.keys() - view.members.keys()), mine)
         return self._bases
 
-    async def _move(self, state: State, label: transactions.Move, to: records.Round) -> bool:
-        members = rules.may_undo_quorum(*state) if label == "seal" else []
-        if await self._tracker.ledger.write(transactions.move(state.view, label, to, members)):
+    async def _move(self, state: State, move: actions.Move) -> bool:
+        to = move.to
+        if await self._tracker.ledger.write(transactions.move(state.view, move.label, to, move.members)):
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted)
-        elif label != "reopen" and await self._is_past(to):  # That has overwritten this write's witness.
+        elif move.label != "reopen" and await self._is_past(to):  # That overwrote this write's witness.
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted, perhaps_by_another=True)
         return True
 
@@ -225,43 +220,32 @@ class Closer:
             return True  # Published since, which deleted the results.
         results = {int(i): done for i, done in work.decoded_under(records.REDUCED, records.Reduced).items()}
         quiet_s = self._progress.unchanged_s(book.number, "sealed", len(owners), len(results))
-        sizes = [layer.size for layer in book.base.layout.layers]
-        if owners:
-            stuck = rules.is_stuck(view, sum(sizes), quiet_s, self._flush_s)
-            for owner in (replays := rules.logs_to_replay(view, owners, me.id, stuck)):
+        to_do = actions.next_work(state, me.id, owners, results, quiet_s, self._flush_s)
+        if isinstance(to_do, actions.Replay):
+            for owner in to_do.owners:
                 await self.replayer.store(state, owner)
-            return bool(replays)
+        if owners:
+            return bool(to_do)
         if self._reducer is None or self._reducer.book is not book:
-            bases = self._fetch_bases(state)
-            self._reducer = await compute(me, 0, Reducer, self._tracker, source, bases)
-        shares = plan.assignments(book, view.round.reducers)
-        left = {i: owner for i, owner in shares.items() if book.by_layer[i] and i not in results}
-        stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, self._flush_s)
-        leading = state.booked() if view.leader == me.id else None
-        if leading:
+            self._reducer = await compute(me, 0, Reducer, self._tracker, source, self._fetch_bases(state))
+        if leading := state.booked() if view.leader == me.id else None:
             self._lister.begin(leading)
-        if mine := rules.layers_to_reduce(view, left, me.id, stuck):
-            began_s, self.is_reducing = now_s(), True
-            try:
-                await self._reducer.reduce(view, mine)
-            finally:
-                self.is_reducing = False
-            reached_s = self._reducer.reached_s | {"took": now_s()}
-            times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
-            said = {"layers": len(mine), **times, **source.sources, **source.slowest()}
-            logs.event(logger, "reduced", logging.INFO, round=book.number, **said)
-        elif leading and not left:
-            if await self._reducer.keep_copies(view, work, results):
-                listing = await self._lister.begin(leading)
-                await publish(
-                    self._tracker.ledger,
-                    self._tracker.blobs,
-                    me,
-                    leading,
-                    results,
-                    self._sealed.since_s,
-                    listing,
-                )
-        else:
-            return False
-        return True
+        if isinstance(to_do, actions.Reduce):
+            await self._reduce(state, self._reducer, source, to_do.layers)
+        elif to_do and leading and await self._reducer.keep_copies(view, work, results):
+            listing = await self._lister.begin(leading)
+            ledger, blobs = self._tracker.ledger, self._tracker.blobs
+            await publish(ledger, blobs, me, leading, results, self._sealed.since_s, listing)
+        return bool(to_do)
+
+    async def _reduce(self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]) -> None:
+        began_s = now_s()
+        self.is_reducing = True
+        try:
+            await reducer.reduce(state.view, layers)
+        finally:
+            self.is_reducing = False
+        reached_s = reducer.reached_s | {"took": now_s()}
+        times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
+        said = {"layers": len(layers), **times, **source.sources, **source.slowest()}
+        logs.event(logger, "reduced", logging.INFO, round=state.book.number, **said)

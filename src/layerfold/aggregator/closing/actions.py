@@ -1,0 +1,150 @@
+"""What a round needs next, as pure functions. `closer.py` does it, and `status` says it.
+
+Every reason for which a round is not yet sealed is a `Wait` that `next_action` returns. To add one, add it to
+`Reason`: mypy then asks for its words in `reports/diagnosis.py`.
+"""
+
+from collections.abc import Collection, Sequence
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from layerfold.aggregator.closing import plan, revert, rules
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.view import View
+from layerfold.privacy import across_models, lost_rounds
+from layerfold.protocol import records
+from layerfold.storage import transactions
+
+POLLS_A_GAP = 4
+"""A leader that has not looked at the ledger for so many polls was out of touch."""
+
+Reason = rules.Hold | Literal["rescued", "comparisons", "orphans", "commits"]
+
+
+class Known(Struct, frozen=True):
+    """What the decision needs beside the state. Only the leader knows some of it at first hand."""
+
+    now_s: float
+    due_for_s: float | None
+    """The time since the round reached its goal or its deadline."""
+    awaits_orphans: bool = False
+    """A lost aggregator may have had bodies whose phones are sending them again: `uploads/orphans.py`."""
+    quiet_s: float = 0.0
+    """The time since the round began to close, or since a commit last landed in it."""
+    ready_for_s: float = 0.0
+
+
+class Wait(Struct, frozen=True):
+    reason: Reason
+    is_near: bool = False
+    """The seal is near, so the leader plans who will reduce each layer."""
+
+
+class Prepare(Struct, frozen=True):
+    """The leader draws up a masked round's terms with the key holders."""
+
+
+class Move(Struct, frozen=True):
+    """The leader moves the round to another phase."""
+
+    label: transactions.Move
+    to: records.Round
+    members: Sequence[str] = ()
+    """The move must fail if one of these has committed since the state was read."""
+
+
+class Finish(Struct, frozen=True):
+    """The round is sealed, and each aggregator does what `next_work` gives it."""
+
+
+def standstill(view: View, awaits_orphans: bool) -> Wait | None:
+    """A wait in which no aggregator does anything for the close, and which its other limits do not count."""
+    if lost_rounds.holds_the_round(view.config.loss):
+        return Wait("rescued")
+    return Wait("orphans") if awaits_orphans and view.round.phase == "closing" else None
+
+
+def must_prepare(state: State) -> bool:
+    view, book = state
+    return not (book.scheme.is_prepared or view.is_ended or view.config.paused or book.failure)
+
+
+def next_action(state: State, known: Known, settings: AggregatorSettings) -> Wait | Prepare | Move | Finish:
+    """What the round's leader should do now."""
+    if wait := standstill(state.view, known.awaits_orphans):
+        return wait
+    match state.view.round.phase:
+        case "open":
+            return Prepare() if must_prepare(state) else _of_an_open_round(state, known)
+        case "closing":
+            return _of_a_closing_round(state, known, settings)
+        case "sealed":
+            return Finish()
+
+
+def _of_an_open_round(state: State, known: Known) -> Wait | Move:
+    view, book = state
+    reason: Reason | None = rules.hold(view, book, known.due_for_s)
+    if not reason and rules.awaits_comparisons(view, book, known.ready_for_s, known.now_s):
+        reason = "comparisons"
+    if reason:
+        return Wait(reason, rules.is_nearly_due(book, known.now_s))
+    return Move("close", replace(view.round, phase="closing"))
+
+
+def _of_a_closing_round(state: State, known: Known, settings: AggregatorSettings) -> Wait | Move:
+    view, book = state
+    fenced_in_s = settings.fence_after_s + POLLS_A_GAP * settings.poll_s
+    if not rules.may_seal(view, known.quiet_s, settings.flush_s, fenced_in_s):
+        return Wait("commits", is_near=True)
+    if rules.must_reopen(view, book):
+        return Move("reopen", replace(view.round, phase="open"))
+    ended_empty = not any(view.sequences.values())
+    is_reverted = bool(book.least_phones and revert.pending(view))
+    sealed = replace(
+        view.round,
+        phase="sealed",
+        reducers=view.reducers or plan.reducers(view, book),
+        unsettled=tuple(sorted(rules.unflushed(view))),
+        least_phones=book.least_phones,
+        is_dropped=is_reverted or across_models.overruns(book.base, view.round, view.config, ended_empty),
+    )
+    return Move("seal", sealed, rules.may_undo_quorum(view, book))
+
+
+class Replay(Struct, frozen=True):
+    """Turn the logs of these incarnations into stored sums."""
+
+    owners: Sequence[str]
+
+
+class Reduce(Struct, frozen=True):
+    layers: Sequence[int]
+
+
+class Publish(Struct, frozen=True):
+    """Every layer has its result."""
+
+
+def next_work(
+    state: State, me: str, logged: Sequence[str], reduced: Collection[int], quiet_s: float, flush_s: float
+) -> Replay | Reduce | Publish | None:
+    """One aggregator's part of a sealed round, or None while the rest is the others' work.
+
+    `logged` are the incarnations whose logs must be replayed first, and `reduced` the layers that are done.
+    `quiet_s` is the time since either changed.
+    """
+    view, book = state
+    sizes = [layer.size for layer in book.base.layout.layers]
+    if logged:
+        is_stuck = rules.is_stuck(view, sum(sizes), quiet_s, flush_s)
+        return Replay(owners) if (owners := rules.logs_to_replay(view, logged, me, is_stuck)) else None
+    shares = plan.assignments(book, view.round.reducers)
+    left = {layer: owner for layer, owner in shares.items() if book.by_layer[layer] and layer not in reduced}
+    is_stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, flush_s)
+    if mine := rules.layers_to_reduce(view, left, me, is_stuck):
+        return Reduce(mine)
+    return Publish() if view.leader == me and not left else None
