@@ -107,7 +107,7 @@ class Aggregator:
         self.desk = Desk(settings, self.tracker, self.notary, self.admission, *serving)
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
-        self._orphans = Orphans(settings.flush_s, lambda state: self.admission.invited(*state, now_s()))
+        self._orphans = Orphans(settings.flush_s, self._invited)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
@@ -201,7 +201,9 @@ class Aggregator:
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
-        closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, self._own_sums)
+        closer = Closer(
+            self.tracker, me, self.settings, self._seal_key, exchange, self._own_sums, self._invited
+        )
         self._closing, keep = (exchange, closer), self.supervisor.keep
         try:
             async with asyncio.TaskGroup() as group:
@@ -248,6 +250,9 @@ class Aggregator:
             return []
         exchange, closer = self._closing
         return await exchange.answer(request, closer.answer)
+
+    def _invited(self, state: State) -> int:
+        return self.admission.invited(*state, now_s())
 
     def _own_sums(self, state: State) -> Sums | None:
         return self._tally.sums if self._tally and self._tally.book is state.book else None
@@ -371,6 +376,7 @@ class Aggregator:
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
+            is_storing_noise=scheme.is_busy,
             misses_storage=bool(self.fitness.of(Ailment.SLOW_STORAGE)),
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),

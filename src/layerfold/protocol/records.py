@@ -37,6 +37,7 @@ SEAL = "live/seal"  # the fingerprint of the seal key, as a JSON string
 CLOCK = "live/clock"  # Clock
 DIGEST = "live/digest"  # the aggregator's digest.Digest, with more members than bookkeepers or one gone
 PLAN = "live/plan"  # Plan
+OVERDUE = "live/overdue"  # Overdue
 DRAWN = "live/terms"  # the name of the file that TERMS holds, as a JSON string
 RESCUE = "live/rescue"  # Rescue, the last one
 ROSTER = "live/roster"  # nothing to read. It is rewritten whenever a member comes or goes.
@@ -380,6 +381,18 @@ class Clock(Struct, frozen=True):
     """Its age, with the time for which it was paused."""
 
 
+class Overdue(Struct, frozen=True):
+    """A phone was invited after the round's deadline, and told that the round would wait while it compares.
+
+    The record says nothing of any other round. So no backup keeps it, and a rescue, which drops the open
+    round, leaves it without meaning.
+    """
+
+    round: int
+    ready_at_s: float | None = None
+    """The round's age when nothing else held it any more. The wait is counted from then."""
+
+
 class Plan(Struct, frozen=True):
     """The reducers that the leader means to name at the seal, so that they can fetch old weights ahead."""
 
@@ -425,6 +438,8 @@ class Beat(Struct, frozen=True, kw_only=True):
     """It lost bodies that had arrived in time. A closing round then takes uploads, on every aggregator."""
     lost_blob: str = ""
     """What storage said of a blob that this round's close needs and no node has."""
+    is_storing_noise: bool = False
+    """It leads, and keeps the round open until it has stored the noise that a key holder has given."""
     misses_storage: bool = False
     """It has not shown, in this close, that the storage nodes answer it and take its writes promptly."""
     failed_step: str = ""

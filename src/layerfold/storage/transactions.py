@@ -18,7 +18,8 @@
 | terms | round; the name of the last terms | a masked round's terms, and their name |
 | dropped | round; that record | the makers' keys that holders had dropped when a masked round was sealed |
 | votes | round; the votes | the holders' votes for a masked round's plan |
-| close, reopen, seal | round; config; for a masked seal, roster and sequences | the round's phase |
+| overdue | round; that record | that the round must wait for a comparison, and then from when |
+| close, reopen, seal | round; config; overdue; for a masked seal, roster and sequences | the round's phase |
 | final | round | the sealed round's exact counts and rules |
 | reduce, redo | round; the layer's result | or deletes that result |
 | publish | round; storage; config | the next round, the version; deletes the work |
@@ -246,10 +247,15 @@ Move = Literal["close", "reopen", "seal"]
 
 def move(seen: Seen, label: Move, to: records.Round, members: Sequence[str] = ()) -> Transaction:
     """Given members, it lands only if none of them has committed since, and nobody has joined."""
-    guards = unchanged(seen, records.ROUND, records.CONFIG)
+    guards = unchanged(seen, records.ROUND, records.CONFIG, records.OVERDUE)
     if members:
         guards |= unchanged(seen, records.ROSTER, *(records.SEQUENCE + member for member in members))
     return Transaction(label, guards, {records.ROUND: encode(to)}, witness=records.ROUND)
+
+
+def overdue(seen: Seen, record: records.Overdue) -> Transaction:
+    guards = unchanged(seen, records.ROUND, records.OVERDUE)
+    return Transaction("overdue", guards, {records.OVERDUE: encode(record)}, witness=records.OVERDUE)
 
 
 def plan(me: Guards, planned: records.Plan) -> Transaction:

@@ -17,6 +17,7 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission, Need
 from layerfold.aggregator.admission.lots import Applicant
+from layerfold.aggregator.admission.overdue import will_wait_for_a_comparison
 from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
@@ -261,12 +262,14 @@ class Desk:
         guest = Guest(caller.maker, caller.subject, profile, list(book.toward_quorum), short, unfilled)
         invited_s = self._admission.invited_s(tickets.phone_key(caller.maker, caller.subject))
         places = self._settings.places(view.model)
-        compare = await self._compare(state, caller.maker, request)  # Before a wait lets more be invited.
+        deadline_s = max(0.0, book.settings.deadline_s - book.elapsed_s(now_s()))
+        # Before a wait lets more be invited.
+        compare = await self._compare(state, caller.maker, request, is_overdue=not deadline_s)
         draft = Invitation(
             ticket="",
             round=book.number,
             base=await self._notary.latest(state),
-            deadline_s=max(0.0, book.settings.deadline_s - book.elapsed_s(now_s())),
+            deadline_s=deadline_s,
             prices=[],
             max_layers=book.settings.max_layers,
             files_url=places.files_url or OWN_FILES,
@@ -296,7 +299,7 @@ class Desk:
             min(self._admission.rounds_s(rounds), _LONGEST_REST_S) if rounds and not request.models else 0.0
         )
 
-    async def _compare(self, state: State, maker: str, request: CheckIn) -> Compare | None:
+    async def _compare(self, state: State, maker: str, request: CheckIn, is_overdue: bool) -> Compare | None:
         """Each maker's first phones are asked, since they have the most time for two more downloads."""
         view, book = state
         asked = view.comparison
@@ -305,5 +308,7 @@ class Desk:
         given = asked.for_phones()
         if given.precision == "int8" and request.masks is UNSET:
             return None  # An app of 0.4.0 would score the float32 files, and not say so.
+        if is_overdue and not await will_wait_for_a_comparison(self._tracker, state):
+            return None
         refs = [await self._notary.version(view, ref) for ref in given.versions]
         return Compare(tuple(refs), given.precision, OVERDUE_COMPARISON_S)

@@ -4,6 +4,7 @@ Every reason for which a round is not yet sealed is a `Wait` that `next_action` 
 `Reason`: mypy then asks for its words in `reports/diagnosis.py`.
 """
 
+import math
 from collections.abc import Collection, Sequence
 from typing import Literal
 
@@ -11,40 +12,69 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing import plan, revert, rules
-from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import across_models, lost_rounds
 from layerfold.protocol import records
+from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 from layerfold.storage import transactions
-
-POLLS_A_GAP = 4
-"""A leader that has not looked at the ledger for so many polls was out of touch."""
 
 Reason = rules.Hold | Literal["rescued", "comparisons", "orphans", "commits"]
 
 
-class Known(Struct, frozen=True):
-    """What the decision needs beside the state. Only the leader knows some of it at first hand."""
+class Flushing(Struct, frozen=True):
+    """How long the leader has waited for a closing round's last commits, and its limits."""
+
+    quiet_s: float
+    """The time since the round began to close, or since a commit last landed in it."""
+    flush_s: float
+    fenced_in_s: float
+
+
+class Known(Struct, frozen=True, kw_only=True):
+    """What the decision needs beside the state."""
 
     now_s: float
     due_for_s: float | None
     """The time since the round reached its goal or its deadline."""
-    awaits_orphans: bool = False
+    invited: int
+    """By the whole cluster. It matters only to a round that has `view.overdue`."""
+    is_storing_noise: bool
+    awaits_orphans: bool
     """A lost aggregator may have had bodies whose phones are sending them again: `uploads/orphans.py`."""
-    quiet_s: float = 0.0
-    """The time since the round began to close, or since a commit last landed in it."""
-    ready_for_s: float = 0.0
+    flushing: Flushing | None = None
+
+    @classmethod
+    def as_told(cls, state: State, invited: int, now_s: float) -> "Known":
+        """For any aggregator that wants to say what the leader is doing, from the leader's beat."""
+        view, book = state
+        said = view.beats.get(view.leader or "")
+        said = said if said and said.round == book.number else records.Beat()
+        return cls(
+            now_s=now_s,
+            due_for_s=book.due_for_s(now_s),
+            invited=invited,
+            is_storing_noise=said.is_storing_noise,
+            awaits_orphans=said.awaits_resends,
+        )
 
 
 class Wait(Struct, frozen=True):
     reason: Reason
     is_near: bool = False
     """The seal is near, so the leader plans who will reduce each layer."""
+    left_s: float = math.inf
+    """The most that a wait for comparisons will still last."""
 
 
 class Prepare(Struct, frozen=True):
     """The leader draws up a masked round's terms with the key holders."""
+
+
+class NoteReady(Struct, frozen=True):
+    """Only comparisons hold the round now. The leader stores since when, for any later leader."""
+
+    overdue: records.Overdue
 
 
 class Move(Struct, frozen=True):
@@ -60,6 +90,9 @@ class Finish(Struct, frozen=True):
     """The round is sealed, and each aggregator does what `next_work` gives it."""
 
 
+Action = Wait | Prepare | NoteReady | Move | Finish
+
+
 def standstill(view: View, awaits_orphans: bool) -> Wait | None:
     """A wait in which no aggregator does anything for the close, and which its other limits do not count."""
     if lost_rounds.holds_the_round(view.config.loss):
@@ -72,7 +105,7 @@ def must_prepare(state: State) -> bool:
     return not (book.scheme.is_prepared or view.is_ended or view.config.paused or book.failure)
 
 
-def next_action(state: State, known: Known, settings: AggregatorSettings) -> Wait | Prepare | Move | Finish:
+def next_action(state: State, known: Known) -> Action:
     """What the round's leader should do now."""
     if wait := standstill(state.view, known.awaits_orphans):
         return wait
@@ -80,25 +113,31 @@ def next_action(state: State, known: Known, settings: AggregatorSettings) -> Wai
         case "open":
             return Prepare() if must_prepare(state) else _of_an_open_round(state, known)
         case "closing":
-            return _of_a_closing_round(state, known, settings)
+            return _of_a_closing_round(state, known)
         case "sealed":
             return Finish()
 
 
-def _of_an_open_round(state: State, known: Known) -> Wait | Move:
+def _of_an_open_round(state: State, known: Known) -> Wait | NoteReady | Move:
     view, book = state
-    reason: Reason | None = rules.hold(view, book, known.due_for_s)
-    if not reason and rules.awaits_comparisons(view, book, known.ready_for_s, known.now_s):
-        reason = "comparisons"
-    if reason:
-        return Wait(reason, rules.is_nearly_due(book, known.now_s))
+    is_near = rules.is_nearly_due(book, known.now_s)
+    if reason := rules.hold(view, book, known.due_for_s, known.is_storing_noise):
+        return Wait(reason, is_near)
+    if view.overdue and not view.is_ended and 0 < book.counted < known.invited:
+        # A phone that compares must be no later for the close than one that does not.
+        age_s = book.elapsed_s(known.now_s)
+        if view.overdue.ready_at_s is None:
+            return NoteReady(records.Overdue(book.number, age_s))
+        if (left_s := view.overdue.ready_at_s + OVERDUE_COMPARISON_S - age_s) > 0:
+            return Wait("comparisons", is_near, left_s)
     return Move("close", replace(view.round, phase="closing"))
 
 
-def _of_a_closing_round(state: State, known: Known, settings: AggregatorSettings) -> Wait | Move:
+def _of_a_closing_round(state: State, known: Known) -> Wait | Move:
     view, book = state
-    fenced_in_s = settings.fence_after_s + POLLS_A_GAP * settings.poll_s
-    if not rules.may_seal(view, known.quiet_s, settings.flush_s, fenced_in_s):
+    waited = known.flushing
+    has_waited = waited and rules.may_seal(view, waited.quiet_s, waited.flush_s, waited.fenced_in_s)
+    if rules.unflushed(view) and not has_waited:
         return Wait("commits", is_near=True)
     if rules.must_reopen(view, book):
         return Move("reopen", replace(view.round, phase="open"))

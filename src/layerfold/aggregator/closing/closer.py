@@ -37,6 +37,9 @@ from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
+_POLLS_A_GAP = 4
+"""A leader that has not looked at the ledger for so many polls was out of touch."""
+
 
 class _Stopwatch:
     """Time between two looks counts up to `gap_s`: in an outage of the ledger nobody could beat or commit.
@@ -69,7 +72,9 @@ class Closer:
         key: SealKey,
         exchange: Exchange,
         own_sums: Callable[[State], Sums | None],
+        invited: Callable[[State], int],
     ) -> None:
+        self._invited = invited
         self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
         self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
@@ -86,8 +91,9 @@ class Closer:
         self._leftovers = Leftovers(tracker.ledger, tracker.blobs, me, key)
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
-        self._progress, self._sealed, self._ready = _Stopwatch(), _Stopwatch(), _Stopwatch()
-        self._quiet = _Stopwatch(actions.POLLS_A_GAP * settings.poll_s)
+        self._progress = _Stopwatch()
+        self._sealed = _Stopwatch()
+        self._quiet = _Stopwatch(_POLLS_A_GAP * settings.poll_s)
 
     async def step(self, state: State, awaits_orphans: bool) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
@@ -95,24 +101,33 @@ class Closer:
         if actions.standstill(view, awaits_orphans):
             return False
         self._keep_up(state)
-        quiet_s = 0.0
+        flushing = None
         if view.round.phase == "closing":
             quiet_s = self._quiet.unchanged_s(view.revision_of(records.ROUND), view.sequences)
-        leads = view.leader == self._me.id
-        if not leads and view.round.phase != "sealed":
-            self._ready.unchanged_s(book.number, True)
+            fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
+            flushing = actions.Flushing(quiet_s, self._flush_s, fenced_in_s)
+        if view.leader != self._me.id and view.round.phase != "sealed":
             return False
-        due_for_s, ready_for_s = None, 0.0
+        due_for_s = None
         if view.round.phase == "open" and not actions.must_prepare(state):
             book.scheme.lead(view)
             due_for_s = book.due_for_s(now_s())
-            ready_for_s = self._ready.unchanged_s(book.number, bool(rules.hold(view, book, due_for_s)))
-        known = actions.Known(now_s(), due_for_s, awaits_orphans, quiet_s, ready_for_s)
-        match action := actions.next_action(state, known, self._settings):
+        known = actions.Known(
+            now_s=now_s(),
+            due_for_s=due_for_s,
+            invited=self._invited(state) if view.overdue else 0,
+            is_storing_noise=book.scheme.is_busy,
+            awaits_orphans=awaits_orphans,
+            flushing=flushing,
+        )
+        match action := actions.next_action(state, known):
             case actions.Wait(is_near=is_near):
                 return is_near and await self._plan(state)
             case actions.Prepare():
                 return await book.scheme.prepare(view)
+            case actions.NoteReady(overdue=overdue):
+                await self._tracker.ledger.write(transactions.overdue(view, overdue))
+                return True
             case actions.Move():
                 return await self._move(state, action)
             case actions.Finish():

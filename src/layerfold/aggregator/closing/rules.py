@@ -3,16 +3,12 @@
 from collections.abc import Collection, Sequence
 from typing import Literal
 
-from layerfold.aggregator.state import others
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
-from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 
-Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened", "busy"]
+Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened", "noise"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
-_NOTICED_S = 2.0
-"""A leader sees a deadline pass within this time."""
 _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
 _REDUCERS_A_FLUSH = 4
@@ -22,7 +18,7 @@ MOST_SHARED_REPLAYS = 2
 """Each takes a model's worth of memory and of sending from every reducer. More are replayed one each."""
 
 
-def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
+def hold(view: View, book: Book, due_for_s: float | None, is_storing_noise: bool = False) -> Hold | None:
     """What keeps an open round from closing. `due_for_s` is the time since its goal or deadline."""
     starved = len(book.shortfalls())
     if view.is_ended:
@@ -47,20 +43,7 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "reopened"  # Those beats are of the last close, and would cut the next one short.
     if book.wanted_phones() and due_for_s < book.settings.quorum_wait_s:
         return "quorum"
-    return "busy" if book.scheme.is_busy else None
-
-
-def awaits_comparisons(view: View, book: Book, ready_for_s: float, now_s: float) -> bool:
-    """A round that invited past its deadline closes later by as much as a comparison may delay a phone.
-
-    `ready_for_s` is the time since nothing else has held it.
-    """
-    if view.is_ended or not (view.comparison and book.counted) or ready_for_s >= OVERDUE_COMPARISON_S:
-        return False
-    was_overdue = book.elapsed_s(now_s) - ready_for_s > book.settings.deadline_s + _NOTICED_S
-    return (
-        was_overdue and sum(others.pool(view.beats.values(), book.number, "").invited.values()) > book.counted
-    )
+    return "noise" if is_storing_noise else None
 
 
 def must_reopen(view: View, book: Book) -> bool:

@@ -1,20 +1,25 @@
 """Says in words why a round is not published yet, and what an operator should look at."""
 
+import math
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from layerfold.aggregator.admission import limits
-from layerfold.aggregator.closing.rules import hold, unflushed
+from layerfold.aggregator.closing import actions
+from layerfold.aggregator.closing.rules import unflushed
 from layerfold.aggregator.state.book import Book
+from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import lost_rounds
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSummary
 from layerfold.protocol.privacy import BUDGET_IS_SPENT
+from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 from layerfold.protocol.wording import listed
 from layerfold.storage import outage
 
 STARVED_ROUNDS = 3
+_NO_MAKER = "No maker has a key, so no phone can check in. Admit one with `layerfold makers add MAKER KEY`."
 _LIVE_BEAT_S = 30.0
 
 
@@ -61,9 +66,16 @@ def awaited(view: View, book: Book) -> list[str]:
     return [beat.awaits for beat in view.beats.values() if beat.awaits and beat.round == book.number]
 
 
+def _next_action(view: View, book: Book, invited: int, now_s: float) -> actions.Action:
+    state = State(view, book)
+    return actions.next_action(state, actions.Known.as_told(state, invited, now_s))
+
+
 def is_stalled(view: View, book: Book, now_s: float) -> bool:
-    held = hold(view, book, 0.0 if book.is_due(now_s) else None) if view.round.phase == "open" else None
-    if view.config.loss or (held == "phones" and not view.config.makers):
+    action = _next_action(view, book, 0, now_s)
+    held = action.reason if isinstance(action, actions.Wait) else None
+    lacks_phones = held == "phones" or isinstance(action, actions.Prepare)
+    if view.config.loss or (lacks_phones and not view.config.makers):
         return True
     return held in ("spent", "thin", "any_quorum") or bool(
         _lost_blobs(view, book) or _failed_steps(view, book) or awaited(view, book)
@@ -71,11 +83,33 @@ def is_stalled(view: View, book: Book, now_s: float) -> bool:
 
 
 def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
-    settings, layers = book.settings, book.base.layout.layers
+    """The close's own reason, unless an aggregator has reported that it cannot do what the close asks."""
     if view.leader is None:
         return "No aggregator leads. One takes over within seconds."
-    if (loss := view.config.loss) and lost_rounds.holds_the_round(loss):
-        return lost_rounds.advice_in(view.config, loss)
+    action = _next_action(view, book, invited, now_s)
+    if action != actions.Wait("rescued") and (impasse := _impasse(view, book)):
+        return impasse
+    match action:
+        case actions.Wait():
+            return _words_for(action, view, book, invited, now_s)
+        case actions.Prepare() if not view.config.makers:
+            return _NO_MAKER
+        case actions.Prepare():
+            return "Waiting for the key holders to take part in this round, before phones are invited."
+        case actions.NoteReady():
+            wait = actions.Wait("comparisons", left_s=OVERDUE_COMPARISON_S)
+            return _words_for(wait, view, book, invited, now_s)
+        case actions.Move(label="close"):
+            return "The round is about to close."
+        case actions.Move(label="reopen"):
+            return "The round is about to open again, since its last updates left no layer with a quorum."
+        case actions.Move():
+            return "The round is closing: its last updates are saved, and it is about to be sealed."
+        case actions.Finish():
+            return "The round is sealed, and its layers are being reduced and stored."
+
+
+def _impasse(view: View, book: Book) -> str | None:
     if lost := _lost_blobs(view, book):
         return (
             f"The round cannot finish, because {lost[0]}. Bring back a disk that has it, or give up those "
@@ -90,14 +124,15 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         if view.round.phase == "open":
             return f"The round can invite no phone: {whom[0]}. New settings need `layerfold end-round`."
         return f"The round is sealed, and waits: {whom[0]}."
-    if view.round.phase == "sealed":
-        return "The round is sealed, and its layers are being reduced and stored."
-    if view.round.phase == "closing":
-        saving = sorted(view.members[member].name for member in unflushed(view))
-        return (
-            f"The round is closing: aggregators are saving their last updates ({listed(saving) or 'done'})."
-        )
-    match hold(view, book, 0.0 if book.is_due(now_s) else None):
+    return None
+
+
+def _words_for(wait: actions.Wait, view: View, book: Book, invited: int, now_s: float) -> str:
+    settings, layers = book.settings, book.base.layout.layers
+    match wait.reason:
+        case "rescued":
+            assert view.config.loss
+            return lost_rounds.advice_in(view.config, view.config.loss)
         case "paused" if view.config.loss:
             return lost_rounds.advice_in(view.config, view.config.loss)
         case "paused":
@@ -109,10 +144,7 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
                 * bool(book.counted)
             )
         case "phones" | "thin" | "any_quorum" if not view.config.makers:
-            return (
-                "No maker has a key, so no phone can check in. "
-                "Admit one with `layerfold makers add MAKER KEY`."
-            )
+            return _NO_MAKER
         case "phones" if book.is_idle:
             return (
                 f"{book.scheme.resting:,} of the fleet's {settings.fleet:,} phones rest between turns, which "
@@ -165,7 +197,20 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         case "quorum":
             short = [f"{layers[layer].name} ({book.toward_quorum[layer]})" for layer in book.shortfalls()]
             return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {listed(short)}."
-    return "The round is about to close."
+        case "reopened":
+            return "The round has opened again, and closes once every aggregator has noticed."
+        case "noise":
+            return "Waiting for a key holder's noise to be stored, before the round closes."
+        case "comparisons":
+            return (
+                f"Waiting up to {math.ceil(wait.left_s)} s more for phones that were invited after the "
+                "deadline, and given that time to compare two versions."
+            )
+        case "orphans":
+            return "The round is closing: phones are sending again what an aggregator lost or turned away."
+        case "commits":
+            saving = sorted(view.members[member].name for member in unflushed(view))
+            return f"The round is closing: aggregators are saving their last updates ({listed(saving)})."
 
 
 def warnings(layers: Sequence[str], history: Sequence[VersionSummary]) -> list[str]:

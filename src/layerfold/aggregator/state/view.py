@@ -77,6 +77,8 @@ class View:
         self.is_ended = self.config.ended_round == self.round.number
         asked = self.config.comparison
         self.comparison = asked if asked and asked.round == self.round.number else None
+        overdue = snapshot.decoded(records.OVERDUE, records.Overdue)
+        self.overdue = overdue if overdue and overdue.round == self.round.number else None
         leader = snapshot.decoded(records.LEADER, str)
         self.leader = leader if leader in self.members else None
 
