@@ -33,19 +33,23 @@ def _print(report: "RoundReport", as_json: bool) -> None:
 
     record, results = report.manifest.round, Counter(outcome.result for outcome in report.outcomes)
     by_layer = [layer.phones for layer in record.layers] if record else []
+    unknown_layers = sorted({layer for one in report.strangers for layer in one.layers})
     if as_json:
         line = {"version": report.manifest.version, "results": results, "by_layer": by_layer}
+        line |= {"from_other_clients": len(report.strangers), "layers_not_recomputed": unknown_layers}
         print(json.dumps(line | {"verified": not report.problems, "problems": report.problems}), flush=True)
         return
     counts = ", ".join(f"{count:,} {result}" for result, count in results.most_common())
     print(f"Version {report.manifest.version}: {counts}", f"Phones by layer: {by_layer}", sep="\n  ")
     if record and by_layer != (opened := [layer.toward_quorum for layer in record.layers]):
         print(f"  In opened buckets: {opened}")
-    checked = (
-        "counts. Totals with noise are not recomputed"
-        if report.manifest.is_private
-        else "totals exactly once"
-    )
+    if report.strangers:
+        print(f"  {len(report.strangers):,} more were counted from an earlier run or another client.")
+    checked = "totals exactly once"
+    if report.manifest.is_private:
+        checked = "counts. Totals with noise are not recomputed"
+    elif unknown_layers:
+        checked = f"counts exactly once. Totals with those phones are not recomputed: layers {unknown_layers}"
     print("  " + "\n  ".join(report.problems or [f"Every receipt is in the {checked}."]), flush=True)
 
 
@@ -53,6 +57,15 @@ def _operator(cluster: "OperatorSettings", name: str | None) -> "OperatorClient"
     from layerfold.operator.client import OperatorClient
 
     return OperatorClient(cluster.aggregators, cluster.operator_token(), cluster.ssl_context(), model=name)
+
+
+async def _require_the_standin(operator: "OperatorClient") -> None:
+    """Before any phone checks in, since a round waits for those that it has invited."""
+    from layerfold.sim.standin.model import SHAPE_ASSET, shape_of
+
+    manifest = await operator.manifest()
+    file = manifest.assets.get(SHAPE_ASSET)
+    shape_of({SHAPE_ASSET: await operator.file(file.name, manifest.model or "")} if file else {})
 
 
 async def _narrate(cluster: "OperatorSettings", name: str | None) -> None:
@@ -93,11 +106,13 @@ def simulate(
     import os
     import tempfile
     from contextlib import AsyncExitStack, aclosing
+    from functools import partial
 
     from layerfold.operator import settings
     from layerfold.protocol.masking import Seat
     from layerfold.sim.bench.slices import current_layout
     from layerfold.sim.fleet import Churn, Fleet, FleetSettings, Source
+    from layerfold.sim.phones import strangers
     from layerfold.sim.phones.payloads import open_pool, write_pool
     from layerfold.sim.phones.population import MAKERS, Population, makers_for
     from layerfold.support import descriptors
@@ -110,6 +125,8 @@ def simulate(
     async def play() -> bool:
         if name is None:
             await require_one_model(_operator(cluster, None))
+        if train:
+            await _require_the_standin(_operator(cluster, name))
         layout, verified = await current_layout(cluster, name or ""), True
         blocks = sum(layer.kind == "block" for layer in layout.layers)
         status = await _operator(cluster, name).status(history=0)
@@ -128,15 +145,24 @@ def simulate(
                 write_pool(pool, layout, wire or "float32", seed)
                 source = stack.enter_context(open_pool(pool, layers))
             # Two spare phones keep the training processes busy while others upload.
-            plan = FleetSettings(workers=busy + 2 * train, churn=Churn(vanish=vanish), model=name or "")
+            plan = FleetSettings(
+                workers=busy + 2 * train,
+                churn=Churn(vanish=vanish),
+                model=name or "",
+                begun_round=status.round.number if status.round.invited or status.round.counted else 0,
+            )
+            keys = cluster.load_maker_keys()
             fleet = Fleet(
                 cluster.aggregators,
-                cluster.load_maker_keys(),
+                keys,
                 phones,
                 source,
                 plan,
                 cluster.ssl_context(),
                 holders={holder.name: Seat(holder.url, holder.keys) for holder in status.holders},
+                receipts_of_round=partial(
+                    strangers.listed, cluster.aggregators, cluster.ssl_context(), keys, name or ""
+                ),
             )
             stack.callback(asyncio.create_task(_narrate(cluster, name)).cancel)
             async for report in await stack.enter_async_context(aclosing(fleet.rounds(rounds))):

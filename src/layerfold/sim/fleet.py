@@ -5,7 +5,7 @@ import functools
 import itertools
 import random
 import time
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -18,14 +18,14 @@ from layerfold.client.servers import Servers, Trust
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.protocol.masking import Seat
-from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision
-from layerfold.sim.phones import connector
+from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Precision, Receipt
+from layerfold.sim.phones import connector, strangers
 from layerfold.sim.phones.arrivals import Arrivals, Waves
 from layerfold.sim.phones.clients import Clients, masking
 from layerfold.sim.phones.downloads import ColdDownload
 from layerfold.sim.phones.line import Dialler
 from layerfold.sim.phones.links import pause
-from layerfold.sim.phones.outcomes import Outcome, applied, check_round
+from layerfold.sim.phones.outcomes import Outcome, applied, check_round, receipts_of
 from layerfold.sim.phones.payloads import PayloadSource
 from layerfold.sim.phones.population import MAKERS, Phone, Population
 from layerfold.sim.phones.visit import Churn, RoundLog, Source, Visit, will_deliver
@@ -66,6 +66,8 @@ class FleetSettings(Struct, frozen=True, kw_only=True):
     """One slice of many cannot check a round alone."""
     model: str = ""
     """Its name. Empty for the first."""
+    begun_round: int = 0
+    """A round that had invited phones before this fleet started, as an interrupted run leaves one."""
 
 
 class RoundReport(NamedTuple):
@@ -74,6 +76,8 @@ class RoundReport(NamedTuple):
     problems: list[str]
     """Empty if the version holds exactly what the receipts say."""
     published_at: float
+    strangers: Sequence[Outcome] = ()
+    """Phones that the round counted and this fleet did not play. Their layers' totals were not recomputed."""
 
 
 class Fleet:
@@ -87,13 +91,17 @@ class Fleet:
         tls: Trust = None,
         on_outcome: Callable[[Outcome], object] = lambda _: None,
         holders: Mapping[str, Seat] = {},
+        receipts_of_round: Callable[[int], Awaitable[list[Receipt]]] | None = None,
     ) -> None:
+        """Without `receipts_of_round`, which lists a published round's, no other client may take part."""
         if missing := [maker for maker in MAKERS if maker not in maker_keys]:
             raise LayerfoldError(
                 f"simulated phones need the private key of {', '.join(missing)} (maker_keys)"
             )
         self._urls, self._keys, self._population, self._source = urls, maker_keys, population, source
         self._holders = holders
+        self._receipts_of_round = receipts_of_round
+        self._last_invited: set[strangers.Name] = set()
         self._settings, self._tls, self._on_outcome = settings, tls, on_outcome
         self._workers, self._open = asyncio.Semaphore(settings.workers), asyncio.Semaphore(settings.most_open)
         self._quota = asyncio.Semaphore(settings.quota if settings.quota is not None else 1 << 62)
@@ -165,17 +173,29 @@ class Fleet:
             await asyncio.wait(log.visits)
         self._numbers = range(number + 1, self._numbers.stop)
         del self._logs[number]
-        manifest, problems = (
-            await self._observer.manifest(await self._observer.version(number, self._settings.model)),
-            [],
-        )
-        if self._settings.verify:
-            if isinstance(self._source, PayloadSource):
-                hashes = await self._source.total_hashes(applied(manifest, log.outcomes), log.terms)
-            else:
-                hashes = await asyncio.to_thread(log.totals.hashes, applied(manifest, log.outcomes))
-            problems = check_round(manifest, log.outcomes, hashes)
-        return RoundReport(manifest, log.outcomes, problems, published_at)
+        manifest = await self._observer.manifest(await self._observer.version(number, self._settings.model))
+        if not self._settings.verify:
+            return RoundReport(manifest, log.outcomes, [], published_at)
+        if isinstance(self._source, PayloadSource):
+            hashes = await self._source.total_hashes(applied(manifest, log.outcomes), log.terms)
+        else:
+            hashes = await asyncio.to_thread(log.totals.hashes, applied(manifest, log.outcomes))
+        others = await self._strangers(manifest, log.outcomes)
+        unknown_layers = {layer for one in others for layer in one.layers}
+        problems = check_round(manifest, strangers.joined(log.outcomes, others), hashes, unknown_layers)
+        return RoundReport(manifest, log.outcomes, problems, published_at, others)
+
+    async def _strangers(self, manifest: Manifest, outcomes: Sequence[Outcome]) -> list[Outcome]:
+        """The servers are asked only if the round counts more phones than hold a receipt here."""
+        if not (self._receipts_of_round and manifest.round):
+            return []
+        invited_before = self._last_invited
+        self._last_invited = strangers.names_of(outcomes)
+        if manifest.round.phones <= len(receipts_of(outcomes)):
+            return []
+        listed = await self._receipts_of_round(manifest.version)
+        had_begun = manifest.version == self._settings.begun_round
+        return strangers.among(listed, outcomes, invited_before, had_begun)
 
     async def _until_next_poll(self) -> None:
         """The servers pay for every poll, so there are few while the round's end is far off."""

@@ -1,7 +1,7 @@
 """What became of each invited phone, and whether a published round agrees with it."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal
 
 from msgspec import UNSET, Struct
@@ -78,10 +78,16 @@ def _phone_problem(outcome: Outcome, version: int) -> str | None:
     return None
 
 
-def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping[int, str]) -> list[str]:
+def check_round(
+    manifest: Manifest,
+    outcomes: Sequence[Outcome],
+    hashes: Mapping[int, str],
+    unknown_layers: Collection[int] = (),
+) -> list[str]:
     """List every way in which a version differs from its receipts. `hashes` are the recomputed totals'.
 
-    A private round's cannot be checked, since phones lack the noise's key.
+    A private round's cannot be checked, since phones lack the noise's key. Nor can those of
+    `unknown_layers`, which hold updates that the caller did not send.
     """
     record, receipts = manifest.round, receipts_of(outcomes)
     if record is None:
@@ -104,6 +110,7 @@ def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping
         if (due := hashes.get(index)) and layer.keyed_hash:
             due = names.keyed_hash(due, (receipt.digest for receipt in receipts))
         is_shut = layer.opened == 0 and not layer.applied
+        is_recomputed = not (is_shut or manifest.is_private or index in unknown_layers)
         weights = [one.weight for receipt in receipts for one in receipt.layers if one.layer == index]
         if (layer.phones, layer.weight) != (len(weights), sum(weights)):
             problems.append(
@@ -112,7 +119,7 @@ def check_round(manifest: Manifest, outcomes: Sequence[Outcome], hashes: Mapping
             )
         elif not is_shut and layer.opened not in (UNSET, kept[index]):
             problems.append(f"layer {index} has phones that are neither opened nor in a dropped bucket")
-        elif (layer.keyed_hash or layer.total_hash) != due and not (is_shut or manifest.is_private):
+        elif is_recomputed and (layer.keyed_hash or layer.total_hash) != due:
             problems.append(f"layer {index}'s total is not the sum of what was sent")
         if layer.applied != (kept[index] >= record.quorum and manifest.reverted_to is None):
             problems.append(
