@@ -37,7 +37,7 @@ Scores had the same leak, and [no longer do](bugs/eight-phones-bared-two-losses.
 
 ## Which scores a phone has
 
-Holders must know which phones have a score, or one phone's could be opened among nine blanks. The operator may have a holder on its side, so it knows too. Padding all reports to one length would hide this only from the network.
+Holders must know which phones have a score, or one phone's could be opened among nine blanks. The operator may have a holder on its side, so it knows too. Padding all reports to one length hides this only from the network, and [phones now do that](what-a-server-sees-of-a-turn.md).
 
 ## Fewer than ten reports of one kind
 

@@ -49,36 +49,70 @@ class Copies {
         return copy.data();
     }
     /// Android allows few local references, so each is given back.
+    std::shared_ptr<_jobject> owned(jobject reference) {
+        return {reference, [this](jobject each) { env_->DeleteLocalRef(each); }};
+    }
     std::shared_ptr<_jobject> element(jobject array, size_t index) {
-        return {env_->GetObjectArrayElement(jobjectArray(array), index),
-                [this](jobject each) { env_->DeleteLocalRef(each); }};
+        return owned(env_->GetObjectArrayElement(jobjectArray(array), index));
     }
     /// From `Task.packed`.
     lf_task task(jobject packed) {
-        enum { MODEL, PROFILE, AMOUNTS, KINDS, START, NAMES, TEXTS, WORD_LENGTHS, COUNT };
+        enum { MODEL, PROFILE, AMOUNTS, KINDS, START, TASK, COUNT };
         std::shared_ptr<_jobject> parts[COUNT];
         for (size_t i = 0; i < COUNT; i++) parts[i] = element(packed, i);
         auto part = [&](size_t index) { return parts[index].get(); };
-        std::vector<lf_text>& texts = lists_.emplace_back();
-        for (size_t i = 0; i < size(part(NAMES)); i++) {
-            auto ids = element(part(TEXTS), i);
-            texts.push_back({text(element(part(NAMES), i).get()), tokens(ids.get()), size(ids.get()),
-                             bytes(element(part(WORD_LENGTHS), i).get())});
-        }
-        jdouble amounts[2];
-        env_->GetDoubleArrayRegion(jdoubleArray(part(AMOUNTS)), 0, 2, amounts);
         const int32_t* profile = tokens(part(PROFILE));
         lf_task made{};
         made.budget = profile[0], made.reach = profile[1], made.device_class = profile[2];
-        made.spare_memory_bytes = std::clamp<double>(amounts[0], 0, SIZE_MAX / 2 + 1);
-        made.vocabulary = {bytes(part(KINDS)), size(part(KINDS)), amounts[1], tokens(part(START)),
-                           size(part(START))};
-        made.texts = texts.data(), made.text_count = texts.size(), made.model = text(part(MODEL));
+        made.spare_memory_bytes = std::clamp<double>(number(part(AMOUNTS), 0), 0, SIZE_MAX / 2 + 1);
+        made.vocabulary = {bytes(part(KINDS)), size(part(KINDS)), 0, tokens(part(START)), size(part(START))};
+        made.model = text(part(MODEL));
+        made.read_context = &readers_.emplace_back(Reader{this, parts[TASK]});
+        made.read = [](void* context, lf_reading* reading) {
+            auto* reader = static_cast<Reader*>(context);
+            return reader->copies->read(reader->task.get(), *reading);
+        };
         return made;
     }
 
   private:
+    struct Reader {
+        Copies* copies;
+        std::shared_ptr<_jobject> task;
+    };
+
+    double number(jobject array, size_t index) {
+        jdouble value;
+        env_->GetDoubleArrayRegion(jdoubleArray(array), index, 1, &value);
+        return value;
+    }
+
+    /// Calls `Task.read`. The library catches a lack of memory for the copies, as it does any failure to read.
+    const char* read(jobject task, lf_reading& reading) {
+        enum { TEXTS, DROPPED_PER_TOKEN, FAILURE };
+        enum { NAME, TOKENS, WORD_LENGTHS };
+        auto type = owned(env_->GetObjectClass(task));
+        jmethodID method = env_->GetMethodID(jclass(type.get()), "read", "()[Ljava/lang/Object;");
+        jobject returned = method ? env_->CallObjectMethod(task, method) : nullptr;
+        if (env_->ExceptionCheck()) {
+            env_->ExceptionClear();
+            return "Java has no memory left, or Task.read was stripped from the app";
+        }
+        auto parts = owned(returned), given = element(returned, TEXTS);
+        std::vector<lf_text>& texts = lists_.emplace_back();
+        for (size_t i = 0; i < size(given.get()); i++) {
+            auto one = element(given.get(), i), ids = element(one.get(), TOKENS);
+            texts.push_back({text(element(one.get(), NAME).get()), tokens(ids.get()), size(ids.get()),
+                             bytes(element(one.get(), WORD_LENGTHS).get())});
+        }
+        reading.texts = texts.data();
+        reading.text_count = texts.size();
+        reading.dropped_per_token = number(element(returned, DROPPED_PER_TOKEN).get(), 0);
+        return text(element(returned, FAILURE).get());
+    }
+
     JNIEnv* env_;
+    std::list<Reader> readers_;
     std::list<std::vector<lf_text>> lists_;
     std::list<std::string> texts_;
     std::list<std::vector<int32_t>> tokens_;
@@ -183,6 +217,8 @@ NATIVE(jobjectArray, Phone_turn)
 (JNIEnv* env, jobject self, jlong handle, jobject token, jobjectArray given) try {
     Copies copy(env);
     std::vector<lf_task> tasks;
+    constexpr jint SPARE_REFERENCES = 32;  // Each task keeps one.
+    if (env->EnsureLocalCapacity(copy.size(given) + SPARE_REFERENCES)) throw std::bad_alloc();
     for (size_t i = 0; i < copy.size(given); i++) tasks.push_back(copy.task(copy.element(given, i).get()));
     return parts_of(
         env, lf_turn_among(phone_for(env, self, handle), copy.text(token), tasks.data(), tasks.size()));

@@ -270,6 +270,15 @@ size_t envelope_bytes(const std::string& start, const SlotRows& rows, const Term
            seeded * SEED_BYTES + (holders - seeded) * 8 * (words + groups * BLINDS);
 }
 
+/// The same rows with the longest report that the round allows, so that a body's length tells of no score.
+SlotRows with_fullest_report(SlotRows rows, const Terms& terms) {
+    if (!terms.pads || terms.budget) return rows;
+    size_t parts = terms.compared.empty() ? 2 : 4;
+    rows.erase(rows.begin(), rows.lower_bound(0));
+    rows[1 - (1 << parts)] = Row(parts * SCORE_FIGURES);
+    return rows;
+}
+
 std::string envelope_of(const std::string& start, const SlotRows& rows, const Terms& terms,
                         const std::string& key) {
     std::string context = from_hex(blake3_hex(start)), head = start, boxes;
@@ -297,7 +306,9 @@ void write_masked_body(File& file, const Model& model, const Weights& weights, c
     require(!layers.empty(), LF_NO_TEXT, "the text changed no layer, and a masked round takes no zeros");
     for (size_t layer : layers) rows[layer].resize(lf_key_words(key_width(terms)) + LAYER_FIGURES);
     std::string start = start_of(rows, terms, sender, examples), checksums;
-    uint64_t offset = round_up(envelope_bytes(start, rows, terms) + CHECKSUM_BYTES * layers.size(), ALIGNMENT);
+    SlotRows fullest = with_fullest_report(rows, terms);
+    size_t room_bytes = envelope_bytes(start_of(fullest, terms, sender, examples), fullest, terms);
+    uint64_t offset = round_up(room_bytes + CHECKSUM_BYTES * layers.size(), ALIGNMENT);
     for (size_t layer : layers) rows[layer] = masker.write(file, offset, checksums, layer);
     start += commit(rows, terms);
     std::string envelope = envelope_of(start, rows, terms, sender.masking.key) + checksums;

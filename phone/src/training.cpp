@@ -32,11 +32,49 @@ void fill(Metadata& metadata, const Metadata& found) {
     for (const auto& [key, value] : found) metadata[key] = value;
 }
 
+bool has(const void* list, size_t count) { return list || !count; }
+
+void give(lf_task& task, const lf_reading& reading) {
+    task.texts = reading.texts;
+    task.text_count = reading.text_count;
+    task.batches = reading.batches;
+    task.batch_count = reading.batch_count;
+    task.held_out = reading.held_out;
+    task.held_out_count = reading.held_out_count;
+    task.vocabulary.dropped_per_token = reading.dropped_per_token;
+}
+
+lf_reading text_of(const lf_task& task) {
+    return {task.texts,       task.text_count,     task.batches,                     task.held_out,
+            task.batch_count, task.held_out_count, task.vocabulary.dropped_per_token};
+}
+
+lf_task without_text(lf_task task) {
+    give(task, {});
+    return task;
+}
+
+/// Calls the task's `read`, which an app in C++ may leave by any exception.
+void ask_app(const lf_task& task, lf_reading& reading) {
+    std::string why;
+    try {
+        const char* failure = task.read(task.read_context, &reading);
+        if (!failure) return;
+        why = failure;
+    } catch (const std::exception& cause) {
+        why = cause.what();
+    } catch (...) {
+        why = "it threw";
+    }
+    throw Failure(LF_BAD_ARGUMENT, "the app could not read its text: " + why);
+}
+
 class Training {
   public:
     Training(const lf_task& task, const Invitation& invitation, Folder& folder, const OrtApiBase* runtime,
              const Cancellation& cancellation)
-        : task_(task),
+        : task_(without_text(task)),
+          reading_(text_of(task)),
           folder_(folder),
           cancellation_(cancellation),
           invitation_(invitation),
@@ -45,7 +83,7 @@ class Training {
           kit_(tensors_in(folder.verified(task.kit))),
           model_(folder, Manifest(folder.text_of(invitation_.manifest), invitation_.precision), kit_),
           plan_(plan_in(kit_), model_),
-          vocabulary_(task, kit_, plan_.head.linear.outputs()),
+          vocabulary_(task_, kit_, plan_.head.linear.outputs()),
           runtime_(runtime),
           graphs_(runtime_, kit_, plan_, cancellation),
           weights_(model_, delta_memory_bytes(), task.body_path, cancellation),
@@ -56,18 +94,21 @@ class Training {
 
     std::string run(TrainingHooks& hooks) {
         Scales scales = private_scales();
+        is_masked_ = hooks.is_masked;
         if (hooks.before_reading) hooks.before_reading();
         Metadata metadata = blank_scores();
-        if (!unseen([&] { read(hooks.used); })) text_ = {}, steps_ = 0;
-        unseen([&] { fill(metadata, score(passes_).metadata("")); });
-        metadata["examples"] = std::to_string(invitation_.is_private() ? 1 : steps_);
+        if (task_.read) dispensable([&] { ask_app(task_, reading_); });
+        unseen([&] { read(hooks.used); });
+        bool can_score = dispensable([&] { vocabulary_ = {task_, kit_, plan_.head.linear.outputs()}; });
+        if (can_score) dispensable([&] { fill(metadata, score(passes_).metadata("")); });
+        metadata["examples"] = std::to_string(examples());
         if (!invitation_.is_private())
             scales = choose_and_train();
         else if (!unseen([&] { train_privately(hooks.make_room); }))
             forget_deltas();
         if (hooks.compare && !invitation_.compared.empty())
             hooks.compare([&](const Manifest& other, const Cancellation& in_time) {
-                unseen([&] { fill(metadata, score_of(other, in_time)); });
+                if (can_score) dispensable([&] { fill(metadata, score_of(other, in_time)); });
             });
         auto write = [&] {
             File::replace(task_.body_path, [&](File& file) {
@@ -85,25 +126,42 @@ class Training {
   private:
     /// Whether `work` succeeded. A kit or a model can make any failure depend on the text, so in a private
     /// round the turn goes on.
-    bool unseen(const std::function<void()>& work) {
+    bool unseen(const std::function<void()>& work) { return tried(work, invitation_.is_private()); }
+
+    /// As `unseen`, for work without which a masked turn can go on too. It cannot go on with zeros.
+    bool dispensable(const std::function<void()>& work) {
+        return tried(work, invitation_.is_private() || is_masked_);
+    }
+
+    bool tried(const std::function<void()>& work, bool hides_failure) {
         try {
             return work(), true;
         } catch (const std::exception& cause) {
-            if (!invitation_.is_private() || status_of(cause) == LF_CANCELLED) throw;
+            if (!hides_failure || status_of(cause) == LF_CANCELLED) throw;
             if (hidden_.empty()) hidden_ = words_of(cause);
             return false;
         }
     }
 
     void read(UsedText& used) {
+        require(has(reading_.texts, reading_.text_count) && has(reading_.batches, reading_.batch_count) &&
+                    has(reading_.held_out, reading_.held_out_count),
+                LF_BAD_ARGUMENT, "a field of the task is NULL");
+        give(task_, reading_);
         text_ = Text(task_, vocabulary_.start,
                      std::max<size_t>(2, std::min(invitation_.window, plan_.window)),
                      std::min(invitation_.steps, MOST_STEPS), used, cancellation_);
-        steps_ = text_.batches().size();
         if (used.was_lost()) used.save();
         require(!used.was_lost(), LF_NO_TEXT,
                 "the marks of used text were damaged, so all text so far counts as used");
-        for (const lf_batch& batch : text_.batches()) (void)Batch(batch, plan_);  // Before any work.
+        for (const lf_batch& batch : text_.batches())  // Before any work.
+            if (dispensable([&] { (void)Batch(batch, plan_); })) batches_.push_back(batch);
+    }
+
+    /// The true number would tell how much text the phone has.
+    size_t examples() const {
+        if (invitation_.is_private()) return 1;
+        return is_masked_ ? std::min(invitation_.steps, MOST_STEPS) : batches_.size();
     }
 
     Metadata blank_scores() const {
@@ -177,7 +235,7 @@ class Training {
     }
 
     Scales choose_and_train() {
-        require(steps_ > 0, LF_NO_TEXT, "there is too little text to train on, or too little that is new");
+        require(!batches_.empty(), LF_NO_TEXT, "there is too little text to train on, or too little that is new");
         require(task_.budget > 0 && task_.reach < layer_count(), LF_BAD_ARGUMENT,
                 "the budget must be 1 or more, and the reach below " + std::to_string(layer_count()));
         std::vector<Choice::Candidate> drawn = draw();
@@ -204,7 +262,7 @@ class Training {
             double luck = task_.luck ? task_.luck[layer - task_.reach]
                                      : -std::log(-std::log((random() + 0.5) * 0x1p-32));
             // Steps on different batches add up about as a random walk does.
-            double usual = invitation_.usual_norms[layer] / (invitation_.rate * std::sqrt(steps_));
+            double usual = invitation_.usual_norms[layer] / (invitation_.rate * std::sqrt(batches_.size()));
             candidates.push_back({layer, invitation_.prices[layer], luck, usual,
                                   plan_.first_uses[layer] ? std::nullopt : std::optional(0.0)});
         }
@@ -214,7 +272,7 @@ class Training {
     /// Ranks the layers as their gradients arrive, and takes the first step for those in the lead. With
     /// `trusts_bounds` it gives up, and leaves no delta, if a layer has no gradient.
     bool probe(Choice& choice, bool trusts_bounds) {
-        Batch batch(text_.batches()[0], plan_);
+        Batch batch(batches_[0], plan_);
         std::vector<bool> wanted = marked(choice.worth_measuring(), layer_count());
         bool holds = true;
         passes_.differentiate(batch, wanted, activation_bytes(), [&](size_t layer, const Gradient& gradient) {
@@ -233,8 +291,8 @@ class Training {
     }
 
     void descend(size_t first_step, const std::vector<size_t>& layers) {
-        for (size_t step = first_step; step < steps_; step++) {
-            Batch batch(text_.batches()[step], plan_);
+        for (size_t step = first_step; step < batches_.size(); step++) {
+            Batch batch(batches_[step], plan_);
             passes_.differentiate(
                 batch, marked(layers, layer_count()), activation_bytes(),
                 [&](size_t, const Gradient& gradient) { gradient.descend(weights_, invitation_.rate); });
@@ -243,7 +301,8 @@ class Training {
 
     size_t activation_bytes() const { return task_.spare_memory_bytes - delta_memory_bytes(); }
 
-    const lf_task& task_;
+    lf_task task_;  ///< It has no text until `read` has given it `reading_`.
+    lf_reading reading_;
     Folder& folder_;
     const Cancellation& cancellation_;
     Invitation invitation_;
@@ -253,11 +312,12 @@ class Training {
     Plan plan_;
     Vocabulary vocabulary_;
     Text text_;
-    size_t steps_ = 0;
+    std::vector<lf_batch> batches_;  ///< One for each step.
     Runtime runtime_;
     Graphs graphs_;
     Weights weights_;
     Passes passes_;
+    bool is_masked_ = false;
     std::string hidden_;
 };
 
@@ -265,11 +325,8 @@ class Training {
 
 void check_task(const lf_task* task) {
     require(task, LF_BAD_ARGUMENT, "the task is NULL");
-    auto has = [](const void* list, size_t count) { return list || !count; };
     const lf_vocabulary& vocabulary = task->vocabulary;
-    require(has(task->texts, task->text_count) && has(task->batches, task->batch_count) &&
-                has(task->held_out, task->held_out_count) && has(vocabulary.kinds, vocabulary.kind_count) &&
-                has(vocabulary.start, vocabulary.start_count),
+    require(has(vocabulary.kinds, vocabulary.kind_count) && has(vocabulary.start, vocabulary.start_count),
             LF_BAD_ARGUMENT, "a field of the task is NULL");
 }
 

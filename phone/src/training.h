@@ -18,11 +18,14 @@ struct TrainingHooks {
     UsedText used{};
     /// Gives up a private turn's comparison, whose files may have filled the disk.
     std::function<void()> make_room{};
+    bool is_masked = false;
 };
 
+/// Of the fields that do not depend on the text.
 void check_task(const lf_task*);
 /// Scores, trains and writes the body. The task's folder and invitation are not read. In a private round, what
-/// fails on the text is left blank, and the first such failure is returned.
+/// fails on the text is left blank, and the first such failure is returned. So it is in a masked round, as long
+/// as some training is possible.
 std::string train(const lf_task&, const Invitation&, Folder&, const OrtApiBase* runtime, const Cancellation&,
                   TrainingHooks = {});
 

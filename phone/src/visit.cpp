@@ -263,8 +263,11 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
 
     enter("training");
     if (invited.is_private()) hooks.before_reading = [&] { begin_reading(invited, terms); };
-    if (terms && !invited.is_private())
+    if (terms && !invited.is_private()) {
         hooks.used = UsedText(folder_ + "/used", name_of(invited.base.model), body_key(invited, *terms));
+        hooks.before_reading = [this] { has_read_for_masks_ = true; };
+    }
+    hooks.is_masked = terms.has_value();
     if (terms)
         hooks.write = [&](auto&... trained) {
             write_masked_body(trained..., *terms, {*masking_, invited.compared});
@@ -272,7 +275,10 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
     if (terms) task.spare_memory_bytes -= std::min<uint64_t>(task.spare_memory_bytes, masking_bytes(*terms));
     task.kit = invited.kit->name.c_str(), task.body_path = body_path.c_str();
     bool gives_up = own.broken_readings >= MOST_BROKEN_READINGS;
-    if (gives_up) task.text_count = task.batch_count = task.held_out_count = 0;
+    if (gives_up) {
+        task.text_count = task.batch_count = task.held_out_count = 0;
+        task.read = nullptr;
+    }
     hidden_failure_ = train(task, invited, folder, runtime, cancellation_, std::move(hooks));
     if (gives_up) hidden_failure_ = "this turn's training was cut short twice, so it sent zeros";
     auto body = File::if_there(body_path);
@@ -378,7 +384,8 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     bool was_reading = notes_.stage == READING;
     is_news &= !(was_reading && may_pass(status));
     if (was_reading && status == LF_CANCELLED) chosen_->notes.broken_readings--;
-    std::string outcome = was_reading ? "finished" : outcome_of(status, reason);
+    bool may_be_of_text = was_reading || (has_read_for_masks_ && status == LF_RUNTIME);
+    std::string outcome = may_be_of_text ? "finished" : outcome_of(status, reason);
     if (is_news)
         kept.last_turn = {outcome, outcome == "finished" ? "" : notes_.stage, notes_.app, model_in_turn()};
     notes_.follow_the_date(world_.unix_s());

@@ -24,7 +24,7 @@ class Visit {
     /// These three are for after `turn`, however it ended.
     double next_turn_s() const;
     std::string model() const { return chosen_ ? chosen_->name : ""; }
-    /// Why a private turn sent zeros or blank scores. No server learns of it.
+    /// Why a private or masked turn left out text or scores, or sent zeros. No server learns of it.
     const std::string& hidden_failure() const { return hidden_failure_; }
     Released release(const std::string& model, const std::string& precision);
     void drop_releases_before(const std::string& model, uint64_t files_id);
@@ -72,6 +72,7 @@ class Visit {
     Shelf* chosen_ = nullptr;
     Phone phone_;
     bool has_failed_ = false;
+    bool has_read_for_masks_ = false;  ///< From then on, a kit can make the runtime fail on certain words.
     std::string hidden_failure_;
     double began_reading_s_ = 0, left_to_read_s_ = 0;
 };

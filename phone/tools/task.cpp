@@ -13,7 +13,7 @@ const auto START = std::chrono::steady_clock::now();
 
 /// What a task points to.
 template <class T>
-const T* kept(T value) {
+T* kept(T value) {
     static std::list<T> values;
     return &values.emplace_back(std::move(value));
 }
@@ -42,6 +42,22 @@ const lf_text* texts_of(const Json& texts) {
     return kept(made)->data();
 }
 
+/// Gives the text of the settings. With `read_fails` it then fails with those words, and with `read_throws` it
+/// throws. With `loses_texts` it gives NULL for them, as an app would whose `malloc` had failed.
+const char* read(void* context, lf_reading* reading) {
+    Json given = std::move(*static_cast<Json*>(context));
+    const Json& dropped = given["vocabulary"]["dropped_per_token"];
+    *reading = {given.value("loses_texts", false) ? nullptr : texts_of(given["texts"]),
+                given["texts"].size(),
+                batches_of(given["batches"]),
+                batches_of(given["held_out"]),
+                given["batches"].size(),
+                given["held_out"].size(),
+                dropped.is_null() ? 0 : dropped.get<double>()};
+    if (given.contains("read_throws")) throw given["read_throws"].get<int>();
+    return given.contains("read_fails") ? string_of(given["read_fails"]) : nullptr;
+}
+
 double counted(const char* path, const std::string& name) {
     std::ifstream file(path);
     for (std::string line; getline(file, line);)
@@ -57,14 +73,12 @@ lf_task task_of(Json given) {
     Json &vocabulary = given["vocabulary"], &kinds = vocabulary["kinds"], &start = vocabulary["start"];
     lf_task task{};
     task.budget = given.at("budget"), task.reach = given.value("reach", 0u);
-    task.vocabulary = {array_of<uint8_t>(kinds), kinds.size(), vocabulary.value("dropped_per_token", 0.0),
-                       array_of<int32_t>(start), start.size()};
-    task.texts = texts_of(given["texts"]), task.text_count = given["texts"].size();
-    task.batches = batches_of(given["batches"]), task.batch_count = given["batches"].size();
-    task.held_out = batches_of(given["held_out"]), task.held_out_count = given["held_out"].size();
+    task.vocabulary = {array_of<uint8_t>(kinds), kinds.size(), 0, array_of<int32_t>(start), start.size()};
     task.spare_memory_bytes = given.value("spare_memory_bytes", size_t{56} << 20);
     task.luck = array_of<double>(given["luck"]), task.luck_count = given["luck"].size();
     task.model = string_of(given.value("model", ""));
+    task.read = read;
+    task.read_context = kept(std::move(given));
     return task;
 }
 

@@ -131,7 +131,7 @@ def test_sampling_that_cannot_be_switched_off_is_refused(tmp_path):
             return SimpleNamespace(input_ids=EVERYTHING[2].integers(99, size=len(text)))
 
     with pytest.raises(LayerfoldError, match="sampling"):
-        text_of(tmp_path, KNOWN, Random())
+        text_of(tmp_path, KNOWN, Random()).windows(8)
 
 
 def test_windows_have_their_start_token_without_latin_letters(tmp_path):
@@ -192,7 +192,7 @@ def test_a_tokenizer_that_raises_for_what_it_lacks_reads_the_rest(tmp_path):
     tokenizer = trained(models.WordLevel(unk_token="absent"), spaces="split")
     assert oracle(text_of(tmp_path, KNOWN * 9, tokenizer), len(tokenizer)).words == (1, 1)
     with pytest.raises(LayerfoldError, match="the tokenizer cannot read"):
-        text_of(tmp_path, FOREIGN, tokenizer)
+        text_of(tmp_path, FOREIGN, tokenizer).windows(8)
 
 
 def foreseen(text, size, guesses):

@@ -2,6 +2,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
 import java.io.FileReader;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Properties;
@@ -54,14 +55,19 @@ public final class App {
     }
 
     private static Phone.Task task(Properties given, String model) {
-        Phone.Task task = new Phone.Task();
+        Phone.Task task = new Phone.Task(filled -> read(given, filled));
         task.model = model.isEmpty() ? null : model;
         task.budget = Integer.parseInt(given.getProperty("budget-" + model, given.getProperty("budget")));
+        return task;
+    }
+
+    private static void read(Properties given, Phone.Task task) throws IOException {
         for (int i = 0; given.containsKey("text-" + i); i++) {
             String[] tokens = given.getProperty("text-" + i).split(" ");
             task.addText("text-" + i, Arrays.stream(tokens).mapToInt(Integer::parseInt).toArray(), null);
         }
-        return task;
+        if (given.containsKey("read_fails")) throw new IOException(given.getProperty("read_fails"));
+        if (given.containsKey("read_throws")) throw new OutOfMemoryError();
     }
 
     private static void print(String name, Object value) {

@@ -31,7 +31,7 @@ for file in files:
     known, given = set(), (Recipe(), module, rng)
     for turn in range(101):
         if turn in (0, 5, 10, 30, 100):
-            share = UsedText(known).of(unseen._all_marks).mean()
+            share = UsedText(known).of(unseen._whole.marks).mean()
             runs = unseen.held_out(Recipe(steps=999), module, rng, UsedText(known))
             losses = [float(module(run, labels=run).loss) for run in runs]
             loss = np.average(losses, weights=[run.shape[1] - 1 for run in runs])

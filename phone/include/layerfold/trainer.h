@@ -73,6 +73,15 @@ typedef struct {
     const uint8_t* word_lengths; /* As in a text. */
 } lf_batch;
 
+/* What a task's `read` gives. Each field begins as the task's own field of that name. */
+typedef struct {
+    const lf_text* texts;
+    size_t text_count;
+    const lf_batch *batches, *held_out;
+    size_t batch_count, held_out_count;
+    double dropped_per_token;
+} lf_reading;
+
 typedef struct {
     /* Holds the kit, the manifest and the version's files under their own names, which end in their hashes.
      * Every hash is checked. The caller has checked the manifest's signature. */
@@ -98,6 +107,13 @@ typedef struct {
     const double* luck;
     size_t luck_count;
     const char* model; /* For a turn: its name, or NULL for the cluster's first. */
+    /* Loads and tokenizes the text. An app that did so before the call, and failed on some word, would show
+     * that by staying away. The library calls this at most once, on the calling thread, when it is about to
+     * train. It returns NULL, or else why it failed. A private or masked round then goes on with whatever
+     * `reading` holds, and any other ends with LF_BAD_ARGUMENT. What it gives must last until the library's call
+     * returns. It must not call the library, and should give only as much text as it can read in seconds. */
+    const char* (*read)(void* read_context, lf_reading* reading);
+    void* read_context;
 } lf_task;
 
 /* `runtime` is what OrtGetApiBase() gives, of release 1.20 or later. The library links no runtime, so an app

@@ -40,6 +40,15 @@ public final class Phone implements Closeable {
         }
     }
 
+    /** Loads and tokenizes the phone's text, once a turn is about to train. It must not call the phone. */
+    public interface Reader {
+        /**
+         * Calls {@code addText} on the task that it is given, and may set its {@code droppedPerToken}. If it throws,
+         * a private or masked round goes on with the texts that were added, and any other ends as BAD_ARGUMENT.
+         */
+        void read(Task task) throws Exception;
+    }
+
     public static final class Task {
         public String model;
         public int budget = 4, reach, deviceClass;
@@ -47,24 +56,49 @@ public final class Phone implements Closeable {
         public byte[] tokenKinds;
         public int[] startTokens;
         public double droppedPerToken;
-        private final List<byte[]> names = new ArrayList<>(), wordLengths = new ArrayList<>();
-        private final List<int[]> texts = new ArrayList<>();
+        private final Reader reader;
+        private final List<Object[]> texts = new ArrayList<>();
+
+        public Task(Reader reader) {
+            this.reader = reader;
+        }
+
+        /**
+         * Only for tokens that are at hand. An app that read its text before the turn, and failed on some word, would
+         * show that by staying away.
+         */
+        public Task() {
+            this(task -> {});
+        }
 
         /** {@code wordLengths} may be null. */
         public void addText(String name, int[] tokens, byte[] wordLengths) {
             if (wordLengths != null && wordLengths.length != tokens.length) {
                 throw new IllegalArgumentException("wordLengths needs a number for each token");
             }
-            names.add(name.getBytes(UTF_8));
-            texts.add(tokens);
-            this.wordLengths.add(wordLengths);
+            texts.add(new Object[] {name.getBytes(UTF_8), tokens, wordLengths});
         }
 
         private Object[] packed() {
             return new Object[] {
-                bytes(model), new int[] {budget, reach, deviceClass}, new double[] {spareMemoryBytes, droppedPerToken},
-                tokenKinds, startTokens, names.toArray(), texts.toArray(), wordLengths.toArray()
+                bytes(model), new int[] {budget, reach, deviceClass}, new double[] {spareMemoryBytes}, tokenKinds,
+                startTokens, this
             };
+        }
+
+        /** The library calls this. The reader fills a copy, so that a task can serve another turn. */
+        private Object[] read() {
+            Task filled = new Task();
+            filled.model = model;
+            filled.droppedPerToken = droppedPerToken;
+            filled.texts.addAll(texts);
+            Throwable failure = null;
+            try {
+                reader.read(filled);
+            } catch (Throwable thrown) {
+                failure = thrown;
+            }
+            return new Object[] {filled.texts.toArray(), new double[] {filled.droppedPerToken}, bytes(failure)};
         }
     }
 

@@ -95,6 +95,7 @@ Terms::Terms(const std::string& text, const std::string& maker) : digest(from_he
         for (size_t i = 0; i < own.size(); i++) layers.push_back(layer_of(common[i], own[i]));
         if (const Json& stated = optional(json, "budget"); !stated.is_null())
             budget = budget_of(stated, layers);
+        pads = optional(json, "pads") == true;
     });
 }
 

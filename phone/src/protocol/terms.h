@@ -49,6 +49,7 @@ struct Terms {
     size_t bits, least_phones, most_phones, most_layers;
     std::vector<Layer> layers;
     std::optional<Budget> budget;
+    bool pads = false;  ///< The servers take a body that is padded to the length of the fullest report.
 
     /// Without a budget, of each rotated value, as in layerfold/masks/lengths.py.
     double most_steps() const { return std::ldexp(15.0 / 32, bits) / most_phones - 1; }

@@ -19,7 +19,8 @@ async def compare(
 ) -> dict[int, Score | None]:
     """`scorer` must use the same text each time. One model is held at once, except in a private round.
 
-    There, call it before any text is read: it fetches both first, and a scorer's error gives no score.
+    There, call it before any text is read: it fetches both first. In a private or masked round, a
+    scorer's error gives no score.
 
     A comparison must not cost the phone its update. So it gets half of the time that the round has left now,
     or as long as an overdue round will wait. A version that is not scored by then gets no score.
@@ -29,7 +30,7 @@ async def compare(
     found: dict[int, Score | None] = dict.fromkeys(ref.version for ref in asked.versions)
 
     def score(model: Model) -> Score | None:
-        with unseen.failures("comparing", bool(invitation.private_layers)):
+        with unseen.failures("comparing", unseen.hides_text(invitation)):
             return scorer(model)
         return None
 

@@ -30,8 +30,8 @@ async def in_thread(work: Callable[[], T]) -> T:
 
 def stop_if_cancelled() -> None:
     if (cancelled := _cancelled.get()) and cancelled.is_set():
-        raise _Stopped
+        raise Stopped
 
 
-class _Stopped(BaseException):
-    """Like a cancellation, it passes whatever catches errors."""
+class Stopped(BaseException):
+    """Ends the work of a cancelled call. Like a cancellation, it passes whatever catches errors."""

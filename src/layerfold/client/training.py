@@ -7,6 +7,7 @@ import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
+from itertools import islice
 from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -98,23 +99,24 @@ class Trainer(Generic[Batch]):
         self,
         invitation: Invitation,
         profile: Profile,
-        batches: Sequence[Batch],
+        batches: Iterable[Batch],
         rng: np.random.Generator | None = None,
     ) -> Deltas:
         """Choose layers by the invitation's prices, and train them with its recipe's rate and steps.
 
         It returns each trained layer's delta, and leaves out a layer that the loss does not use. A loss that
         is not finite raises. In a private round any error on a batch is logged and gives zeros, as does
-        having no batch. It then raises only if a layer has a buffer, which would get noise, or the module
-        lacks a layer.
+        having no batch. That includes an error in making the batches, if `batches` is a generator, so read
+        and tokenize the text inside one. A private round raises only if a layer has a buffer, which would
+        get noise, or the module lacks a layer.
         """
         recipe = invitation.recipe
         with self.lock:
             self.rate = recipe.rate
             if layers := invitation.private_layers:
-                return self._train_privately(batches[: recipe.steps], layers)
+                return self._train_privately(batches, recipe.steps, layers)
             terms = invitation.prices, invitation.max_layers, rng or np.random.default_rng()
-            steps = batches[: recipe.steps]
+            steps = list(islice(batches, recipe.steps))
             return self.choose_and_train(
                 steps, profile, *terms, usual_norms=invitation.usual_norms, corrects=not invitation.terms
             )
@@ -177,7 +179,7 @@ class Trainer(Generic[Batch]):
             raise LayerfoldError(f"the loss does not depend on layer {self.layout.layers[min(unused)].name}")
         return deltas
 
-    def _train_privately(self, batches: Sequence[Batch], layers: Collection[int]) -> Deltas:
+    def _train_privately(self, given: Iterable[Batch], steps: int, layers: Collection[int]) -> Deltas:
         """No text, or any failure on it, gives zeros. Staying away would tell of it."""
         if buffers := self._binding.buffers:
             raise LayerfoldError(
@@ -190,6 +192,9 @@ class Trainer(Generic[Batch]):
                 "for it: give it to --freeze at `init`"
             )
         deltas: Deltas = {}
+        batches: list[Batch] = []
+        with unseen.failures("reading"):
+            batches = list(islice(given, steps))
         if batches:
             with unseen.failures("training"), self.training(layers):
                 self._backward(batches[0])

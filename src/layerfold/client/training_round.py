@@ -1,11 +1,12 @@
 """An invited phone's whole round, with a Hugging Face causal language model."""
 
 import asyncio
+import math
 import time
 from functools import cache
 
 import numpy as np
-from torch import Tensor
+from torch import Tensor, nn
 
 from layerfold.client import unseen, used_text
 from layerfold.client.comparing import compare
@@ -15,7 +16,8 @@ from layerfold.client.threads import in_thread
 from layerfold.client.training import Deltas, Trainer
 from layerfold.client.training_loss import next_token_logits, refusing_to_copy
 from layerfold.client.training_scores import score
-from layerfold.client.training_text import Text
+from layerfold.client.training_text import Text, text_config
+from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation, Profile, Receipt
 from layerfold.protocol.scores import BASE, Score
 
@@ -25,18 +27,25 @@ async def train_and_submit(
 ) -> Receipt:
     """Download, score the held-out text, train on the rest, compare two versions if asked, and upload.
 
-    A masked round without a budget gets only text that no such round has had. In a private round, whatever
-    fails on the text is logged, and the phone sends zeros or blank scores.
+    In a private round, whatever fails on the text is logged, and the phone sends zeros or blank scores.
+    A masked round without a budget gets only text that no such round has had. There, text that cannot be
+    read or scored is logged and left out, and this raises only if no training is possible.
     """
-    module, rng, is_private = trainer.module, np.random.default_rng(), bool(invitation.private_layers)
+    module = trainer.module
+    rng = np.random.default_rng()
+    is_private = bool(invitation.private_layers)
 
     @cache
     def cut() -> tuple[list[Tensor], list[Tensor]]:
         """The batches to score, and those to train on."""
         given = invitation.recipe, module, rng
+        if unseen.hides_text(invitation):
+            with unseen.failures("reading"):
+                text.read_for(invitation)
         if used_text.applies(invitation) and client.masking:
             with used_text.opened(client.masking, invitation) as used:
-                return text.held_out(*given, used), text.batches(*given, used)
+                held_out, batches = text.held_out(*given, used), text.batches(*given, used)
+            return _known_to(module, held_out), _known_to(module, batches)
         with unseen.failures("reading", is_private):
             return text.held_out(*given), text.batches(*given)
         return [], []
@@ -53,7 +62,7 @@ async def train_and_submit(
     def load_and_score(model: Model) -> Score | None:
         with trainer.lock:
             trainer.load(model.tensors)
-            with unseen.failures("scoring", is_private):
+            with unseen.failures("scoring", unseen.hides_text(invitation)):
                 return scored() if cut()[0] else None
         return None
 
@@ -72,4 +81,17 @@ async def train_and_submit(
         await asyncio.sleep(unseen.padding_s(time.monotonic() - began_s, left_s))
     else:
         compared = await compare(client, invitation, load_and_score)
-    return await client.submit(invitation, deltas, len(cut()[1]), report | compared)
+    examples = invitation.recipe.steps if invitation.terms else len(cut()[1])
+    return await client.submit(invitation, deltas, examples, report | compared)
+
+
+def _known_to(module: nn.Module, batches: list[Tensor]) -> list[Tensor]:
+    """The batches without a token that the model lacks. One such token must not silence a masked phone."""
+    words = getattr(text_config(module), "vocab_size", None) or math.inf
+    kept = []
+    for batch in batches:
+        with unseen.failures("reading"):
+            if int(batch.min()) < 0 or int(batch.max()) >= words:
+                raise LayerfoldError(f"a token is not below {words}: the tokenizer is for another model")
+            kept.append(batch)
+    return kept

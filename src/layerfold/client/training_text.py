@@ -4,7 +4,7 @@ import copy
 import os
 import re
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -15,10 +15,12 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from xxhash import xxh3_64_intdigest
 
-from layerfold.client import first_names
+from layerfold.client import first_names, unseen
+from layerfold.client.training_files import File, Files
 from layerfold.client.training_vocabulary import Spelling, Vocabulary
 from layerfold.client.used_text import Marks, UsedText
 from layerfold.errors import LayerfoldError
+from layerfold.protocol.messages import Invitation
 from layerfold.protocol.recipe import Recipe
 
 _ABOUT_THE_FOLDER = re.compile(r"(read[ _-]?me|licen[cs]e)([ ._-].*)?|notice|copying", re.IGNORECASE)
@@ -28,40 +30,69 @@ _UNSETTLED_TOKENS = 3
 """The end-of-text token, and those before it that merge with added text, as "." does with a newline."""
 _UNDECIDED_TOKENS = _HASHED_TOKENS - 1 + _UNSETTLED_TOKENS
 _MESSAGE_TOKENS = 128
+_PRIVATE_BYTES = 1 << 20
+"""About 200,000 words."""
+
+
+class _Tokens:
+    """The files of a `Text` once they are read, end to end."""
+
+    def __init__(self, vocabulary: Vocabulary, files: Sequence[File]) -> None:
+        self.vocabulary = vocabulary
+        self.paths = [file.path for file in files]
+        self.texts = [file.text for file in files]
+        self.lengths = np.array([len(file.tokens) for file in files], np.int64)
+        self.ids = torch.from_numpy(np.concatenate([np.zeros(0, np.int64), *(file.tokens for file in files)]))
+        held_out = (_held_out_of_file(first_names.of(file.path), file.tokens) for file in files)
+        self.is_held_out = torch.from_numpy(np.concatenate([np.zeros(0, bool), *held_out]))
+        self.marks = Marks((file.path.name, file.tokens) for file in files)
+        self.start = torch.tensor(vocabulary.start(self.texts), dtype=torch.int64)
 
 
 class Text:
-    """Files as tokens, to cut into the sequences that the model expects."""
+    """Files as tokens, to cut into the sequences that the model expects.
+
+    Making a `Text` reads nothing, and cannot fail. The files are read once, when they are first needed, so
+    `train_and_submit` reads them where no server can see a failure.
+    """
 
     def __init__(self, paths: Iterable[Path], tokenizer: Any) -> None:
-        self._vocabulary, paths = Vocabulary(tokenizer), list(paths)
-        self._texts, tokens, marks = (
-            [_read(path) for path in paths],
-            [np.zeros(0, np.int64)],
-            [np.zeros(0, bool)],
-        )
-        for path, text in zip(paths, self._texts, strict=True):
-            tokens.append(np.array(self._vocabulary.read(text), np.int64))
-            marks.append(_held_out_of_file(first_names.of(path), tokens[-1]))
-        self._paths, self._lengths = paths, np.array([len(each) for each in tokens[1:]], np.int64)
-        self.tokens = torch.from_numpy(np.concatenate(tokens))
+        self._files = Files(paths, tokenizer)
+
+    @cached_property
+    def _whole(self) -> _Tokens:
+        return _Tokens(self._files.vocabulary, self._files.read())
+
+    def read_for(self, invitation: Invitation) -> None:
+        """For a private or masked round, reads the files now, unless they have been read.
+
+        A file that cannot be read, or a word that the tokenizer cannot spell, is then logged and left out.
+        A private round reads only the newest megabyte or two, so that a phone with much text is not late.
+        """
+        if unseen.hides_text(invitation) and "_whole" not in vars(self):
+            files = self._files.read_what_can_be(_PRIVATE_BYTES if invitation.private_layers else None)
+            self._whole = _Tokens(self._files.vocabulary, files)
+
+    @cached_property
+    def _places(self) -> Tensor:
+        return torch.arange(len(self._whole.ids))
+
+    @property
+    def tokens(self) -> Tensor:
         """The files end to end, each followed by the tokenizer's end-of-text token."""
-        self._is_held_out, self._whole = torch.from_numpy(np.concatenate(marks)), self.tokens
-        self._all_marks = Marks(zip((path.name for path in paths), tokens[1:], strict=True))
-        self._places = torch.arange(len(self.tokens))
-        self._start = torch.tensor(self._vocabulary.start(self._texts), dtype=torch.int64)
+        return self._whole.ids[self._places]
 
     @cached_property
     def spelling(self) -> Spelling:
         """For `score`."""
-        return self._vocabulary.spelling(self._texts, self._whole)
+        return self._whole.vocabulary.spelling(self._whole.texts, self._whole.ids)
 
     def split(self, count: int) -> list["Text"]:
         """Equal shares, for one process that plays several phones."""
-        shares = [copy.copy(self) for _ in range(count)]
-        parts = (each.tensor_split(count) for each in (self.tokens, self._is_held_out, self._places))
-        for share, *own in zip(shares, *parts, strict=True):
-            share.tokens, share._is_held_out, share._places = own
+        parts = self._places.tensor_split(count)
+        shares = [copy.copy(self) for _ in parts]
+        for share, places in zip(shares, parts, strict=True):
+            share._places = places
         return shares
 
     def windows(self, length: int) -> list[Tensor]:
@@ -69,37 +100,37 @@ class Text:
         return [self._run(places) for places in self._cut(self._places, length)]
 
     def _cut(self, places: Tensor, length: int) -> list[Tensor]:
-        if not len(self._start):
+        if not len(self._whole.start):
             return windows(places, length - 1)
-        return [piece for piece in torch.split(places, max(1, length - len(self._start))) if len(piece)]
+        return [piece for piece in torch.split(places, max(1, length - len(self._whole.start))) if len(piece)]
 
     def _run(self, places: Tensor) -> Tensor:
-        return torch.cat([self._start, self._whole[places]])
+        return torch.cat([self._whole.start, self._whole.ids[places]])
 
     def batches(
         self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
     ) -> list[Tensor]:
         """A random window for each of the recipe's steps, as a batch of one sequence. None is held out."""
-        runs = self._cut(self._new(~self._is_held_out, used), _window(recipe, module))
+        runs = self._cut(self._new(~self._whole.is_held_out, used), _window(recipe, module))
         drawn = self._drawn(runs, recipe.steps, rng, used)
         for places in drawn:
-            for index in np.unique(np.searchsorted(self._lengths.cumsum(), places.numpy(), "right")):
-                if self._lengths[index] <= _MESSAGE_TOKENS:
-                    first_names.keep(self._paths[index])
+            for index in np.unique(np.searchsorted(self._whole.lengths.cumsum(), places.numpy(), "right")):
+                if self._whole.lengths[index] <= _MESSAGE_TOKENS:
+                    first_names.keep(self._whole.paths[index])
         return [self._run(places)[None] for places in drawn]
 
     def held_out(
         self, recipe: Recipe, module: nn.Module, rng: np.random.Generator, used: UsedText | None = None
     ) -> list[Tensor]:
         """Up to as many batches of the tenth that `batches` never gives. No trained text joins it later."""
-        places = self._new(self._is_held_out, used)
+        places = self._new(self._whole.is_held_out, used)
         passages = places.tensor_split(((places.diff() > 1).nonzero().flatten() + 1).tolist())
         runs = [run for passage in passages for run in self._cut(passage, _window(recipe, module))]
         return [self._run(places)[None] for places in self._drawn(runs, recipe.steps, rng, used)]
 
     def _new(self, wanted: Tensor, used: UsedText | None) -> Tensor:
-        places = self._places[wanted]
-        return places[~torch.from_numpy(used.of(self._all_marks))[places]] if used else places
+        places = self._places[wanted[self._places]]
+        return places[~torch.from_numpy(used.of(self._whole.marks))[places]] if used else places
 
     def _drawn(
         self, runs: list[Tensor], count: int, rng: np.random.Generator, used: UsedText | None
@@ -107,7 +138,7 @@ class Text:
         drawn = [runs[index] for index in rng.permutation(len(runs))[:count]]
         if used:
             for places in drawn:
-                used.note(self._all_marks, places.numpy())
+                used.note(self._whole.marks, places.numpy())
         return drawn
 
 
@@ -147,9 +178,14 @@ def _window(recipe: Recipe, module: nn.Module) -> int:
     return min(recipe.window, context_length(module) or recipe.window)
 
 
+def text_config(module: Any) -> Any:
+    """A Hugging Face model's settings, which `DataParallel` hides."""
+    return getattr(module, "module", module).config.get_text_config()
+
+
 def context_length(module: Any) -> int | None:
     """The most tokens that a Hugging Face model reads at once, if it has a limit."""
-    config = getattr(module, "module", module).config.get_text_config()  # `DataParallel` hides it.
+    config = text_config(module)
     limits = [getattr(config, name, None) or 0 for name in _CONTEXT_NAMES]
     for name, part in module.named_modules():  # RoBERTa's positions start late, and ProphetNet's later.
         if name.endswith("position_embeddings") and getattr(part, "padding_idx", None) is not None:
@@ -158,42 +194,36 @@ def context_length(module: Any) -> int | None:
 
 
 def text_files(folder: Path, required: bool = True) -> list[Path]:
-    """Every .txt file in or below `folder`, leaving out hidden ones, READMEs and licences."""
-    if not folder.is_dir():
-        raise LayerfoldError(f"{folder} is not a folder")
-    try:
-        found = list(_walk(folder, (), required))
-    except OSError as error:
-        raise LayerfoldError(f"cannot read the text in {folder}: {error}") from None
+    """Every .txt file in or below `folder`, leaving out hidden ones, READMEs and licences.
+
+    A phone passes `required=False`, with which this never raises: it logs what it cannot list, and goes on.
+    """
+    found: list[Path] = []
+    with unseen.failures("listing", not required):
+        if not folder.is_dir():
+            raise LayerfoldError(f"{folder} is not a folder")
+        try:
+            found = list(_walk(folder, (), required))
+        except OSError as error:
+            raise LayerfoldError(f"cannot read the text in {folder}: {error}") from None
     if required and not found:
         raise LayerfoldError(f"{folder} has no .txt file")
     return found
 
 
 def _walk(folder: Path, above: tuple[Path, ...], is_strict: bool) -> Iterator[Path]:
-    """Follows links, but not round in a circle. What cannot be read raises, since it may hold text."""
+    """Follows links, but not round in a circle. A strict walk raises for what it cannot read."""
     if (real := folder.resolve()) in above:
         return
     for path in sorted(
         each for each in folder.iterdir() if each.name[0] != "." and each.name != "lost+found"
     ):
         is_text = path.suffix.lower() == ".txt" and not _ABOUT_THE_FOLDER.fullmatch(path.stem)
-        if not (is_strict or is_text or path.exists()):
-            continue  # A phone need not stop for a dead link to something else.
-        if stat.S_ISDIR(mode := path.stat().st_mode):
-            yield from _walk(path, (*above, real), is_strict)
-        elif is_text and stat.S_ISREG(mode):
-            yield path
-
-
-def _read(path: Path) -> str:
-    try:
-        text = path.read_text(encoding="utf-8-sig").strip(" \t\n")
-    except (OSError, UnicodeDecodeError) as error:
-        raise LayerfoldError(f"cannot read {path} as UTF-8 text: {error}") from None
-    if "\0" in text:
-        raise LayerfoldError(f"{path} holds NUL characters: save it as UTF-8, not UTF-16")
-    return text
+        with unseen.failures("listing", not is_strict):
+            if stat.S_ISDIR(mode := path.stat().st_mode):
+                yield from _walk(path, (*above, real), is_strict)
+            elif is_text and stat.S_ISREG(mode):
+                yield path
 
 
 def windows(tokens: Tensor, length: int) -> list[Tensor]:

@@ -67,6 +67,15 @@ class Vocabulary:
             )
         return self.encode(self._composed(text)) + self._end if text else []
 
+    def spellable(self, text: str) -> str:
+        """The text without the words on which the tokenizer raises."""
+
+        @cache
+        def kept(word: str) -> str:
+            return word if self._tried(word) else ""
+
+        return re.sub(r"\S+", lambda word: kept(word[0]), self._composed(text))
+
     def start(self, texts: Collection[str]) -> list[int]:
         """What the tokenizer puts before a text."""
         for trial in (text[:_TRIAL_CHARACTERS] for text in texts):

@@ -1,15 +1,27 @@
-"""Keeps a private turn going whatever fails on its text, and blurs how long that text took."""
+"""Keeps a private or masked turn going whatever fails on its text, and blurs how long that text took.
 
+journal/what-a-server-sees-of-a-turn.md lists all that a server can observe, and what keeps the text out.
+"""
+
+import asyncio
 import logging
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from layerfold.client.threads import Stopped
+from layerfold.protocol.messages import Invitation
 from layerfold.support import logs
 
 logger = logging.getLogger(__name__)
 
 _LAST_STEPS = 3 / 4, 7 / 8, 15 / 16, 31 / 32
+_INTERRUPTIONS = asyncio.CancelledError, Stopped, KeyboardInterrupt, SystemExit, GeneratorExit
+
+
+def hides_text(invitation: Invitation) -> bool:
+    """Whether the round is private or masked."""
+    return bool(invitation.private_layers or invitation.terms)
 
 
 def padding_s(taken_s: float, left_s: float) -> float:
@@ -22,11 +34,11 @@ def padding_s(taken_s: float, left_s: float) -> float:
 
 
 @contextmanager
-def failures(step: str, is_private: bool = True) -> Iterator[None]:
+def failures(step: str, is_hidden: bool = True) -> Iterator[None]:
     """A model or a tokenizer can make any error depend on the text, so it goes only to the phone's log."""
     try:
         yield
-    except Exception as error:
-        if not is_private:
+    except BaseException as error:  # A tokenizer that is written in Rust panics with no `Exception`.
+        if not is_hidden or isinstance(error, _INTERRUPTIONS):
             raise
         logs.event(logger, "private_step_failed", logging.WARNING, step=step, why=repr(error))

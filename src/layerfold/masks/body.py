@@ -1,6 +1,7 @@
 """The body of a masked upload.
 
 It has the envelope, a checksum of each layer's codes, zeros up to a multiple of 64 bytes, and those codes.
+More zeros stand in for the scores that it lacks, so that its length does not tell which it has.
 Any bytes pass for codes, so without the checksums one damaged body would spoil its bucket.
 """
 
@@ -85,16 +86,25 @@ def encode(round: Round, sender: envelope.Sender, contents: Mapping[int, Content
             codes.append(memoryview(bytearray(round.code_bytes(slot))))
             key = content.frame.mask(codes[-1], content.plain, content.seed)
             rows[slot] = np.concatenate([round.packing.pack(key), rows[slot]])
-    return b"".join([start(envelope.seal(round, sender, rows), map(checksum, codes)), *codes])
+    sealed = envelope.seal(round, sender, rows)
+    return b"".join([start(sealed, map(checksum, codes), lacking_bytes(round, rows)), *codes])
+
+
+def lacking_bytes(round: Round, slots: Iterable[int]) -> int:
+    """How much longer the envelope would be with the fullest report. Under a budget every phone has that."""
+    if not (round.terms.pads and round.terms.is_even):
+        return 0
+    own_bytes = sum(envelope.slot_bytes(round, slot) for slot in slots if slot < 0)
+    return max(0, envelope.slot_bytes(round, -round.fullest_report) - own_bytes)
 
 
 def checksum(codes: Bytes) -> bytes:
     return xxh3_64_intdigest(codes).to_bytes(_CHECKSUM_BYTES, "little")
 
 
-def start(sealed: bytes, checksums: Iterable[bytes]) -> bytes:
+def start(sealed: bytes, checksums: Iterable[bytes], padding_bytes: int = 0) -> bytes:
     """All that comes before the codes."""
-    joined = b"".join([sealed, *checksums])
+    joined = b"".join([sealed, *checksums, bytes(padding_bytes)])
     return joined + bytes(-len(joined) % _ALIGNMENT)
 
 
@@ -121,6 +131,9 @@ def parse(round: Round, body: Bytes) -> Upload:
     checked = sum(slot >= 0 for slot in head.slots) if round.terms.format > 1 else 0
     end = head.envelope_bytes + _CHECKSUM_BYTES * checked
     at = end + -end % _ALIGNMENT
+    if len(view) > at + sum(map(round.code_bytes, head.slots)):  # Apps of 0.6.0 do not pad.
+        at = end + lacking_bytes(round, head.slots)
+        at += -at % _ALIGNMENT
     for slot in head.slots:
         if slot >= 0:
             codes[slot] = view[at : (at := at + round.code_bytes(slot))]

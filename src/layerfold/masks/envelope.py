@@ -112,6 +112,13 @@ def most_bytes(round: Round) -> int:
     return start + _SIGNATURE_BYTES + round.thresholds.holders * box
 
 
+def slot_bytes(round: Round, slot: int) -> int:
+    """What one slot adds to an envelope: its number, its commitments, and a share in each unseeded box."""
+    holders, shares, _ = round.thresholds
+    share_bytes = sharing.WORD_BYTES * round.share_words(slot)
+    return 4 + round.commitment_bytes(slot) + (holders - shares + 1) * share_bytes
+
+
 class Head:
     """Read from the start of an envelope, a body or a holder's part. Nothing is believed before `sender`."""
 

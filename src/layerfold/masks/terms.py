@@ -121,6 +121,8 @@ class Terms(Struct, frozen=True, kw_only=True):
     most_examples: Annotated[int, Meta(ge=1, le=MAX_WEIGHT)]
     layers: Annotated[tuple[LayerTerms, ...], Meta(min_length=1, max_length=65_536)]
     makers: dict[Name, tuple[Portion, ...]]
+    pads: bool = False
+    """The servers take a body that is padded to the length of `Round.fullest_report`. 0.6.0's do not."""
 
     @property
     def is_even(self) -> bool:
@@ -179,8 +181,12 @@ class Round:
     def has_slot(self, slot: int) -> bool:
         if self.terms.budget:
             return slot in self.noised_layers or slot == self.noised_slots[0]
-        most = sum(PARTS) if self.terms.compared else TOKENS | WORDS
-        return self.report_slots(most)[0] <= slot < len(self.terms.layers)
+        return self.report_slots(self.fullest_report)[0] <= slot < len(self.terms.layers)
+
+    @property
+    def fullest_report(self) -> int:
+        """The bits of all the parts that a report may have, without a budget."""
+        return sum(PARTS) if self.terms.compared else TOKENS | WORDS
 
     def report_slots(self, report: int) -> list[int]:
         """Those of a report with these bits, rising. Format 1 had one for each part."""

@@ -172,6 +172,7 @@ def draw_up(
         most_examples=policy.most_examples,
         layers=layers,
         makers={maker: portions(maker) for maker in maker_keys},
+        pads=True,
     )
     drawn = Drawn(msgspec.json.encode(terms), maker_keys, kit)
     if len(msgspec.msgpack.encode(drawn)) > _MOST_BYTES:

@@ -89,9 +89,9 @@ class MaskedPool:
         }
         if SCORES in self.round.noised_slots:
             rows[SCORES] = np.zeros(self.round.row_words(SCORES), np.uint64)
-        first = memoryview(
-            body.start(envelope.seal(self.round, sender, rows), (one for _, _, one in sent.values()))
-        )
+        sealed = envelope.seal(self.round, sender, rows)
+        checksums = (one for _, _, one in sent.values())
+        first = memoryview(body.start(sealed, checksums, body.lacking_bytes(self.round, rows)))
         return [Piece(first), *(Piece(codes) for _, codes, _ in sent.values())]
 
     def total_hash(self, layer: int, receipts: Sequence[Receipt]) -> str:
