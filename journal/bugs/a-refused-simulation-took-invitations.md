@@ -8,6 +8,6 @@
 
 **Fix.** The command reads the stand-in's file of its shape before it starts any phone.
 
-**Test.** `test_training_another_model_than_the_standin_is_refused_before_any_check_in`, in `tests/sim/test_strangers.py`.
+**Test.** `test_training_another_model_than_the_standin_is_refused_before_any_check_in`, in `tests/sim/test_fleet.py`.
 
 **Cost.** None.

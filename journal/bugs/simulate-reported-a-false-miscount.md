@@ -11,6 +11,6 @@ A phone that this run played, in that round or the one before, never explains a 
 
 Two simpler fixes were left out. Skipping the check of such a round would check nothing just after a crash. Subtracting the count that `status` gave at the start would miss uploads that were still in flight.
 
-**Test.** `tests/sim/test_strangers.py`.
+**Test.** `test_a_round_that_had_begun_is_verified_and_the_others_are_noted` in `tests/sim/test_fleet.py`, and `test_only_a_phone_that_cannot_be_the_fleets_own_explains_a_count` in `tests/sim/test_payloads.py`.
 
 **Cost.** One request for each maker, only in such a round.

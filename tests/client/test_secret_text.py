@@ -10,7 +10,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from layerfold.client import Client, Masking, NotPrivate, used_text
+from layerfold.client import Masking, NotPrivate, used_text
 from layerfold.client.training import Trainer
 from layerfold.client.training_loss import next_token_loss
 from layerfold.client.training_round import train_and_submit
@@ -22,9 +22,9 @@ from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.recipe import Recipe
-from layerfold.sim.phones.clients import masking
 from tests.client.fake_aggregator import FakeAggregator
 from tests.client.front_end import recording
+from tests.kit.clients import phone
 from tests.trust.callers import model_of
 
 BUDGET = BudgetSettings(epsilon=8, rounds=12, turns=1, layers=2)
@@ -44,13 +44,6 @@ def text_of(folder, **files):
     text = Text([folder / name for name in files], Numbers())
     text.spelling = None
     return text
-
-
-def phone(cluster, name, url=None, **options):
-    key = cluster.maker_keys["maker-0"]
-    token = tokens.sign(key, "phone", maker="maker-0", subject=name)
-    masks = masking(cluster.seats, key, "maker-0", name) if cluster.seats else None
-    return Client(url or cluster.urls, token, masking=masks, **options)
 
 
 async def take_turn(client, tiny_gpt2, text):

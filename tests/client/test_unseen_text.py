@@ -17,11 +17,13 @@ from layerfold.client.training_text import Text, is_held_out, text_files
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Profile
+from layerfold.protocol.privacy import BudgetSettings
 from tests.client.fake_aggregator import FakeAggregator
 from tests.client.observer import observing, uploads
-from tests.client.test_secret_text import BUDGET, phone
+from tests.kit.clients import phone
 from tests.trust.callers import model_of
 
+BUDGET = BudgetSettings(epsilon=8, rounds=12, turns=1, layers=2)
 NAN_TOKEN = 10
 
 

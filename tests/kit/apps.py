@@ -85,6 +85,15 @@ def kit_with(nodes, **constants):
     return tensor_files.encode(parts | {name: np.frombuffer(data, np.uint8) for name, data in more.items()})
 
 
+def failing_from(token):
+    """A kit that looks every token up in a table of that length."""
+    return kit_with([helper.make_node("Gather", ["table", "i0"], ["o0"])], table=np.zeros(token, np.float32))
+
+
+def report_of(phone):
+    return json.loads((phone.folder / "notes").read_text().partition("\n")[2])["kept"]["last_turn"]
+
+
 def loss_of(tensors, texts=TEXTS):
     model().trainer.load(tensors)
     return float(model().trainer.loss(torch.tensor(texts)[:, : SHAPE.context + 1]).detach())

@@ -5,31 +5,19 @@ import json
 import shutil
 import time
 
-import numpy as np
 import pytest
-from onnx import helper
 
 from layerfold.client.unseen import padding_s
 from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end, recording
 from tests.kit import apps
+from tests.kit.apps import failing_from, report_of
 from tests.kit.native import needs_library
 from tests.trust.callers import model_of
 
 pytestmark = needs_library
 SETTINGS = {"goal": 20, "privacy": BudgetSettings(epsilon=8, rounds=12, layers=2)}
 SOUND, SECRET, FOREIGN = ([[[1, 2, 3, token, 5, 6]]] for token in (4, 100, apps.SHAPE.words))
-
-
-def failing_from(token):
-    """A kit that looks every token up in a table of that length."""
-    return apps.kit_with(
-        [helper.make_node("Gather", ["table", "i0"], ["o0"])], table=np.zeros(token, np.float32)
-    )
-
-
-def report_of(phone):
-    return json.loads((phone.folder / "notes").read_text().partition("\n")[2])["kept"]["last_turn"]
 
 
 async def test_a_failure_in_training_scoring_or_comparing_shows_only_to_the_app(phone_in):

@@ -8,8 +8,8 @@ from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from tests.client.observer import observing, uploads
 from tests.kit import apps
+from tests.kit.apps import failing_from, report_of
 from tests.kit.native import needs_library
-from tests.phone.test_private_turns import failing_from, report_of
 from tests.trust.callers import model_of
 
 pytestmark = needs_library

@@ -1,6 +1,7 @@
 """The fleet and the client against real servers."""
 
 import asyncio
+import importlib.util
 import json
 import sys
 from collections import Counter
@@ -12,10 +13,12 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.masking import MaskSettings
+from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim.fleet import Churn, Fleet, FleetSettings
 from layerfold.sim.phones.population import Population
 from layerfold.support import config
 from tests.kit.bodies import encode_update
+from tests.kit.clients import phone as client_of
 
 EVERY_FATE = Churn(vanish=0.3, late=0.1, cut=0.15, lost_receipt=0.15, duplicate=0.15)
 
@@ -132,3 +135,38 @@ async def test_a_storm_holds_slow_uploads_open_while_fast_phones_finish():
 def test_a_fleet_without_the_makers_keys_says_so():
     with pytest.raises(LayerfoldError, match="private key of maker-0"):
         Fleet(["http://127.0.0.1:1"], {}, Population(), Trainers(), FleetSettings())
+
+
+SCHEMES = {
+    "plain": {},
+    "masked": {"masks": MaskSettings()},
+    "private": {"privacy": BudgetSettings(epsilon=8, rounds=12, layers=2)},
+}
+
+
+@pytest.mark.parametrize("kind", SCHEMES)
+async def test_a_round_that_had_begun_is_verified_and_the_others_are_noted(
+    start_cluster, maskable_settings, kind
+):
+    settings = replace(maskable_settings, goal=40, **SCHEMES[kind])
+    cluster = await start_cluster(settings, holders=int(kind == "masked"))
+    async with client_of(cluster, "earlier") as client:
+        invitation = await client.invitation(Population(layers=4).phone(0).profile)
+        layer = (invitation.private_layers or [3])[0]
+        size = (await client.manifest(invitation)).layout.layers[layer].size
+        receipt = await client.submit(invitation, {layer: np.full(size, 0.01, np.float32)}, 1)
+    command = "simulate", "-c", cluster.config_path, "--rounds", 2, "--vanish", 0, "--json"
+    status, lines, errors = await layerfold(*command)
+    assert (status, [line["problems"] for line in lines]) == (0, [[], []]), errors
+    assert [(line["from_other_clients"], line["layers_not_recomputed"]) for line in lines] == [
+        (1, [one.layer for one in receipt.layers]),
+        (0, []),
+    ]
+
+
+@pytest.mark.skipif(not importlib.util.find_spec("torch"), reason="needs PyTorch")
+async def test_training_another_model_than_the_standin_is_refused_before_any_check_in(start_cluster):
+    cluster = await start_cluster(aggregators=1)
+    status, _, errors = await layerfold("simulate", "-c", cluster.config_path, "--train", "--workers", 1)
+    assert status == 1 and "not the stand-in" in errors
+    assert (await cluster.status()).round.invited == 0

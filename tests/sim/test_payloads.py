@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from layerfold.protocol.messages import CountedLayer, LayerOutcome, Manifest, Profile, Receipt, RoundRecord
 from layerfold.protocol.update import UpdateFormat
 from layerfold.sim import shapes, totals
-from layerfold.sim.phones.outcomes import Outcome, check_round
+from layerfold.sim.phones import strangers
+from layerfold.sim.phones.outcomes import Outcome, check_round, receipts_of
 from layerfold.sim.phones.payloads import open_pool, write_pool
 
 LAYOUT = shapes.layout("small")
@@ -81,3 +82,25 @@ def test_an_honest_round_passes():
 )
 def test_each_kind_of_miscount_is_caught(manifest, second, problem):
     assert problem in " ".join(check_round(manifest, [counted("a"), second], {0: "hash"}))
+
+
+def problems(own, listed, manifest=None, invited_before=(), had_begun=False):
+    others = strangers.among(receipts_of(map(counted, listed)), own, invited_before, had_begun)
+    unknown_layers = {layer for one in others for layer in one.layers}
+    return " ".join(check_round(manifest or published(), strangers.joined(own, others), {}, unknown_layers))
+
+
+def test_only_a_phone_that_cannot_be_the_fleets_own_explains_a_count():
+    mine, refused = counted("a"), counted("b", receipt=None, result="conflict")
+    assert problems([mine], "ab") == ""
+    assert problems([mine, refused], "ab", had_begun=True) == ""
+    assert "counts 2 phones" in problems([mine], "a", had_begun=True)
+    assert "counts 2 phones" in problems([mine], "aa", had_begun=True)
+    assert "counts 2 phones" in problems([mine, replace(refused, result="stale")], "ab")
+    assert "counts 2 phones" in problems([mine], "ab", invited_before=[("acme", "b")])
+    assert "has 2 receipts" in problems([], "bb", had_begun=True)
+    assert "weight 15" in problems([mine], "ab", published(weight=15))
+
+
+def test_a_layer_that_no_stranger_trained_is_still_recomputed():
+    assert "not the sum" in " ".join(check_round(published(), [counted("a"), counted("b")], {}, {1}))
