@@ -105,7 +105,7 @@ async def test_status_advises_on_an_aggregator_that_has_lost_the_ledger_too(cli,
 async def test_servers_that_have_gone_or_keep_restarting_are_remembered(cli, start_cluster):
     cli.use(cluster := await start_cluster(aggregators=2))
     (stays, goes), [node] = cluster.aggregators, cluster.storage
-    await goes.stop()
+    await goes.kill()
     await status_says(cli, "`layerfold nodes forget aggregator-1`")
     assert (await scrape(stays.url, cluster.operator_token))["cluster_aggregator_up", goes.name] == 0
     assert "has gone" in await cli.error("nodes", "forget", stays.name)

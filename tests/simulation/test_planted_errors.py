@@ -17,7 +17,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.presence import Presence
-from layerfold.aggregator.reports import server_warnings, status
+from layerfold.aggregator.reports import model_state, server_warnings
 from layerfold.aggregator.state import commits
 from layerfold.errors import LayerfoldError
 from layerfold.learning import optimiser
@@ -52,7 +52,7 @@ async def fill_round(world):
 
 async def warnings(server):
     view = (await server.core.tracker.with_every_beat(await server.core.tracker.fresh())).view
-    return " ".join(server_warnings.warnings(status._members(view, 0.0), [], []))
+    return " ".join(server_warnings.warnings(model_state.members_of(view, 0.0), [], []))
 
 
 FAILURES = {

@@ -30,7 +30,8 @@ from tests.simulation.world import KEY, counted, simulated
 
 
 def request_to(server, headers, **more):
-    request = make_mocked_request("GET", "/", headers, app={HOST: SimpleNamespace(first=server.core)}, **more)
+    host = SimpleNamespace(first=server.core, spokesman=server.core, listed=records.Models())
+    request = make_mocked_request("GET", "/", headers, app={HOST: host}, **more)
     request[AGGREGATOR] = server.core
     return request
 
@@ -498,3 +499,13 @@ async def test_a_makers_request_has_one_deadline_which_grows_with_the_round(worl
     if route in ("receipts", "proof"):
         with mock.patch.object(maker_routes, "_SLOWEST_BYTES_PER_S", 5):
             assert (await getattr(maker_routes.MakerRoutes(server.core), route)(request)).status == 200
+
+
+@simulated
+async def test_makers_whose_loss_is_not_watched_are_named(world):
+    [server] = await world.start(servers=1)
+    for count, said in (128, []), (130, ["m128, m129."]):
+        new = Evaluation(0, Score(4, 0, 0), {f"m{n:03}": Score(4, 0, 0) for n in range(count)})
+        world.ledger.write(transactions.score({}, new, None))
+        warnings = (await status_of(server)).warnings
+        assert [one.partition("and not ")[2] for one in warnings if "watched" in one] == said

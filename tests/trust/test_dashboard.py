@@ -99,7 +99,7 @@ async def test_the_page_follows_a_round(start_cluster, page):
     await expect(page.locator("#link.bad")).to_have_text("1 server not ready")
     await cluster.storage[0].kill()
     await expect(page.get_by_role("alert")).to_contain_text("No storage node answers")
-    await expect(page.locator("#outage")).to_be_hidden()
+    await expect(page.locator("#outage td:nth-child(odd)")).to_have_text([cluster.storage[0].name, "down"])
 
 
 async def test_key_holders_are_among_the_servers(start_cluster, page):

@@ -1,4 +1,7 @@
-"""The aggregators that have gone. The ledger remembers each for a week, so that an operator sees it."""
+"""The aggregators that were lost. The ledger remembers each for a week, so that an operator sees it.
+
+One that drains on a signal leaves no record: journal/aggregators-that-leave.md.
+"""
 
 import contextlib
 import math
@@ -12,7 +15,9 @@ from layerfold.protocol.operator import Absence
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 
-KEYS = under(records.ABSENT, limit=100)
+KEYS = under(records.ABSENT)
+EXITED = "it exited after an error, so look at its log and start it"
+_FORGOTTEN_A_WRITE = 100
 _REMEMBERED_S = 7 * 86_400
 
 
@@ -28,7 +33,7 @@ def _twins(view: View, incarnation: str) -> int:
 
 
 def of(name: str, why: str) -> Absence:
-    """Of one that was stopped. Any other of its name stands in for it."""
+    """Of an aggregator that says itself why it cannot serve. Any other of its name stands in for it."""
     return Absence(name, time.time(), why)
 
 
@@ -47,7 +52,7 @@ def shared_names(view: View) -> list[str]:
 
 
 def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
-    """A record stays when its aggregator returns, and is overwritten when it goes again."""
+    """A record stays when its aggregator returns, until that aggregator drains or is lost again."""
     present = Counter(member.name for member in view.members.values())
     return [
         absence
@@ -59,6 +64,10 @@ def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
 async def forget_old(ledger: Ledger) -> None:
     """Each process does this once, so names that change with every start do not pile up."""
     with contextlib.suppress(Unavailable):
-        known = (await ledger.read(KEYS)).decoded_under(records.ABSENT, Absence)
-        if old := [name for name, absence in known.items() if time.time() - absence.since >= _REMEMBERED_S]:
-            await ledger.write(transactions.forget(old))
+        seen = await ledger.read(KEYS)
+        known = seen.decoded_under(records.ABSENT, Absence)
+        old = [name for name, absence in known.items() if time.time() - absence.since >= _REMEMBERED_S]
+        for start in range(0, len(old), _FORGOTTEN_A_WRITE):
+            some = old[start:][:_FORGOTTEN_A_WRITE]
+            not_lost_again = transactions.unchanged(seen, *(records.ABSENT + name for name in some))
+            await ledger.write(transactions.forget(some, not_lost_again))

@@ -166,11 +166,14 @@ class Presence:
             raise Unavailable("the ledger changed while its format was being raised")
         logs.event(logger, "upgraded", ledger_format=records.LEDGER_FORMAT, round=view.round.number)
 
-    async def leave(self, why: str = "it was stopped") -> None:
-        """Spare the others the wait before they fence this aggregator."""
+    async def leave(self, why: str = absences.EXITED) -> None:
+        """Spare the others the wait before they fence this aggregator. It is missed unless it has drained."""
+        if self._fitness.of(Ailment.DRAINING):
+            leaving = transactions.leave_drained(self._former_ids, self._settings.name)
+        else:
+            leaving = transactions.leave(self._former_ids, absences.of(self._settings.name, why))
         with contextlib.suppress(Unavailable):
-            absence = absences.of(self._settings.name, why)
-            await self._tracker.ledger.write(transactions.leave(self._former_ids, absence))
+            await self._tracker.ledger.write(leaving)
 
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
         """Fence the silent, and lead if nobody does."""

@@ -201,7 +201,10 @@ def forget(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Stop warning of an aggregator that is gone for good. Otherwise that takes a week."""
+    """Stop warning of an aggregator that was lost for good. Otherwise that takes a week.
+
+    An aggregator that drained on SIGTERM needs no such command.
+    """
     from layerfold.cli._operator import show, with_aggregators
 
     with_aggregators(config, lambda client: client.forget_aggregator(name))

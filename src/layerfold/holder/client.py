@@ -45,7 +45,8 @@ def listed(names: Iterable[str], troubles: Mapping[str, str]) -> str:
     if not (ordered := sorted(names)):
         return "No holder is awaited"
     told = (f"{name}: {troubles.get(name, 'no answer').partition(' [')[0]}" for name in ordered[:3])
-    return f"Awaited are {', '.join(ordered)}. {'; '.join(told)}"
+    advice = "Have their makers bring them back: `layerfold holders list` shows each one"
+    return f"Awaited are {', '.join(ordered)}. {'; '.join(told)}. {advice}"
 
 
 async def _gather(

@@ -8,8 +8,8 @@ from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import records, scored
 from layerfold.protocol.scores import Comparison, RoundScores
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import transactions
-from layerfold.storage.interfaces import Blobs, Ledger, Span, under
+from layerfold.storage import paging, transactions
+from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
 from layerfold.support.tasks import each
 
@@ -21,15 +21,13 @@ _VERSIONS_A_STEP = 500
 async def file_all(ledger: Ledger, blobs: Blobs) -> None:
     """It notes how far it got, so each old version is read about once."""
     first = (await ledger.read(records.SEARCHED)).decoded(records.SEARCHED, int) or 0
-    while True:
-        span = Span(records.version_key(first), under(records.VERSION).end, _VERSIONS_A_STEP)
-        entries = (await ledger.read(span)).decoded_under(records.VERSION, records.VersionEntry).values()
+    async for page in paging.pages(ledger, first=first, size=_VERSIONS_A_STEP):
+        entries = [records.decode_entry(entry.value) for entry in page.values()]
         if not (old := [entry for entry in entries if entry.first_version is None]):
             return
         for asked in filter(None, await each(old, lambda entry: _made_in(blobs, entry), at_once=8)):
             await _file(ledger, asked)
-        first = max(entry.ref.version for entry in old) + 1
-        await ledger.write(transactions.searched(first))
+        await ledger.write(transactions.searched(max(entry.ref.version for entry in old) + 1))
 
 
 async def _made_in(blobs: Blobs, entry: records.VersionEntry) -> Comparison | None:

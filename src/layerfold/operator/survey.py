@@ -13,8 +13,8 @@ from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue, models
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
-from layerfold.protocol import model_ids, names, records
-from layerfold.protocol.operator import NodeHealth, Status
+from layerfold.protocol import advice, model_ids, names, records
+from layerfold.protocol.operator import ModelState, NodeHealth, Status
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect, outage, scopes
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
@@ -44,7 +44,7 @@ async def diagnose(settings: OperatorSettings, history: int, name: str | None = 
         (why, version), health = await storage
         # An aggregator that can see the same has nothing to add.
         return Outage(
-            why,
+            advice.about(name, why),
             version,
             [problem for problem in problems if why.lower().rstrip(".") not in problem.lower()],
             health,
@@ -138,8 +138,21 @@ def merged(statuses: Sequence[Status]) -> Status:
         # Each has just looked for itself, which their beats will show only in some seconds.
         alone = outage.one_misses(best.answered_by, outage.unreached(best.storage))
         others = [each for each in best.warnings if each != alone]
-        best = replace(best, waiting_for=why, stalled=True, warnings=others)
+        best = replace(_all_stalled(best), waiting_for=why, warnings=others)
     return replace(best, warnings=[*best.warnings, *_partial_views(statuses)])
+
+
+def _all_stalled(status: Status) -> Status:
+    """Storage that cannot store stops every model, as each aggregator will say once it has heard the rest."""
+
+    def stopped(state: ModelState) -> ModelState:
+        return "stalled" if state in ("training", "paused") else state
+
+    if overview := status.overview:
+        overview = replace(
+            overview, models=[replace(row, state=stopped(row.state)) for row in overview.models]
+        )
+    return replace(status, state=stopped(status.state), stalled=True, overview=overview)
 
 
 def _knowledge(status: Status) -> tuple[int, int, int]:

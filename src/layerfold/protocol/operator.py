@@ -194,11 +194,15 @@ class OverallPrivacy(Struct, frozen=True, kw_only=True):
     """So there may have been models of which nothing is known."""
 
 
+ModelState = Literal["training", "stalled", "paused", "waiting", "unfinished", "lost"]
+"""A "waiting" model needs a privacy choice, or a word on lost rounds."""
+
+
 class ModelRow(Struct, frozen=True):
     name: str
     id: str
-    state: Literal["training", "stalled", "paused", "waiting", "unfinished", "lost"]
-    """It waits for a privacy choice, or for a word on lost rounds. The last two have nothing below."""
+    state: ModelState
+    """An unfinished or lost model has none of the fields below."""
     version: int | None = None
     published_at: float | None = None
     released: int | None = None
@@ -229,6 +233,8 @@ class Status(Struct, frozen=True, kw_only=True):
     round: RoundStatus
     waiting_for: str
     """One sentence: why the round has not been published yet."""
+    state: ModelState = "training"
+    """As the table of models has it."""
     stalled: bool = False
     """The round is unlikely to end until an operator acts."""
     warnings: list[str]

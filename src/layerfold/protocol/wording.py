@@ -1,5 +1,6 @@
 """The words that the commands and the web page share, so that they cannot disagree. No I/O."""
 
+import textwrap
 from collections.abc import Mapping, Sequence
 
 from layerfold.protocol.messages import Origin
@@ -19,6 +20,16 @@ _WHY_DROPPED = {
 
 def listed(names: Sequence[str]) -> str:
     return ", ".join(names[:6]) + (f" and {len(names) - 6} more" if len(names) > 6 else "")
+
+
+def shortened(text: str, most_characters: int) -> str:
+    """Cuts between words and shows the cut. A last sentence that advises a command stays whole."""
+    if len(text) <= most_characters:
+        return text
+    start, _, last = text.rpartition(". ")
+    advice = f" {last}" if start and "`" in last and len(last) < most_characters // 2 else ""
+    rest, room = text.removesuffix(advice), most_characters - len(advice)
+    return textwrap.shorten(rest, room, placeholder=" …", break_on_hyphens=False) + advice
 
 
 def spending(model: ModelRow) -> str:

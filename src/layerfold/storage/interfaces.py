@@ -20,15 +20,16 @@ class Entry(NamedTuple):
 
 
 class Span(NamedTuple):
-    """The keys from `start` up to, but not including, `end`. A `limit` keeps the lowest ones."""
+    """The keys from `start` up to, but not including, `end`."""
 
     start: str
     end: str
     limit: int = 0
+    """Keeps only the lowest keys, and the answer does not show it. So only `paging` sets a limit."""
 
 
-def under(prefix: str, limit: int = 0) -> Span:
-    return Span(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1), limit)
+def under(prefix: str) -> Span:
+    return Span(prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1))
 
 
 class Snapshot(NamedTuple):

@@ -85,6 +85,24 @@ def _cannot_write(nodes: Sequence[NodeHealth]) -> str | None:
     ) + (f" Or start {', '.join(gone)}." if gone else "")
 
 
+def no_ledger_here(nodes: Sequence[NodeHealth]) -> str:
+    """An aggregator's words name no node, since it can check no token. It may be the only one cut off."""
+    if has_changed_hands(nodes):
+        why = "Most nodes belong to another cluster now. After a restore, restart the aggregators."
+    else:
+        kinds = dict.fromkeys(sorted(map(kind_of, nodes))) or [kind_of()]
+        why = " ".join(_reached([node for node in nodes if kind_of(node) == kind], kind) for kind in kinds)
+    return (
+        f"This aggregator cannot read the ledger. {why} "
+        "Others may be serving: `layerfold status` asks every server, and says what helps."
+    )
+
+
+def _reached(nodes: Sequence[NodeHealth], kind: str) -> str:
+    count = sum(node.fault != "down" for node in nodes)
+    return f"It reaches {count} of {len(nodes)} {kind}s." if count else f"No {kind} answers it."
+
+
 def no_ledger(nodes: Sequence[NodeHealth]) -> str:
     """For when the ledger does not answer."""
     if has_changed_hands(nodes):

@@ -1,8 +1,12 @@
-"""Reads and writes more records than one call to the ledger can take."""
+"""Reads and writes more records than one call to the ledger can take.
+
+No other module gives a read a limit, since a page that is taken for the whole list hides the rest.
+"""
 
 import itertools
 import re
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
+from typing import NamedTuple
 
 from layerfold.protocol import records
 from layerfold.storage import gateway
@@ -11,8 +15,9 @@ from layerfold.storage.interfaces import Entry, Ledger, Span, under
 _ENTRIES_A_READ = 2000
 _LARGE_ENTRIES_A_READ = 32
 _SPARE_OPERATIONS = 28
+_SPANS_A_READ = 100
 _KEYS_A_PAGE, _COMMITS_A_PAGE = 1000, 64
-_ALL, _SCOPES = Span("\0", "\U0010ffff"), under(records.SCOPES, 1)
+_ALL, _SCOPES = Span("\0", "\U0010ffff"), under(records.SCOPES)._replace(limit=1)
 _IN_A_SCOPE = re.compile(rf"{records.SCOPES}([0-9a-f]+)/")
 _IN_A_BUCKET = re.compile(rf"((?:{records.SCOPES}[0-9a-f]+/)?{records.CLAIMS}[0-9]+/)([0-9a-f]{{2}})/")
 
@@ -36,7 +41,7 @@ def parts_of(scope: str) -> list[Span]:
     prefix = records.prefix_of(scope)
     (first, end, _), commits = (
         under(prefix) if scope else _ALL,
-        under(prefix + records.COMMIT, _COMMITS_A_PAGE),
+        under(prefix + records.COMMIT)._replace(limit=_COMMITS_A_PAGE),
     )
     # A page of one key shows which model comes next.
     others = [] if scope else [Span(first, _SCOPES.start, _KEYS_A_PAGE), _SCOPES]
@@ -63,9 +68,32 @@ def rest_of(span: Span, first: str, last: str) -> list[Span]:
     return [*parts, rest._replace(start=parts[-1].end)] if parts else [rest]
 
 
+class Page(NamedTuple):
+    keys: list[str]
+    """In order."""
+    rest: list[Span]
+    """What is left to read, as `rest_of` cuts it. Empty if the page was all."""
+
+
+async def first_page(ledger: Ledger, span: Span, most_keys: int) -> Page:
+    limited = span._replace(limit=most_keys)
+    keys = sorted((await ledger.read(limited)).entries)
+    return Page(keys, rest_of(limited, keys[0], keys[-1]) if len(keys) >= most_keys else [])
+
+
+async def in_use(ledger: Ledger, prefixes: Iterable[str]) -> list[str]:
+    """The prefixes that have a key under them."""
+    wanted, found = list(prefixes), list[str]()
+    for start in range(0, len(wanted), _SPANS_A_READ):
+        some = wanted[start:][:_SPANS_A_READ]
+        keys = (await ledger.read(*(under(prefix)._replace(limit=1) for prefix in some))).entries
+        found += (prefix for prefix in some if any(key.startswith(prefix) for key in keys))
+    return found
+
+
 async def by_key(ledger: Ledger, prefix: str) -> dict[str, bytes]:
     """In order. A later page may be of a later revision."""
-    found, span = dict[str, bytes](), under(prefix, _LARGE_ENTRIES_A_READ)
+    found, span = dict[str, bytes](), under(prefix)._replace(limit=_LARGE_ENTRIES_A_READ)
     while page := (await ledger.read(span)).entries:
         found |= {key: page[key].value for key in sorted(page)}
         span = span._replace(start=max(page) + "\0")
@@ -77,14 +105,15 @@ async def values_under(ledger: Ledger, prefix: str) -> list[bytes]:
 
 
 async def pages(
-    ledger: Ledger, prefix: str = records.VERSION, first: int = 0
+    ledger: Ledger, prefix: str = records.VERSION, first: int = 0, size: int = 0
 ) -> AsyncIterator[dict[int, Entry]]:
     """From version `first` on, in rising order. A later page may be of a later revision."""
+    size = size or _ENTRIES_A_READ
     while True:
-        span = Span(records.version_key(first, prefix), under(prefix).end, _ENTRIES_A_READ)
+        span = Span(records.version_key(first, prefix), under(prefix).end, size)
         page = (await ledger.read(span)).entries
         yield (found := {int(key.removeprefix(prefix)): page[key] for key in sorted(page)})
-        if len(page) < _ENTRIES_A_READ:
+        if len(page) < size:
             return
         first = max(found) + 1
 

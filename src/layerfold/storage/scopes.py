@@ -63,7 +63,7 @@ class _ScopedLedger:
     def _own(self, key: str | Span) -> str | Span:
         if isinstance(key, str):
             return key_in(self._scope, key)
-        return Span(self._prefix + key.start, self._prefix + key.end, key.limit)
+        return key._replace(start=self._prefix + key.start, end=self._prefix + key.end)
 
     def _scoped(self, transaction: Transaction) -> Transaction:
         return dataclasses.replace(
@@ -77,7 +77,9 @@ class _ScopedLedger:
 
 def _shared_in(key: str | Span) -> Iterator[Span]:
     if isinstance(key, Span):
-        overlaps = (Span(max(key.start, one.start), min(key.end, one.end), key.limit) for one in _IN_SPANS)
+        overlaps = (
+            key._replace(start=max(key.start, one.start), end=min(key.end, one.end)) for one in _IN_SPANS
+        )
         yield from (span for span in overlaps if span.start < span.end)
 
 

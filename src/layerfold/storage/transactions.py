@@ -167,8 +167,13 @@ def leave(my_ids: Iterable[str], absence: Absence) -> Transaction:
     return Transaction("leave", {}, _noted(absence) | _NEW_ROSTER, _keys_of(my_ids))
 
 
-def forget(absent: Iterable[str]) -> Transaction:
-    return Transaction("forget", {}, {}, [records.ABSENT + name for name in absent])
+def leave_drained(my_ids: Iterable[str], name: str) -> Transaction:
+    """Nobody is to miss this aggregator, even if an earlier life under its name was lost."""
+    return Transaction("leave", {}, _NEW_ROSTER, [*_keys_of(my_ids), records.ABSENT + name])
+
+
+def forget(absent: Iterable[str], guards: Mapping[str, int] = {}) -> Transaction:
+    return Transaction("forget", guards, {}, [records.ABSENT + name for name in absent])
 
 
 def lead(seen: Seen, me: Guards, my_id: str) -> Transaction:

@@ -12,9 +12,8 @@ from layerfold.migrations import old_holdings
 from layerfold.protocol import names, receipt_table, records
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Share
+from layerfold.storage import paging
 from layerfold.storage.interfaces import Ledger, Snapshot, under
-
-_KEYS_A_READ = 100
 
 
 class Holding(NamedTuple):
@@ -87,7 +86,5 @@ async def counts_by_commit(ledger: Ledger, book: Book, owner: str) -> dict[int, 
 
 
 async def with_logs(ledger: Ledger, owners: Collection[str]) -> list[str]:
-    spans, keys = [under(records.LOG + owner, 1) for owner in owners], set[str]()
-    for start in range(0, len(spans), _KEYS_A_READ):
-        keys.update((await ledger.read(*spans[start:][:_KEYS_A_READ])).entries)
-    return sorted(key.removeprefix(records.LOG).partition("/")[0] for key in keys)
+    prefixes = await paging.in_use(ledger, (records.LOG + owner for owner in owners))
+    return sorted(prefix.removeprefix(records.LOG) for prefix in prefixes)

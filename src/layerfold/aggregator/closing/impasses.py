@@ -9,8 +9,12 @@ from collections.abc import Awaitable
 
 from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
 from layerfold.errors import Lost
+from layerfold.protocol import wording
 
 logger = logging.getLogger(__name__)
+
+_MOST_CHARACTERS = 800
+"""Every beat carries the words while the impasse lasts."""
 
 
 class Impasses:
@@ -34,6 +38,6 @@ class Impasses:
             kind = next(one for one in (Lost, Uncomputable, Awaiting) if isinstance(error, one))
             if kind is Uncomputable and not self.of(round_number, kind):
                 logger.exception("step_failed")
-            self._round, self._why = round_number, {kind: str(error)[:300]}
+            self._round, self._why = round_number, {kind: wording.shortened(str(error), _MOST_CHARACTERS)}
             await asyncio.sleep(self._pause_s)
             return False

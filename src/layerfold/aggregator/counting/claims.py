@@ -134,12 +134,11 @@ class Claims:
 
 async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:
     """Delete the claims of earlier rounds. All at once, 200,000 would hold the ledger up for two seconds."""
-    rest = [Span(records.CLAIMS, records.claims_of(opened.number), _CLAIMS_A_SWEEP)]
-    while old := sorted((await ledger.read(rest[-1])).entries):
-        await ledger.write(transactions.sweep(old[-1] + "\0"))
-        if len(old) < _CLAIMS_A_SWEEP:
+    rest = [Span(records.CLAIMS, records.claims_of(opened.number))]
+    while (old := await paging.first_page(ledger, rest[-1], _CLAIMS_A_SWEEP)).keys:
+        await ledger.write(transactions.sweep(old.keys[-1] + "\0"))
+        if not (rest := old.rest):
             return
-        rest = paging.rest_of(rest[-1], old[0], old[-1])
         for bucket in rest[:-1]:  # Each has about as many as that page, so it need not be read.
             await asyncio.sleep(rest_s)
             await ledger.write(transactions.sweep(bucket.end))

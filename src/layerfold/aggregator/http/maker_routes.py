@@ -9,9 +9,9 @@ from aiohttp import web
 from msgspec import UNSET
 
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.http.answers import caller, json_answer
+from layerfold.aggregator.http.answers import HOST, caller, json_answer
 from layerfold.aggregator.http.counts import with_counts
-from layerfold.aggregator.reports import maker_reports, mask_reports
+from layerfold.aggregator.reports import maker_reports, mask_reports, model_state
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.reports.status import recovered_from
 from layerfold.aggregator.state.notary import named, sign_receipt
@@ -74,6 +74,7 @@ class MakerRoutes:
         self._aggregator, self._archive, self._tracker = aggregator, aggregator.archive, aggregator.tracker
         self._scores = ScoreReports(self._tracker, insists=True)
         self._outcome = Memo(self._read_outcome, _ROUNDS_SHOWN)
+        self._lookout = model_state.Lookout()
 
     async def _read_outcome(self, name: str) -> tuple[str, dict[str, dict[int, list[Dropped]]]]:
         """A version's event, and each maker's dropped buckets."""
@@ -84,8 +85,9 @@ class MakerRoutes:
                 found.setdefault(one.maker, {}).setdefault(layer, []).append(one)
         return wording.event(made.reverted_to, made.taken_from or None, recovered_from(made)), found
 
-    async def _warnings(self, state: State, maker: str) -> dict[str, str]:
-        found, heard = maker_reports.of_the_round(state, now_s()), None
+    async def _warnings(self, state: State, maker: str, footing: model_state.Footing) -> dict[str, str]:
+        found = maker_reports.of_the_round(state, model_state.of_served(state, footing, now_s()))
+        heard = None
         if not state.book.settings.masking:
             return found
         with contextlib.suppress(TimeoutError):
@@ -150,9 +152,12 @@ class MakerRoutes:
         async with _deadline():
             state, who = await caller(request, "maker")
             async with _TURNS.of((who.maker, "figures")):
-                return await self._figures(await with_counts(self._tracker, state), who.maker)
+                counted, footing = await asyncio.gather(
+                    with_counts(self._tracker, state), self._lookout.look(request.app[HOST])
+                )
+                return await self._figures(counted, who.maker, footing)
 
-    async def _figures(self, state: State, maker: str) -> web.Response:
+    async def _figures(self, state: State, maker: str, footing: model_state.Footing) -> web.Response:
         view, book = state
         entries = await self._archive.last_entries(book.number, _ROUNDS_SHOWN)
         numbers = [entry.ref.version for entry in entries]
@@ -180,7 +185,7 @@ class MakerRoutes:
         turns = since_yesterday(snapshot.decoded(records.TURNS + maker, list[Day]), time.time())
         keys = sorted(view.config.makers[maker])
         channel = channels.standing(view.channels, view.shipping, maker)
-        warnings = await self._warnings(state, maker)
+        warnings = await self._warnings(state, maker, footing)
         return json_answer(
             MakerFigures(
                 maker,

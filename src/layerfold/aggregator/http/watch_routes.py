@@ -16,18 +16,18 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.http.answers import AGGREGATOR, HOST, bearer, caller, json_answer, problem_answer
 from layerfold.aggregator.http.counts import with_counts
-from layerfold.aggregator.reports import diagnosis
+from layerfold.aggregator.reports import model_state
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
-from layerfold.aggregator.reports.overview import OtherStatuses, Overviews
+from layerfold.aggregator.reports.overview import OtherStatuses, Overviews, with_overview
 from layerfold.aggregator.reports.status import Reporter
-from layerfold.errors import Unavailable
-from layerfold.protocol import advice, model_ids, tokens
+from layerfold.errors import Unavailable, public_words
+from layerfold.protocol import advice, model_ids, records, tokens
 from layerfold.protocol.operator import REACHES_HEADER, NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.storage import outage
 from layerfold.support import tls
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import SharedRead
+from layerfold.support.sharing import SharedRead, spawn
 
 _ROLES: tuple[tokens.Role, ...] = ("operator", "scorer", "viewer")
 _PATIENCE_S, _WHOLE_S = 5.0, 7.5
@@ -53,6 +53,7 @@ class WatchRoutes:
         self._reporter = Reporter(aggregator)
         self._health = SharedRead(self._tracker.blobs.health, 0.0)
         self._overviews: Overviews | None = None
+        self._lookout = model_state.Lookout()
         self._others = OtherStatuses()
 
     def _cluster(self, request: web.Request) -> Overviews:
@@ -62,16 +63,21 @@ class WatchRoutes:
     async def models(self, request: web.Request) -> web.Response:
         """For any token but a phone's: the models that it may use."""
         who = await _for_any_model(request, *_ROLES, "maker", "shipper")
-        return json_answer(await self._cluster(request).rows(who))
+        return json_answer(await self._cluster(request).rows(who, self._lookout.look(request.app[HOST])))
 
     async def overview(self, request: web.Request) -> web.Response:
-        return json_answer(await self._cluster(request).whole(await _for_any_model(request, *_ROLES)))
+        who = await _for_any_model(request, *_ROLES)
+        return json_answer(await self._cluster(request).whole(who, self._lookout.look(request.app[HOST])))
 
     async def status(self, request: web.Request) -> web.Response:
-        found = await self._survey(request, whole_number(request.query.get("history", "50"), "history"))
+        history = whole_number(request.query.get("history", "50"), "history")
+        try:
+            found = await self._survey(request, history)
+        except Unavailable as error:
+            raise Unavailable(self._named(request, public_words(error))) from None
         if isinstance(found, Status):
             return json_answer(found)
-        refusal = Refusal(Reason.UNAVAILABLE, diagnosis.no_ledger(found.nodes))
+        refusal = Refusal(Reason.UNAVAILABLE, self._named(request, outage.no_ledger_here(found.nodes)))
         answer = problem_answer(request, refusal)
         in_order = sorted(found.nodes, key=lambda node: node.name)
         answer.headers[REACHES_HEADER] = "".join("0" if node.fault == "down" else "1" for node in in_order)
@@ -121,14 +127,14 @@ class WatchRoutes:
                 first, missed = request.app[HOST].first, None
                 if first is not self._aggregator:
                     missed = await first.tracker.ledger.read(absences.KEYS)
-                own = self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S, missed=missed)
-                status, overview = await asyncio.gather(own, self._cluster(request).unless_alone(who))
-                named = functools.partial(
-                    advice.about, status.model if overview or model_ids.scope_of(state.view.model) else None
+                looking = spawn(self._lookout.look(request.app[HOST]))
+                status, overview = await asyncio.gather(
+                    self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S, None, missed, looking),
+                    self._cluster(request).unless_alone(who, looking),
                 )
+                named = functools.partial(self._named, request, has_others=bool(overview))
                 return structs.replace(
-                    status,
-                    overview=overview,
+                    with_overview(status, overview),
                     waiting_for=named(status.waiting_for),
                     warnings=list(map(named, status.warnings)),
                 )
@@ -136,6 +142,13 @@ class WatchRoutes:
         if not state and outage.ledger_runs(nodes):
             raise Unavailable(self._aggregator.fitness.trouble or "This aggregator cannot read the round.")
         return _NoLedger(nodes, is_trusted=state is not None)
+
+    def _named(self, request: web.Request, words: str, has_others: bool = False) -> str:
+        """Each command that is advised names the model, unless the cluster has never had another."""
+        if not has_others and request.app[HOST].listed == records.Models():
+            return words
+        state = self._tracker.state
+        return advice.about(model_ids.name_of(state.view.model) if state else None, words)
 
     def _set_gauges(self) -> None:
         aggregator, settings = self._aggregator, self._aggregator.settings

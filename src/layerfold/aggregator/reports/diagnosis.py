@@ -3,8 +3,6 @@
 import math
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from layerfold.aggregator.admission import limits
 from layerfold.aggregator.closing import actions
 from layerfold.aggregator.closing.rules import unflushed
@@ -12,44 +10,13 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import View
 from layerfold.privacy import lost_rounds
-from layerfold.protocol.operator import AggregatorHealth, NodeHealth, VersionSummary
+from layerfold.protocol.operator import VersionSummary
 from layerfold.protocol.privacy import BUDGET_IS_SPENT
 from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 from layerfold.protocol.wording import listed
-from layerfold.storage import outage
 
 STARVED_ROUNDS = 3
 _NO_MAKER = "No maker has a key, so no phone can check in. Admit one with `layerfold makers add MAKER KEY`."
-_LIVE_BEAT_S = 30.0
-
-
-def none_ready(members: Sequence[AggregatorHealth]) -> str | None:
-    if members and all(member.trouble for member in members):
-        return f"No aggregator is ready. On {members[0].name}, {members[0].trouble}."
-    return None
-
-
-def is_cut_off(others: Sequence[AggregatorHealth], storage: Sequence[NodeHealth]) -> bool:
-    """This aggregator cannot store for want of nodes, while another that beats has no trouble so far."""
-    ages_s = (one.clock_ahead_s for one in others if not one.trouble)
-    answering = [replace(node, fault=None) if node.fault == "down" else node for node in storage]
-    is_for_want_of_nodes = bool(outage.cannot_store(storage)) and not outage.cannot_store(answering)
-    return is_for_want_of_nodes and any(age_s is not None and abs(age_s) < _LIVE_BEAT_S for age_s in ages_s)
-
-
-def no_ledger(nodes: Sequence[NodeHealth]) -> str:
-    """It names no node, since no token can be checked. This aggregator may be the only one cut off."""
-    down, kind = sum(node.fault == "down" for node in nodes), outage.kind_of(*nodes)
-    if outage.has_changed_hands(nodes):
-        why = "Most nodes belong to another cluster now. After a restore, restart the aggregators."
-    elif down == len(nodes):
-        why = f"No {kind} answers it."
-    else:
-        why = f"It reaches {len(nodes) - down} of {len(nodes)} {kind}s."
-    return (
-        f"This aggregator cannot read the ledger. {why} "
-        "Others may be serving: `layerfold status` asks every server, and says what helps."
-    )
 
 
 def _lost_blobs(view: View, book: Book) -> list[str]:

@@ -13,7 +13,7 @@ from layerfold.aggregator.closing import revert
 from layerfold.aggregator.state.view import View
 from layerfold.learning import trends
 from layerfold.protocol import records
-from layerfold.protocol.operator import Evaluation, EvaluationWatch
+from layerfold.protocol.operator import Evaluation, EvaluationWatch, VersionSummary
 from layerfold.protocol.scores import Estimate, Rise
 from layerfold.protocol.wording import listed
 from layerfold.storage import paging
@@ -59,6 +59,14 @@ async def watch_after(ledger: Ledger, view: View, new: Evaluation) -> Evaluation
 def rises(notes: Snapshot, view: View) -> list[Rise]:
     watch = notes.decoded(records.WATCH, EvaluationWatch)
     return trends.rises(watch.trends, trends.EVALUATOR, revert.fresh_start(view.config)) if watch else []
+
+
+def unwatched(history: Sequence[VersionSummary]) -> list[str]:
+    """The watch's record is bounded, so it follows only the first makers by name."""
+    scored = [one.evaluation for one in history if one.evaluation]
+    left_out = sorted(scored[-1].makers)[_MOST_NAMES:] if scored else []
+    told = f"Only {_MOST_NAMES} makers' held-out losses are watched for a rise, and not {listed(left_out)}."
+    return [told] if left_out else []
 
 
 def warnings(found: Sequence[Rise]) -> list[str]:

@@ -3,19 +3,23 @@
 from layerfold.aggregator.closing.rules import hold
 from layerfold.aggregator.masking import drawing
 from layerfold.aggregator.reports import diagnosis, mask_reports
+from layerfold.aggregator.reports.model_state import Standing
 from layerfold.aggregator.state.reads import State
 from layerfold.protocol.wording import listed
 
 
-def of_the_round(state: State, now_s: float) -> dict[str, str]:
+def of_the_round(state: State, standing: Standing) -> dict[str, str]:
+    """Empty only for a model that trains. The words name no server, and no command of the operator's."""
     view, book = state
+    if standing.obstacle:
+        return {"stalled": "Too few servers work, so the rounds have stopped until the operator mends that."}
     if view.config.paused or view.config.loss:
         return {"paused": "The rounds are paused, so no phone is invited until the operator resumes them."}
     if hold(view, book, None) == "spent":
         return {"budget spent": "The privacy budget is spent, so no phone is invited."}
     if diagnosis.awaited(view, book):
         return {"waiting": "The round waits for its key holders."}
-    if diagnosis.is_stalled(view, book, now_s):
+    if standing.needs_an_operator:
         return {"stalled": "The round is unlikely to end until more phones come, or the operator acts."}
     return {}
 

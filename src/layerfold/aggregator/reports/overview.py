@@ -2,16 +2,15 @@
 
 import asyncio
 import contextlib
-import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from layerfold.aggregator.core import Aggregator
-from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
-from layerfold.aggregator.reports import diagnosis
+from layerfold.aggregator.reports import model_state
+from layerfold.aggregator.reports.model_state import Footing
 from layerfold.aggregator.reports.status import Reporter, Servers
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.privacy import accounting, across_models, choice
@@ -35,7 +34,6 @@ _FILES_S, _ASKED_FOR_S = 1.5, 8.0
 """How long manifests are waited for: beside a status, and when the overview is all that was asked for."""
 _UNCHANGED_S = 60.0
 _AT_ONCE = 8
-_JOINING_S = 60.0
 
 
 class _Account(NamedTuple):
@@ -45,30 +43,16 @@ class _Account(NamedTuple):
     at_most: records.Models
 
 
-def _is_deserted(model: Aggregator) -> bool:
-    """A server that cannot join fences nobody, so it believes only the members that have beaten of late."""
-    if not (model.fitness.of(Ailment.BARRED) and (state := model.tracker.state)):
-        return False
-    return all(time.time() - (beat.date or 0.0) > _JOINING_S for beat in state.view.beats.values())
-
-
-def _row(seen: Snapshot, who: Caller, own: Aggregator | None) -> ModelRow:
+def _row(seen: Snapshot, who: Caller, own: Aggregator | None, footing: Footing) -> ModelRow:
     opened, config = every_model.open_round(seen), seen.required(records.CONFIG, records.Config)
     shipping, budget = seen.decoded(records.RELEASE, Shipping) or Shipping(), opened.settings.budget
     if who.role in MAKERS_ROLES:
         channels = seen.decoded(records.CHANNELS, dict[str, Channel]) or {}
         shipping = channels.get(who.maker, Channel()).in_force(shipping, who.maker)
-    if own and _is_deserted(own):
-        is_stalled = True
-    elif own and (state := own.tracker.state) and state.view.members:
-        is_stalled = diagnosis.is_stalled(*state, now_s())
-    else:
-        is_stalled = time.time() - opened.opened_at > _JOINING_S
-    waits = across_models.unpaid(config, opened.number)
     return ModelRow(
         model_ids.name_of(opened.base.model),
         opened.base.model,
-        "waiting" if waits else "paused" if config.paused else "stalled" if is_stalled else "training",
+        model_state.of_listed(config, opened, own, footing, now_s()).state,
         opened.base.version,
         opened.opened_at,
         shipping.target.version if shipping.target else None,
@@ -88,9 +72,9 @@ def _worded(row: ModelRow) -> ModelRow:
     return replace(row, spending=wording.spending(row))
 
 
-def _rows(every: EveryModel, who: Caller, host: Host) -> list[ModelRow]:
+def _rows(every: EveryModel, who: Caller, host: Host, footing: Footing) -> list[ModelRow]:
     listed, served = every.listed, every.having(records.ROUND)
-    rows = [_row(seen, who, host.served.get(scope)) for scope, seen in served.items()]
+    rows = [_row(seen, who, host.served.get(scope), footing) for scope, seen in served.items()]
     rows += [
         ModelRow(name, model_ids.of(name, its), "unfinished")
         for name, its in listed.scopes.items()
@@ -100,23 +84,36 @@ def _rows(every: EveryModel, who: Caller, host: Host) -> list[ModelRow]:
     return [_worded(row) for row in rows if who.may_use(row.id)]
 
 
+def with_overview(status: Status, overview: Overview | None) -> Status:
+    """The status has read more of its own model than the table did, so that model's row follows it."""
+    if overview is None:
+        return status
+    rows = [
+        replace(row, state=status.state) if row.name == status.model and row.version is not None else row
+        for row in overview.models
+    ]
+    return replace(status, overview=replace(overview, models=rows))
+
+
 class Overviews:
     def __init__(self, host: Host) -> None:
         self._host, self._ledger = host, host.first.tracker.ledger
         self._manifest = Memo(self._read_manifest, 2 * records.MOST_MODELS)
 
-    async def rows(self, who: Caller) -> list[ModelRow]:
-        return _rows(await self._read(), who, self._host)
+    async def rows(self, who: Caller, looking: Awaitable[Footing]) -> list[ModelRow]:
+        every, footing = await asyncio.gather(self._read(), looking)
+        return _rows(every, who, self._host, footing)
 
-    async def whole(self, who: Caller) -> Overview:
-        return await self._whole(await self._read(), who, _ASKED_FOR_S)
+    async def whole(self, who: Caller, looking: Awaitable[Footing]) -> Overview:
+        every, footing = await asyncio.gather(self._read(), looking)
+        return await self._whole(every, who, footing, _ASKED_FOR_S)
 
-    async def unless_alone(self, who: Caller) -> Overview | None:
-        every = await self._read()
-        return None if every.listed == records.Models() else await self._whole(every, who, _FILES_S)
+    async def unless_alone(self, who: Caller, looking: Awaitable[Footing]) -> Overview | None:
+        every, footing = await asyncio.gather(self._read(), looking)
+        return None if every.listed == records.Models() else await self._whole(every, who, footing, _FILES_S)
 
-    async def _whole(self, every: EveryModel, who: Caller, patience_s: float) -> Overview:
-        rows = _rows(every, who, self._host)
+    async def _whole(self, every: EveryModel, who: Caller, footing: Footing, patience_s: float) -> Overview:
+        rows = _rows(every, who, self._host, footing)
         try:
             async with asyncio.timeout(patience_s):
                 found = await asyncio.gather(*map(self._account, every.having(records.ROUND).values()))
@@ -183,10 +180,11 @@ class OtherStatuses:
         self._last = last = {one: self._last[one] for one in models if one in self._last}
 
         async def look(model: Aggregator) -> Status | None:
-            if (state := model.tracker.state) is None or _is_deserted(model):
+            if (state := model.tracker.state) is None or model_state.is_deserted(model):
                 return None
             revisions = map(state.view.revision_of, (records.ROUND, records.CONFIG))
-            mark = *revisions, state.book.counted, now_s() // _UNCHANGED_S
+            standing = beside and model_state.of_served(state, beside.footing, now_s())
+            mark = *revisions, state.book.counted, standing, now_s() // _UNCHANGED_S
             with contextlib.suppress(LayerfoldError, TimeoutError):
                 if model not in last or last[model][0] != mark:
                     async with asyncio.timeout_at(until_s):

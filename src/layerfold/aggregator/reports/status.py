@@ -5,6 +5,7 @@ import contextlib
 import math
 import time
 from collections import Counter
+from collections.abc import Awaitable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -19,12 +20,12 @@ from layerfold.aggregator.reports import (
     forecast,
     learning_warnings,
     mask_reports,
+    model_state,
     server_warnings,
     trust_warnings,
 )
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.aggregator.state.reads import State
-from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing, Unavailable
 from layerfold.privacy import choice, worth
 from layerfold.privacy.record import unprotected
@@ -59,7 +60,7 @@ _INCOMPLETE = "Storage has not given every recent version's record, so the histo
 
 
 class Servers(NamedTuple):
-    nodes: list[NodeHealth]
+    footing: model_state.Footing
     holders: mask_reports.Heard
 
 
@@ -71,16 +72,6 @@ class _Origin(NamedTuple):
     first_layer: int
     taken_from: Origin | None
     recovered_from: int | None
-
-
-def _members(view: View, date_s: float) -> list[AggregatorHealth]:
-    found = []
-    for key, member in sorted(view.members.items(), key=lambda item: item[1].name):
-        beat, leads = view.beats[key], key == view.leader
-        ahead_s = beat.date and beat.date - date_s
-        state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, beat.failing
-        found.append(AggregatorHealth(member.name, key, leads, *state))
-    return found
 
 
 def _gone(members: list[AggregatorHealth], missed: Snapshot, beats: Snapshot) -> dict[str, Absence]:
@@ -136,27 +127,31 @@ class Reporter:
         until_s: float = math.inf,
         beside: Servers | None = None,
         missed: Snapshot | None = None,
+        looking: Awaitable[model_state.Footing] | None = None,
     ) -> Status:
         """It does without the files that storage has not given by `until_s`.
 
         `beside` is from another model's status, and saves asking the nodes and the key holders again.
         `missed` has the first model's absences, since an idle model is slow to notice one.
+        `looking` is a look at the servers that is under way for the whole cluster.
         """
         invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
-        members, absent = _members(view, date_s), absences.current(notes, view, date_s)
+        members, absent = model_state.members_of(view, date_s), absences.current(notes, view, date_s)
         if missed and missed.entries:
             beats = await self._tracker.ledger.read(under(records.BEAT))
             gone = _gone(members, missed, beats)
             members = [one for one in members if one.name not in gone]
             absent = list((gone | {one.name: one for one in absent}).values())
-        nodes, heard = self.servers = beside or Servers(
-            *await asyncio.gather(self._tracker.blobs.health(), mask_reports.ask(self._tracker.holders, view))
+        footing, heard = self.servers = beside or Servers(
+            *await asyncio.gather(
+                looking or model_state.look(self._aggregator), mask_reports.ask(self._tracker.holders, view)
+            )
         )
         holders, of_holders = mask_reports.survey(heard, view, date_s)
-        storage = [_with_starts(node, notes, date_s) for node in nodes]
+        storage = [_with_starts(node, notes, date_s) for node in footing.nodes]
         until_s = min(until_s, now_s() + (_FILES_S if outage.reaches_most(storage) else _FILES_IN_OUTAGE_S))
         history, is_whole = await self._history(book.number, max(history_length, _WARNING_HISTORY), until_s)
         me = self._aggregator.me
@@ -182,10 +177,7 @@ class Reporter:
         evaluated_rises = evaluations.rises(notes, view)
         useless = worth.objection(view.config.settings, book.base.privacy, book.base.layout)
         name, revert = self._aggregator.settings.name, view.config.revert
-        is_cut_off = diagnosis.is_cut_off(
-            [one for one in members if not me or one.incarnation != me.id], storage
-        )
-        obstacle = None if is_cut_off else outage.cannot_store(storage) or diagnosis.none_ready(members)
+        standing = model_state.of_served(state, footing, now_s(), members)
         held = {maker: one.own for maker, one in sorted(view.channels.items()) if one.is_held}
         return Status(
             model=model_ids.name_of(view.model),
@@ -204,9 +196,10 @@ class Reporter:
                 first_layer=_first_layer(book.base) if book.is_spent else book.open_layers.start,
                 mask_bits=book.scheme.mask_bits,
             ),
-            waiting_for=obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
-            stalled=bool(obstacle) or diagnosis.is_stalled(view, book, now_s()),
-            warnings=server_warnings.warnings(members, absent, storage, name if is_cut_off else None)
+            waiting_for=standing.obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
+            state=standing.state,
+            stalled=standing.needs_an_operator,
+            warnings=server_warnings.warnings(members, absent, storage, name if footing.is_cut_off else None)
             + server_warnings.shared(absences.shared_names(view))
             + distrust
             + of_holders
@@ -216,6 +209,7 @@ class Reporter:
             + ([useless] if useless else [])
             + diagnosis.warnings(layers, history[-_WARNING_HISTORY:])
             + evaluations.warnings(evaluated_rises)
+            + evaluations.unwatched(history)
             + alerts.warnings
             + limits.warnings(view)
             + _kit_warnings(view.config)

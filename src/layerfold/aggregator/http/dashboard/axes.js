@@ -36,24 +36,42 @@ export function figure(value, decimals) {
 export function versionAxis(history, x, top, bottom, right) {
   const labelPx = CHARACTER_PX * Math.max(0, ...history.map(({ version }) => brief(version).length)) + 16;
   const every = [1, 2, 5, 10, 25, 50].find((step) => x(step) - x(0) > labelPx) ?? 100;
-  let [labelsEnd, marksEnd] = [0, 0];
-  return history.flatMap(({ version, reverted_to, taken_from, mark, isGap }, i) => {
-    const parts = [];
+  let labelsEnd = 0;
+  const numbers = history.flatMap(({ version, isGap }, i) => {
     const isNamed = !isGap && (version % every === 0 || history[i - 1]?.isGap);
-    if (isNamed && x(i) - labelPx / 2 >= labelsEnd && x(i) + labelPx / 2 - 8 <= right) {
-      parts.push(text(x(i), bottom + 14, "middle", brief(version)));
-      labelsEnd = x(i) + labelPx / 2;
-    }
-    const jumps = i > 0 && isJump(history[i - 1].version, version);
-    const event = jumps ? "restore" : reverted_to != null ? "revert" : taken_from && version ? "adopt" : mark;
-    if (event) {
-      const at = (x(i) + x(i - 1)) / 2;
-      parts.push(svg("line", { class: "mark", x1: at, x2: at, y1: top, y2: bottom }));
-      if (at > marksEnd) parts.push(text(Math.min(at, right - 24), top - 3, "middle", event));
-      if (at > marksEnd) marksEnd = at + 48;
-    }
-    return parts;
+    if (!isNamed || x(i) - labelPx / 2 < labelsEnd || x(i) + labelPx / 2 - 8 > right) return [];
+    labelsEnd = x(i) + labelPx / 2;
+    return text(x(i), bottom + 14, "middle", brief(version));
   });
+  const marks = history.flatMap(({ version, reverted_to, taken_from, mark }, i) => {
+    const jumps = i > 0 && isJump(history[i - 1].version, version);
+    const event = jumps ? "restore" : reverted_to != null ? "revert" : taken_from && version && "adopt";
+    const [names, at] = [[event, mark].filter(Boolean), (x(i) + x(i - 1)) / 2];
+    return names.length ? { names, from: at, to: at } : [];
+  });
+  return [
+    ...numbers,
+    ...marks.map(({ from }) => svg("line", { class: "mark", x1: from, x2: from, y1: top, y2: bottom })),
+    ...markLabels(marks, right).map(({ at, words }) => text(at, top - 3, "middle", words)),
+  ];
+}
+
+// Marks that stand too close for a label each share one, which names every kind among them.
+function markLabels(marks, right) {
+  const placed = ({ names, from, to }) => {
+    const words = [...new Set(names)].join(", ");
+    const halfPx = (CHARACTER_PX * words.length) / 2 + 3;
+    return { names, from, to, words, halfPx, at: Math.max(halfPx, Math.min((from + to) / 2, right - halfPx)) };
+  };
+  const labels = [];
+  for (let next of marks.map(placed)) {
+    while (labels.length && labels.at(-1).at + labels.at(-1).halfPx > next.at - next.halfPx) {
+      const last = labels.pop();
+      next = placed({ names: [...last.names, ...next.names], from: last.from, to: next.to });
+    }
+    labels.push(next);
+  }
+  return labels;
 }
 
 // About five round numbers between `low` and `high`.

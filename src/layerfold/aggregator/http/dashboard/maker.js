@@ -5,7 +5,14 @@ import { changesOf } from "./shipping.js";
 
 export const headline = ({ maker, round }) => `${maker} · round ${round}`;
 
+// A server's words on an outage are for the operator, whose commands a maker cannot run.
+export const unreachable = () => "This aggregator does not answer. Any other one serves the same page. If none does, tell the operator.";
+
+export const unavailable = (code, message) =>
+  code >= 500 || !message ? "This aggregator cannot give your figures now. Another one may. If that lasts, tell the operator." : message;
+
 export function verdict({ warnings }) {
+  if ("stalled" in warnings) return ["bad", "stalled"];
   const [first] = Object.keys(warnings);
   return first ? ["warn", first] : ["good", "live"];
 }

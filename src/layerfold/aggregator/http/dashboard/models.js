@@ -3,15 +3,18 @@
 import { brief } from "./axes.js";
 import { byId, date, fill, heading, html, pill, row } from "./dom.js";
 
-const COLOURS = { training: "good", stalled: "bad", lost: "bad" };
+const COLOURS = { training: "good", stalled: "bad", waiting: "bad", lost: "bad" };
 
-export const served = (models) => models.filter(({ version }) => version !== null).map(({ name }) => name);
+export const served = (models) => models.filter(({ version }) => version !== null);
+
+// Whether a command about the chosen model must name it.
+export const needsName = (models, chosen) => Boolean(chosen) && (chosen !== "default" || models.length > 1);
 
 // Only a viewer's status has an `overview`, with what each model has spent.
 export function drawModels(models, chosen, overview) {
   byId("overview").hidden = models.length < 2 && !overview?.privacy?.epsilon_in_all;
-  byId("model").hidden = served(models).every((name) => name === "default");
-  fill("model", served(models).map((name) => html("option", {}, name)));
+  byId("model").hidden = served(models).every(({ name }) => name === "default");
+  fill("model", served(models).map(({ name }) => html("option", {}, name)));
   byId("model").value = chosen;
   fill("models", heading("Model", "State", "Version", "Release", "Published", "Privacy (ε)"), (overview?.models ?? models).map(modelRow));
   fill("overall", overview?.privacy_lines.join(" ") ?? "");

@@ -35,9 +35,17 @@ export function draw(status) {
   drawRefusals(status);
 }
 
+// The banner for an aggregator that gives no status. `model` is empty where commands need no name.
+export function unreachable(model) {
+  const words = "This aggregator does not answer. Any other one serves the same page, and `layerfold status` asks them all.";
+  return model ? words.replace("status`", () => `status --name ${model}\``) : words;
+}
+
+export const unavailable = (code, message) => message || `The server answered ${code}, with no status.`;
+
 // The colour and the words of the header's pill.
-export function verdict({ aggregators, absent, storage, warnings, round, paused, stalled }) {
-  if (stalled) return ["bad", "stalled"];
+export function verdict({ aggregators, absent, storage, warnings, round, paused, stalled, state }) {
+  if (stalled) return ["bad", state];
   const unwell = absent.length + aggregators.filter((one) => one.trouble).length + storage.filter((one) => !one.ready).length;
   if (unwell) return ["bad", `${unwell} ${unwell > 1 ? "servers" : "server"} not ready`];
   if (warnings.length) return ["warn", `${warnings.length} ${warnings.length > 1 ? "warnings" : "warning"}`];
@@ -115,11 +123,13 @@ const aggregatorRows = ({ aggregators, absent }) => [
   ...absent.map(({ name, since }) => row(name, "aggregator", pill("bad", "gone"), `since ${date(since)}`)),
 ];
 
+export const kindOf = ({ holds }) => (holds === "ledger" ? "ledger" : "storage");
+
 export const storageRows = (storage) =>
-  storage.map(({ name, url, ready, detail, fault }) =>
+  storage.map(({ name, url, ready, detail, fault, holds }) =>
     ready
-      ? row(name, "storage", pill("good", "ready"), prose(detail === "ready" ? url : detail))
-      : row(name, "storage", pill("bad", FAULTS[fault] ?? "not ready"), prose(detail)),
+      ? row(name, kindOf({ holds }), pill("good", "ready"), prose(detail === "ready" ? url : detail))
+      : row(name, kindOf({ holds }), pill("bad", FAULTS[fault] ?? "not ready"), prose(detail)),
   );
 
 const holderRows = ({ holders = [] }) =>
