@@ -9,13 +9,14 @@
 | A newer backup of the model | Its budget and masks, since the operator chose them later. The higher Q. |
 | A newer model of the same name | The same, but it cannot switch either off. |
 | Manifests that are newer than the ledger | The last budget that one states, the higher Q, and the larger smallest bucket. |
+| A declaration of spending on any disk | The highest. `Shown` cannot be built without it ([why](bugs/a-lost-models-declared-spending-was-dropped.md)). |
 | None that can tell | `resume` or `init --from` asks. Nothing is guessed. |
 
 | Option | Why not |
 |---|---|
 | All settings in each manifest | Phones read manifests, and old ones would still need the rules. Three numbers were added. |
 | The smallest budget that any backup ever had | An operator that raised it would find it spent after each restore. |
-| A new ledger format, with no first model | It would end the special cases, at the price of moving every key. A broken first model comes back broken instead. |
+| A new ledger format, with no first model | It would end the special cases, at the price of moving every key. A broken first model comes back broken instead, [by the same path](bugs/a-broken-first-model-came-back-less-strict.md) as a sound one. |
 
 None of these was built. Times were not measured: none of this is on a round's path.
 

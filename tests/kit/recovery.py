@@ -43,6 +43,9 @@ class Holdings:
     async def markers(self):
         return self._named("published")
 
+    async def declarations(self):
+        return self._named("declared")
+
     async def manifests(self):
         return self._named("manifest")
 

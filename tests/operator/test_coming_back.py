@@ -105,8 +105,9 @@ async def test_masks_come_back_with_their_smallest_bucket_or_are_asked_about(
     await cli.text("init", "--from=de:latest", "--name=de", "--set=masks=off")
 
     masked = await cluster.operator.manifest(2)
-    of_an_earlier_release = Shown.by([replace(masked, round=replace(masked.round, least_phones=0))])
-    assert of_an_earlier_release.had_masks and not of_an_earlier_release.over(maskable_settings).masking
+    of_an_earlier_release = Shown.by([replace(masked, round=replace(masked.round, least_phones=0))], 0.0)
+    assert of_an_earlier_release.had_masks
+    assert not of_an_earlier_release.over(records.Config(settings=maskable_settings)).settings.masking
 
 
 async def test_resume_asks_about_masks_if_only_the_operators_settings_know_the_holders(cli, start_cluster):

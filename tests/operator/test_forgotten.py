@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from layerfold.errors import LayerfoldError, Missing
+from layerfold.errors import Missing
 from layerfold.operator import forgotten, rescue
 from layerfold.operator.restore import renumbered
 from layerfold.protocol import records
@@ -33,6 +33,9 @@ class Disks(dict):
 
     async def markers(self):
         return {name for name in self if "-published." in name}
+
+    async def declarations(self):
+        return set()
 
     async def manifests(self):
         """In the other order each time, as a second process may have them."""
@@ -81,7 +84,7 @@ def test_gaps_and_thinned_versions_are_kept_and_another_history_is_not():
             ref, data = sign_manifest(replace(manifests[3], version=number, previous=previous), secrets)
             disks.update([garbage.marker(ref), (previous := ref.manifest, data)])
         later, found = await disks.found(opened, secrets)
-        assert (found.highest, found.base) == (5, world.history.refs[3])
+        assert (found.highest, found.start.ref) == (5, world.history.refs[3])
         assert [(one.ref, one.has_weights, one.has_receipts, one.has_state) for one in later] == [
             (world.history.refs[2], False, True, False),
             (world.history.refs[3], True, True, True),
@@ -98,7 +101,7 @@ def test_training_goes_on_from_the_newest_that_is_whole_whatever_the_ledger_list
         del disks[manifests[3].layers[0].float32.name], disks[manifests[1].learning.name]
         listed = [refs[number] for number in range(ledger_has)]
         _, found = await disks.found(replace(opened, base=refs[ledger_has]), secrets, listed)
-        assert (found.base, found.weights, found.known) == (refs[2], manifests[2], manifests[3])
+        assert found.start == (refs[2], manifests[2], manifests[3])
         assert [one.has_weights for one in found.entries.values()] == [True, False, True, False]
         assert all(one.has_receipts for one in found.entries.values()) and found.entries[2].has_state
 
@@ -109,8 +112,9 @@ def test_with_no_whole_version_nothing_is_given_up():
     async def main(world):
         disks, opened, secrets, manifests = await three_rounds(world)
         del disks[manifests[0].layers[2].float32.name]  # which every version shares
-        with pytest.raises(LayerfoldError, match="restore a backup"):
-            await disks.found(opened, secrets)
+        _, found = await disks.found(opened, secrets)
+        assert not found.is_whole and found.start.known == manifests[3]
+        assert [one.has_weights for one in found.entries.values()] == [True] * 4
 
     simulate(main)
 
@@ -126,7 +130,7 @@ def test_versions_with_no_marker_yet_keep_their_numbers(closed_twice):
             disks[ref.manifest] = data
         later, found = await disks.found(opened, secrets)
         assert [one.ref for one in later[:2]] == [world.history.refs[1], world.history.refs[2]]
-        assert found.highest == found.base.version == 3
+        assert found.highest == found.start.ref.version == 3
         if closed_twice == 3:  # Either may be the one that phones have, so neither is served as 3.
             assert (later[2].has_weights, later[2].has_receipts) == (False, True)
         else:
@@ -154,8 +158,8 @@ def test_a_rescue_that_is_tried_again_does_not_take_up_its_own_new_number(closed
         due = [(one.ref, one.has_weights) for one in first] + [(ref, True)] * is_marked
         assert ([(one.ref, one.has_weights) for one in again], found.highest) == (due, 1000)
         # With a marker the first try had ended. Its number counts, so the operator must say what was spent.
-        assert found.known == (decode_manifest(data) if is_marked else before.known)
-        assert rescue._loss(opened, world.config, found.known, ref).is_repeated == is_marked
+        assert found.start.known == (decode_manifest(data) if is_marked else before.start.known)
+        assert rescue._loss(opened, world.config, found.start.known, ref).is_repeated == is_marked
 
     simulate(main)
 

@@ -77,7 +77,7 @@ async def test_privacy_off_and_on_forgets_no_declaration(cli, start_cluster, tin
         assert [await in_all(cli), (await cluster.status()).privacy.epsilon] == pytest.approx([8, 8])
     await play(cluster, "default")
     assert 8.1 < await stated(cluster, "default") < 10
-    assert Shown.by([await cluster.operator.manifest()]).budget.epsilon == 10
+    assert Shown.by([await cluster.operator.manifest()], 0.0).budget.epsilon == 10
     await play(cluster, "default")
     assert (await cluster.operator.manifest()).privacy.period.first_version == 2
 

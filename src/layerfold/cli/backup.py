@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import load, show, with_storage
+from layerfold.cli._operator import load, show
 from layerfold.cli._options import ConfigOption, JsonOption
 from layerfold.errors import LayerfoldError
 
@@ -44,8 +44,14 @@ def backup(
     `restore` takes such a backup only by its file's name, and goes on from the newest whole weights.
     """
     from layerfold.operator.backup import back_up
+    from layerfold.storage import connect
 
-    summary = with_storage(load(config), lambda ledger, blobs: back_up(ledger, blobs, folder, versions))
+    async def work() -> "Summary":
+        async with connect(settings.storage, settings.cluster_tls) as cluster:
+            return await back_up(cluster.ledger, cluster.blobs, folder, versions, cluster=cluster)
+
+    settings = load(config)
+    summary = asyncio.run(work())
     for name in summary.lost_kits:
         print(f"Warning: storage has lost a kit. Run `layerfold kit --name {name}`.", file=sys.stderr)
     if summary.lacks_state:

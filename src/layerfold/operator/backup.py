@@ -18,7 +18,7 @@ from layerfold.protocol import channels, model_ids, names, records, scored, weig
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.operator import Evaluation, LastBackup
 from layerfold.protocol.scores import Judged
-from layerfold.storage import garbage, paging, scopes, transactions, verdicts
+from layerfold.storage import Cluster, garbage, paging, scopes, transactions, verdicts
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import files
 from layerfold.support.tasks import each
@@ -145,8 +145,13 @@ def _with_others(first: Summary, others: Sequence[Summary]) -> Summary:
     )
 
 
-async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None = None) -> Summary:
-    """`newest` limits how many versions keep their weights. Those that no retention takes always do."""
+async def back_up(
+    ledger: Ledger, blobs: Blobs, path: Path, newest: int | None = None, *, cluster: Cluster | None = None
+) -> Summary:
+    """`newest` limits how many versions keep their weights. Those that no retention takes always do.
+
+    `cluster` is as for `lost_models.save`.
+    """
     began_at = time.time()
     try:
         with (folder := Folder(path)).writing():
@@ -202,7 +207,7 @@ async def back_up(ledger: Ledger, blobs: Blobs, path: Path, newest: int | None =
                 )
             for scope, name in listed.lost.items():
                 try:
-                    await lost_models.save(ledger, blobs, scope, path / "lost")
+                    await lost_models.save(ledger, blobs, scope, path / "lost", cluster)
                 except Missing as error:
                     broken[name] = error
             if broken:

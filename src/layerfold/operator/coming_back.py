@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
-from layerfold.privacy import accounting, choice, record
+from layerfold.privacy import accounting, across_models, choice, record
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Manifest, RoundRecord
 from layerfold.protocol.privacy import Budget, BudgetSettings, Loss, Standstill
@@ -47,17 +47,9 @@ def standstill(config: Config) -> Standstill:
     return "paused" if config.paused else "unchosen" if config.privacy_choice == "none" else ""
 
 
-def broken(config: Config, version: int, open_budget: BudgetSettings | None) -> Loss:
+def broken(loss: Loss) -> Loss:
     """For a model with no whole version. The others need the first's records, so that is never left out."""
-    return Loss(
-        version=version,
-        manifest="",
-        open_budget=open_budget,
-        next_budget=config.settings.budget,
-        repeats_numbers=True,
-        is_repeated=True,
-        standstill="broken",
-    )
+    return replace(loss, repeats_numbers=True, is_repeated=True, standstill="broken")
 
 
 def is_broken(config: Config) -> bool:
@@ -88,14 +80,15 @@ def with_later(settings: RoundSettings, last: RoundSettings, is_namesake: bool =
 
 
 class Shown(NamedTuple):
-    """What some manifests tell of the last settings."""
+    """What the disks tell of the last settings. No config is made from them without the declared spending."""
 
     budget: BudgetSettings | None
     last: RoundRecord | None
     quorum: int
+    declared_rho: float
 
     @classmethod
-    def by(cls, manifests: Iterable[Manifest]) -> "Shown":
+    def by(cls, manifests: Iterable[Manifest], declared_rho: float) -> "Shown":
         """An `adopt`, a `revert` and a `resume` can end a period under a budget that goes on."""
         ordered = sorted(manifests, key=lambda one: -one.version)
         rounds = [one.round for one in ordered if one.round]
@@ -104,14 +97,15 @@ class Shown(NamedTuple):
         # A private round that was too thin states how many phones it lacked in place of Q.
         quorum = next((one.quorum for one in rounds if any(layer.applied for layer in one.layers)), 0)
         budget = BudgetSettings(**asdict(period.budget)) if period else None
-        return cls(budget, next(iter(rounds), None), quorum)
+        return cls(budget, next(iter(rounds), None), quorum, declared_rho)
 
     @property
     def had_masks(self) -> bool:
         return bool(self.last and self.last.layers[0].opened is not UNSET)
 
-    def over(self, settings: RoundSettings) -> RoundSettings:
+    def over(self, config: Config) -> Config:
         """Masks whose smallest bucket no manifest states are left for the operator to set."""
+        settings = config.settings
         last, masks = self.last, settings.masking
         if self.budget:
             settings = replace(settings, privacy=self.budget)
@@ -121,7 +115,8 @@ class Shown(NamedTuple):
             masks = masks or MaskSettings()
             masks = replace(masks, least_phones=least, most_phones=max(masks.most_phones, 3 * least))
             settings = replace(settings, masks=masks)
-        return _reachable(settings, self.quorum)
+        declared_rho = max(self.declared_rho, across_models.declared(None, config))
+        return replace(config, settings=_reachable(settings, self.quorum), declared_rho=declared_rho)
 
 
 def tells_the_budget(manifest: Manifest) -> bool:

@@ -17,7 +17,6 @@ from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, Origin
 from layerfold.protocol.privacy import Spending
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.scores import GUEST
-from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest, require_alike
 from layerfold.storage import Cluster, scopes
 from layerfold.storage.interfaces import Blobs
@@ -110,18 +109,16 @@ async def find(cluster: Cluster, text: str) -> Source:
     ledger, blobs = scopes.of(cluster.ledger, cluster.blobs, scope)
     seen = await ledger.read(records.CONFIG, records.STORAGE, records.MODELS)
     blobs.use(seen.required(records.STORAGE, records.StorageMap))
-    config, is_in_doubt = seen.decoded(records.CONFIG, records.Config), False
+    is_in_doubt = False
     if scope not in (listed := scopes.models(seen)).lost:
         ref = await catalogue.find_version(ledger, number, which == "release")
         config = seen.required(records.CONFIG, records.Config)
     elif which != "release" and (found := await lost_models.version(cluster, listed, scope, number)):
-        ref, shown = found, await lost_models.shown(cluster, scope)
-        settings = shown.over(config.settings if config else RoundSettings())
-        config = replace(
-            config or records.Config(settings=settings), settings=settings, privacy_choice="none"
-        )
+        ref = found
+        config, shown = await lost_models.config_of(cluster, scope)
+        config = replace(config, privacy_choice="none")
         seats = (await cluster.ledger.read(records.CONFIG)).required(records.CONFIG, records.Config).holders
-        is_in_doubt = bool(seats or shown.had_masks) and not settings.masking
+        is_in_doubt = bool(seats or shown.had_masks) and not config.settings.masking
     else:
         raise LayerfoldError(f"the disks show no such version of the lost model {name}")
     manifest = decode_manifest(await blobs.get(ref.manifest))

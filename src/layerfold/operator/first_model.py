@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
-from layerfold.operator import forgotten, lost_models, models
+from layerfold.operator import dropped_receipts, forgotten, lost_models, models
 from layerfold.operator.catalogue import current_round
 from layerfold.operator.copies import Source
 from layerfold.operator.rescue import round_after
@@ -63,6 +63,10 @@ async def revive(
     entry = records.VersionEntry(
         ref=ref, published_at=time.time(), service_age_s=opened.service_age_s, first_version=number
     )
+    # With no manifest, the rescue had no version under which makers could ask for this list.
+    key = records.version_key(opened.base.version)
+    dropped = await dropped_receipts.read(blobs, (await ledger.read(key)).decoded(key, records.VersionEntry))
+    entry = await dropped_receipts.store(blobs, seen, entry, dropped, number)
     taken_rho = loss.taken_rho + _inherited_rho(copy) - inherited_rho
     loss = replace(loss, manifest=ref.manifest, standstill="", taken_rho=taken_rho)
     config = replace(config, loss=loss, release_floor=number, kit=None, revert=None)

@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
+from layerfold.operator.coming_back import Shown
 from layerfold.privacy.record import dearest
 from layerfold.protocol import model_ids, records, scored
 from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
@@ -41,20 +42,29 @@ class Holdings(salvage.Source, Protocol):
         """Those with a copy, or enough pieces."""
 
 
+class Start(NamedTuple):
+    """What the version that a rescue publishes is made of."""
+
+    ref: VersionRef
+    weights: Manifest
+    """The newest version that is whole, or else the newest. It has its optimiser's state only if that is."""
+    known: Manifest
+    """The manifest with the highest privacy account."""
+
+
 class Found(NamedTuple):
     entries: dict[int, records.VersionEntry]
     """Every version of which something is left, with flags that say what."""
-    base: VersionRef
-    weights: Manifest
-    """The newest version that is whole, without its optimiser's state if that is not."""
-    known: Manifest
-    """It has the highest privacy account."""
+    start: Start | None
+    """None if no manifest is left."""
+    is_whole: bool
+    """Some version has all its weights. If none has, entries claim theirs, so that nodes keep the rest."""
     highest: int
     """Of all the numbers that show anywhere."""
     has_newer_key: bool
     """A later version was signed with a key that the ledger does not have."""
-    later: list[Manifest]
-    """Those of rounds that opened after the ledger's last one, which know its settings better."""
+    shown: Shown
+    """By the declarations, and by the rounds that opened after the ledger's last one."""
     dropped: list[Unhonoured]
     """What earlier rescues listed, under versions that no node had marked yet."""
 
@@ -91,23 +101,32 @@ async def versions(
     new = [await _with_unhonoured(source, entry_for(name), manifests[name]) for name in marked + unmarked]
     kept = await _as_kept(source, [*old, *new], manifests)
     if not (base := next((entry for entry in reversed(kept) if entry.has_weights), None)):
-        raise NothingWhole("the storage nodes hold no whole version, so restore a backup. Nothing changed")
+        pruned = {version for version, entry in listed.items() if not entry.has_weights}
+        kept = [replace(entry, has_weights=entry.ref.version not in pruned) for entry in kept]
     if has_rival:  # Either may be the one that phones have.
         kept[-1] = replace(kept[-1], has_weights=False, has_state=False)
     # A manifest with no round and no marker is of an earlier try at this rescue.
     ours = {entry.ref.manifest for entry in kept}
-    real = [manifest for name, manifest in manifests.items() if manifest.round or name in ours]
+    real = {name: manifest for name, manifest in manifests.items() if manifest.round or name in ours}
     tries = {one.version for one in manifests.values() if one.version > opened.number}
-    lists = [await source.receipts(number) for number in sorted(tries - {one.version for one in real})]
+    lists = [await source.receipts(number) for number in sorted(tries - set(map(number_in, real)))]
     dropped = [await source.get(name) for name in sorted(await source.whole(set[str]().union(*lists)))]
+    entries = scored.listed(await _with_comparisons(source, kept, manifests, last.version), None)
+    start = None
+    if base:
+        weights = await _checked(source, base, manifests[base.ref.manifest])
+        start = Start(base.ref, weights, dearest(real.values()))
+    elif real:
+        newest = replace(entry_for(_after(-1, real)[-1]), has_state=False)
+        start = Start(newest.ref, to_go_on_from(newest, real[newest.ref.manifest]), dearest(real.values()))
+    later = [one for one in real.values() if _is_later(one, opened.number)]
     return Found(
-        scored.listed(await _with_comparisons(source, kept, manifests, last.version), None),
-        base.ref,
-        await _checked(source, base, manifests[base.ref.manifest]),
-        dearest(real),
+        entries if base else {**listed, **entries},
+        start,
+        base is not None,
         max([opened.number, *map(number_in, named | markers)]),
         any(entry_for(name).ref not in said for name in marked),
-        [one for one in real if _is_later(one, opened.number)],
+        Shown.by(later, await salvage.declared_rho(source)),
         [
             one
             for data in dropped

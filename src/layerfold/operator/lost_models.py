@@ -14,6 +14,7 @@ from layerfold.operator.coming_back import Shown
 from layerfold.privacy import across_models
 from layerfold.protocol import model_ids, names, records
 from layerfold.protocol.messages import Manifest, VersionRef
+from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import Cluster, garbage, paging, salvage, scopes, transactions, verdicts
 from layerfold.storage.garbage import number_in
@@ -21,6 +22,9 @@ from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.storage.node.datadir import BLOB_FOLDER
 from layerfold.storage.node.disk import Disk
 from layerfold.support import files
+
+_NO_CONFIG = records.Config(settings=RoundSettings())
+"""For a model that is newer than the rescued ledger."""
 
 
 async def relist(ledger: Ledger, seen: Snapshot, entries: Mapping[int, records.VersionEntry]) -> bool:
@@ -46,13 +50,17 @@ async def given_up(
     Nobody is asked how far its lost rounds got, so its whole budget counts as spent.
     """
     entries, manifests = await forgotten.remains(source, scope)
-    if not await relist(ledger, seen, entries):
+    shown = Shown.by(manifests, await salvage.declared_rho(source))
+    before = seen.decoded(records.CONFIG, records.Config)
+    config = shown.over(before or _NO_CONFIG)
+    # Nodes do not mend a lost model's declarations, so the ledger keeps what they say.
+    noted = replace(before or _NO_CONFIG, declared_rho=config.declared_rho)
+    note = transactions.recall(seen, {records.CONFIG: json.encode(noted)})
+    if not (await relist(ledger, seen, entries) and await ledger.write(note)):
         return listed
-    config = seen.decoded(records.CONFIG, records.Config)
     rounds = range(max(entries, default=0) + 1)
-    await verdicts.keep(ledger, source.get, entries, config.comparison if config else None, rounds)
-    whole = across_models.all_of(config.settings.budget if config else None, Shown.by(manifests).budget)
-    whole = max(whole, across_models.declared(None, config) if config else 0.0)
+    await verdicts.keep(ledger, source.get, entries, config.comparison, rounds)
+    whole = max(across_models.all_of(noted.settings.budget, shown.budget), config.declared_rho)
     name = {its: name for name, its in listed.scopes.items()}.get(scope, scope)
     account = across_models.unknown(model_ids.of(name, scope), whole)
     if manifests:
@@ -79,13 +87,20 @@ async def version(
     return entries[max(whole)].ref if whole else None
 
 
-async def save(ledger: Ledger, blobs: Blobs, scope: str, path: Path) -> None:
-    """Its newest whole weights, laid out as on a node's disk. Its receipts would never expire there."""
+async def save(ledger: Ledger, blobs: Blobs, scope: str, path: Path, cluster: Cluster | None) -> None:
+    """Write the model's newest whole weights and its declared spending, laid out as on a node's disk.
+
+    Receipts are left out, since they would never expire there. Release 0.6.0 left a lost model's
+    declarations on the disks alone, which `cluster` reads.
+    """
 
     def keep(name: str, data: names.Bytes) -> None:
         files.write(Path(Disk(path / BLOB_FOLDER).path_of(names.scoped(name, scope))), data)
 
     ledger, blobs = scopes.of(ledger, blobs, scope)
+    on_disks = await salvage.declared_rho(await salvage.Witnesses.of(cluster, (), scope)) if cluster else 0.0
+    if rho := Shown.by((), on_disks).over(await _stored_config(ledger)).declared_rho:
+        await asyncio.to_thread(keep, *garbage.declaration(0, rho).popitem())
     if whole := [one for one in (await paging.version_entries(ledger)).values() if one.has_weights]:
         entry = replace(whole[-1], has_receipts=False, has_state=False, has_scores=False)
         manifest, marker = decode_manifest(await blobs.get(entry.ref.manifest)), garbage.marker(entry.ref)
@@ -94,13 +109,19 @@ async def save(ledger: Ledger, blobs: Blobs, scope: str, path: Path) -> None:
         await asyncio.to_thread(keep, *marker)
 
 
-async def shown(cluster: Cluster, scope: str) -> Shown:
-    """By its newest manifests, whichever version is copied."""
-    source, manifests = salvage.Servers(cluster, scope), list[Manifest]()
+async def _stored_config(ledger: Ledger) -> records.Config:
+    return (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config) or _NO_CONFIG
+
+
+async def config_of(cluster: Cluster, scope: str) -> tuple[records.Config, Shown]:
+    """A lost model's config, by its newest manifests whichever version is copied, and what those show."""
+    source = await salvage.Witnesses.of(cluster, (), scope)
+    declared_rho, manifests = await salvage.declared_rho(source), list[Manifest]()
     for marker in sorted(await source.markers(), key=number_in, reverse=True):
         with contextlib.suppress(Lost):  # An older one may tell as much.
             ref = json.decode(await source.get(marker), type=VersionRef)
             manifests.append(decode_manifest(await source.get(ref.manifest)))
-        if any(map(coming_back.tells_the_budget, manifests)) and Shown.by(manifests).quorum:
+        if any(map(coming_back.tells_the_budget, manifests)) and Shown.by(manifests, declared_rho).quorum:
             break
-    return Shown.by(manifests)
+    shown = Shown.by(manifests, declared_rho)
+    return shown.over(await _stored_config(scopes.ledger_of(cluster.ledger, scope))), shown

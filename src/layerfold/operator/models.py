@@ -156,7 +156,8 @@ async def _account(
         base = decode_manifest(await blobs.get(opened.base.manifest))
     except Missing:
         whole = across_models.all_of(opened.settings.budget, config.settings.budget)
-        return across_models.unknown(opened.base.model, whole if is_ending else 0.0)
+        declared = across_models.declared(opened, config)
+        return across_models.unknown(opened.base.model, max(declared, whole if is_ending else 0.0))
     last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
     known = across_models.account(base, max(last, at_least, across_models.declared(opened, config)))
     return tokenizers.noting(known, base) if is_ending else known

@@ -14,13 +14,13 @@ from msgspec import json
 from msgspec.structs import asdict, replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator import coming_back, forgotten, lost_models, models
+from layerfold.operator import coming_back, dropped_receipts, forgotten, lost_models, models
 from layerfold.operator.catalogue import current_round, makers_channels, shipping
 from layerfold.operator.restore import renumbered
 from layerfold.privacy import across_models, lost_rounds, worth
-from layerfold.protocol import channels, names, numbering, receipt_table, records, scored, tokens
+from layerfold.protocol import channels, numbering, records, scored, tokens
 from layerfold.protocol.maker_keys import require_own_keys
-from layerfold.protocol.messages import Manifest, Unhonoured, VersionRef
+from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss, Settlement
 from layerfold.protocol.settings import check_reachable
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
@@ -119,21 +119,10 @@ async def _finish_the_first(
     operator_key: Ed25519PrivateKey,
     above: int | None,
 ) -> None:
-    try:
-        source = await salvage.Witnesses.of(cluster, lost)
-        await finish(cluster.ledger, cluster.blobs, source, seen, operator_key, above=above)
-    except forgotten.NothingWhole:
-        listed = scopes.models(await cluster.ledger.read(records.MODELS))
-        if records.ROUND not in seen.entries or not (listed.scopes or listed.lost):
-            raise
-        opened, config = current_round(seen), seen.required(records.CONFIG, records.Config)
-        loss = coming_back.broken(config, opened.base.version, opened.settings.budget)
-        number = _fresh_number(max(opened.number, shipping(seen).number, config.release_floor), above)
-        entry = records.VersionEntry(
-            ref=opened.base, published_at=time.time(), service_age_s=opened.service_age_s
-        )
-        after = coming_back.paused(config, loss, number, opened.base.version, trusted(operator_key))
-        await _jump(cluster.ledger, seen, entry, after, _end_of(seen))
+    listed = scopes.models(await cluster.ledger.read(records.MODELS))
+    source = await salvage.Witnesses.of(cluster, lost)
+    is_needed = bool(listed.scopes or listed.lost)
+    await finish(cluster.ledger, cluster.blobs, source, seen, operator_key, above=above, is_needed=is_needed)
 
 
 def _fresh_number(used: int, above: int | None) -> int:
@@ -159,10 +148,12 @@ async def finish(
     operator_key: Ed25519PrivateKey,
     mark: Mapping[str, bytes] | None = None,
     above: int | None = None,
+    is_needed: bool = False,
 ) -> None:
     """List what is left, and go on from the newest whole version under a new number, unless `seen` is old.
 
     The last transaction writes `mark`, or else ends the rescue.
+    A model whose records others need comes back even with no whole version, and waits for weights.
     """
     if mark and records.ROUND not in seen.entries:  # Its scope must not be given out again.
         raise forgotten.NothingWhole("the model was still being added, and may have had rounds since")
@@ -181,31 +172,40 @@ async def finish(
     require_own_keys(trusted(operator_key), config.makers, secrets.keyring)
     filed = {version: scored.filed(entry, config.comparison) for version, entry in listed.items()}
     found = await forgotten.versions(source, filed, opened, secrets)
+    if not (found.is_whole or is_needed):
+        raise forgotten.NothingWhole(
+            "the storage nodes hold no whole version, so restore a backup. Nothing changed"
+        )
     if not await lost_models.relist(ledger, seen, found.entries):
         return
 
     used = max(found.highest, shipping(seen).number, config.release_floor)
     number = _fresh_number(used, above)
-    shown = coming_back.Shown.by(found.later)
-    settings = shown.over(config.settings)
-    known = coming_back.with_account(found.known, settings.budget)
-    entry = await _store(blobs, seen, found.base, found.weights, known, number)
-    counted = [] if opened.number in found.entries else await _counted(ledger)
-    entry = await _with_dropped(blobs, seen, entry, found.dropped + counted)
-    loss = _loss(opened, config, found.known, entry.ref)
+    after, shown = found.shown.over(config), found.shown
+    dropped = found.dropped + (
+        [] if opened.number in found.entries else await dropped_receipts.counted(ledger)
+    )
+    if start := found.start:
+        known = coming_back.with_account(start.known, after.settings.budget)
+        entry = await _store(blobs, seen, start.ref, start.weights, known, number)
+    else:  # No new version can be made without a manifest, so the ledger's last one stands in for it.
+        entry = listed[opened.base.version]
+        dropped += await dropped_receipts.read(blobs, entry)
+    entry = await dropped_receipts.store(blobs, seen, entry, dropped, number)
+    loss = _loss(opened, config, start.known if start else None, entry.ref)
     loss = replace(
         loss,
         replaced_key=_manifest_key(secrets) if found.has_newer_key else loss.replaced_key,
-        is_repeated=loss.is_repeated or settings.budget != config.settings.budget,
+        is_repeated=loss.is_repeated or after.settings.budget != config.settings.budget,
         standstill="" if shown.quorum else coming_back.standstill(config),
         had_masks=shown.had_masks,
     )
-    config = replace(
-        coming_back.paused(config, loss, number, max(found.entries), trusted(operator_key)),
-        settings=settings,
+    loss = loss if found.is_whole else coming_back.broken(loss)
+    after = replace(
+        coming_back.paused(after, loss, number, max(found.entries), trusted(operator_key)),
         kit=config.kit if config.kit and await source.whole([config.kit.name]) else None,
     )
-    await _jump(ledger, seen, entry, config, mark)
+    await _jump(ledger, seen, entry, after, mark)
 
 
 async def _jump(
@@ -236,14 +236,16 @@ def _manifest_key(secrets: records.Secrets) -> str:
     return tokens.public_hex(signing_key(secrets))
 
 
-def _loss(opened: records.Round, config: records.Config, known: Manifest, new: VersionRef) -> Loss:
-    is_later, budget = known.version > opened.base.version, config.settings.budget
-    period = known.privacy.period if known.privacy else None
+def _loss(opened: records.Round, config: records.Config, known: Manifest | None, new: VersionRef) -> Loss:
+    """`known` is None if no manifest is left."""
+    version, budget = known.version if known else opened.base.version, config.settings.budget
+    is_later = version > opened.base.version
+    period = known.privacy.period if known and known.privacy else None
     has_changed = period and not (budget and asdict(period.budget) == asdict(budget))
     # The ledger has only the last settings, so it cannot price the rounds whose manifests are gone.
-    is_unsure = (has_changed or not known.round) if is_later else known.version < opened.base.version
+    is_unsure = (has_changed or not known.round) if known and is_later else version < opened.base.version
     return Loss(
-        version=min(known.version, config.loss.version) if config.loss else known.version,
+        version=min(version, config.loss.version) if config.loss else version,
         manifest=new.manifest,
         open_budget=budget if is_later else opened.settings.budget,
         next_budget=budget,
@@ -264,26 +266,6 @@ async def _store(
     return records.VersionEntry(
         ref=ref, published_at=time.time(), service_age_s=age_s, first_version=first_version(weights)
     )
-
-
-async def _counted(ledger: Ledger) -> list[Unhonoured]:
-    return [
-        Unhonoured(receipt.maker, receipt.phone, receipt.digest, [one.layer for one in receipt.layers])
-        for commit in await paging.values_under(ledger, records.COMMIT)
-        for receipt in receipt_table.decode(commit)
-    ]
-
-
-async def _with_dropped(
-    blobs: Blobs, seen: Snapshot, entry: records.VersionEntry, dropped: list[Unhonoured]
-) -> records.VersionEntry:
-    """The open round's number may have been published, so the receipts that it holds can only be listed."""
-    if not dropped:
-        return entry
-    data = json.encode(list({(one.maker, one.phone, one.digest): one for one in dropped}.values()))
-    file = names.version_file(entry.ref.version, "receipts", data)
-    await blobs.put({file.name: data}, seen.required(records.STORAGE, records.StorageMap))
-    return replace(entry, unhonoured=file)
 
 
 def round_after(entry: records.VersionEntry, opened: records.Round, config: records.Config) -> records.Round:
@@ -358,7 +340,9 @@ async def settlement(
     if skips:
         base = decode_manifest(await blobs.get(opened.base.manifest))
         entry = await _store(blobs, seen, opened.base, base, base, latest)
-        entry = await _with_dropped(blobs, seen, entry, await _counted(ledger))
+        entry = await dropped_receipts.store(
+            blobs, seen, entry, await dropped_receipts.counted(ledger), latest
+        )
         after = replace(after, release_floor=max(latest, config.release_floor))
         secrets = secrets.lost(opened.number, latest, loss)
         # Phones refuse a release whose number is below one that they have seen.

@@ -57,15 +57,16 @@ def _replaced_key(backup: Backup) -> str:
     return public if is_retired or was_known else ""
 
 
-def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
-    """By every backup in the folder: the highest account, and the loss that follows it."""
-    indexes, manifests = backup.of_this_cluster(), [backup.folder.manifest(backup.index)]
-    for index in indexes:
+def _lost_rounds(backup: Backup) -> tuple[Manifest | None, Loss]:
+    """By every backup in the folder: the highest account, if any has a manifest, and the loss after it."""
+    indexes, manifests = backup.of_this_cluster(), list[Manifest]()
+    for index in (backup.index, *indexes):
         with contextlib.suppress(LayerfoldError):  # If it is the newest, the operator is asked.
             manifests.append(backup.folder.manifest(index))
-    known, newest = record.dearest(manifests), indexes[-1]
-    is_unsure = known.version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
-    is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > known.version
+    known, newest = record.dearest(manifests) if manifests else None, indexes[-1]
+    version = known.version if known else -1
+    is_unsure = version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
+    is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > version
     is_unsure |= bool(newest.lost_files)
     loss = Loss(
         version=newest.config.loss.version if newest.config.loss else newest.versions[-1].ref.version,
@@ -77,7 +78,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest, Loss]:
         is_repeated=is_unsure or newest.config.loss is not None,
         standstill=coming_back.standstill(newest.config),
     )
-    return known, loss
+    return known, coming_back.broken(loss) if backup.is_broken else loss
 
 
 def restored_settings(backup: Backup, first: Backup | None = None) -> RoundSettings:
@@ -204,17 +205,17 @@ async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Res
     index, settings = backup.index, restored_settings(backup, whole.first)
     number, latest = fresh_number(backup, time.time(), whole.above), index.versions[-1].ref
     ref, new_files, first_version = latest, dict[str, bytes](), 0
-    if backup.is_broken:
-        loss = coming_back.broken(index.config, latest.version, (index.open_settings or settings).budget)
-        loss = replace(loss, replaced_key=_replaced_key(backup))
-    else:
-        known, loss = _lost_rounds(backup)
+    known, loss = _lost_rounds(backup)
+    declared_rho = max(across_models.declared(None, one.config) for one in backup.of_this_cluster())
+    if known and index.base.ref.manifest not in index.lost_files:
         known = coming_back.with_account(known, settings.budget)
         base = weights.decode_manifest(backup.folder.read(index.base.ref.manifest))
         manifest = renumbered(index.base.ref, forgotten.to_go_on_from(index.base, base), known, number)
         ref, data = weights.sign_manifest(manifest, index.secrets)
         new_files[ref.manifest], first_version = data, weights.first_version(manifest)
         loss = replace(loss, manifest=ref.manifest)
+    elif known and known.privacy:  # No new version can state the account of a newer backup.
+        declared_rho = max(declared_rho, known.privacy.rho)
 
     async def write_files(storage: records.StorageMap) -> VersionRef:
         async def put(batch: list[str]) -> None:
@@ -234,7 +235,7 @@ async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Res
         makers=whole.shared.makers,
         bound_keys=whole.shared.bound_keys,
         holders=whole.shared.holders,
-        declared_rho=max(across_models.declared(None, one.config) for one in backup.of_this_cluster()),
+        declared_rho=declared_rho,
     )
     return await FirstRound(
         config,

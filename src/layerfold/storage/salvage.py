@@ -105,6 +105,9 @@ class Witnesses(Servers):
     async def every_marker(self) -> set[str]:
         return self._markers
 
+    async def declarations(self) -> set[str]:
+        return await self._from_each(messages.DECLARED)
+
     async def manifests(self) -> set[str]:
         return names.within(self._scope, map(pieces.blob_of, set().union(*self._manifests.values())))
 
@@ -113,7 +116,10 @@ class Witnesses(Servers):
         return {names.unscoped(name)[1] for listed in self._manifests.values() for name in listed}
 
     async def receipts(self, version: int) -> set[str]:
-        urls = (f"{url}{messages.RECEIPTS}{version}" for url in self._manifests)
+        return await self._from_each(f"{messages.RECEIPTS}{version}")
+
+    async def _from_each(self, path: str) -> set[str]:
+        urls = (url + path for url in self._manifests)
         listed = [await self._peers.call(url, None, list[str], LIST_TIMEOUT_S) for url in urls]
         return names.within(self._scope, (pieces.blob_of(name) for some in listed for name in some))
 

@@ -1,0 +1,15 @@
+# A lost model's declared spending was dropped
+
+**Found by** a model that recorded requests under faults, and checked them against the promises.
+
+**How it showed.** A model was declared to have spent ε = 6 of 8, and a rescue from an older ledger then lost it. `init --from` began its copy with 1.52 spent, while `export --without-ledger` from the same disks carried 6.
+
+**Cause.** A declaration that no version states yet is a blob of its own, and only `export` read it. Five other places left it out: `init --from` and `adopt` of a lost model, the cluster's account of a lost model, a backup's `lost` folder, the rescue of a model that is not lost, and the account of a model whose manifest is gone.
+
+**Fix.** `coming_back.Shown`, the only thing that makes a config from the disks, cannot be built without the declared amount. It returns a whole config in place of the settings alone. A rescue asks every node that it relies on for the declarations, and so does a copy. Nodes do not mend a lost model's declarations, so the rescue also notes the amount in that model's config in the ledger.
+
+**Test.** The last three in `tests/operator/test_broken_models.py`.
+
+**Cost.** One more question to each node, for each model. A copy of a lost model now needs most storage nodes to answer.
+
+**Left as it is.** An aggregator stores a declaration's blob just before the ledger's transaction. If that transaction then loses to another command, the blob stays, and a later rescue or `export --without-ledger` counts it. The other order would let a change that is in force, and that `status` has shown, be forgotten with the ledger. Too high an account costs budget, and too low a one costs privacy, so the order stays. A refused value is never stored, since the blob is written after every check.
