@@ -41,7 +41,7 @@ class Operator:
         """Tries again if the command met an outage, or a round that was closing anyway."""
         for _ in range(TRIES):
             await self.faults.mid_round()
-            if output := await self.command("end-round"):
+            if output := await self.command("end-round", "--yes"):
                 reference = (await self.phones.insist(self.phones.get_version, output["version"]))["reply"]
                 if (await self.phones.manifest(reference["manifest"]))["round"]["ended"]:
                     return

@@ -77,7 +77,7 @@ async def main(folder):
         public = (folder / f"certs/holders/{name}.example/identity.key.pub").read_bytes()
         operate(f"holders add {name} https://{name}.example:7500 /dev/stdin", public)
     operate("settings --set masks.bits=12 --set learning.weights=device")
-    operate("end-round 1")
+    operate("end-round 1 --yes")
     await weights(1)
     rounds = await asyncio.gather(*map(take_turn, range(3)))
 

@@ -11,10 +11,10 @@ from layerfold.protocol import model_ids, records
 from layerfold.protocol.privacy import DEFAULT_DELTA
 from layerfold.storage import connect, scopes
 from layerfold.storage.interfaces import Transaction
+from tests.kit.coming_back import BUDGET, config_of, lose_frozen_weights, pair, restored
 from tests.kit.operating import upload
 from tests.kit.rescues import forgotten, rescue
 from tests.kit.several import overview, play, private
-from tests.operator.test_coming_back import BUDGET, config_of, lose_frozen_weights, pair, restored
 
 __all__ = ["pair", "restored"]
 RHO_OF_6 = accounting.rho_of(6, DEFAULT_DELTA)

@@ -8,7 +8,6 @@ from unittest import mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import json
 from msgspec.structs import replace
 from safetensors.numpy import save_file
 
@@ -22,40 +21,13 @@ from layerfold.privacy import choice
 from layerfold.protocol import model_ids, records, tokens
 from layerfold.protocol.masking import MaskSettings
 from layerfold.storage import connect, scopes, transactions
-from layerfold.storage.interfaces import Transaction
+from tests.kit.coming_back import BUDGET, config_of, lose_frozen_weights, pair, restored
 from tests.kit.operating import upload
 from tests.kit.rescues import forgotten, rescue
 from tests.kit.several import overview, play, private
 from tests.storage.rig import until
 
-BUDGET = [f"--set=privacy.{one}" for one in ("epsilon=8", "rounds=10", "turns=10", "layers=2")]
-
-
-@pytest.fixture
-async def pair(cli, start_cluster, tiny_checkpoint, tiny_settings):
-    cli.use(cluster := await start_cluster())
-    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
-    return cluster
-
-
-@pytest.fixture
-def restored(cli, start_cluster):
-    async def from_backup(source):
-        cli.use(new := await start_cluster(checkpoint=None))
-        await cli.text("restore", source)
-        await new.ready()
-        return new
-
-    return from_backup
-
-
-async def config_of(cluster, name, change=None):
-    async with connect(cluster.storage_urls) as storage:
-        ledger = scopes.ledger_of(storage.ledger, await models.find(storage.ledger, name))
-        config = (await ledger.read(records.CONFIG)).required(records.CONFIG, records.Config)
-        if change:
-            await ledger.write(Transaction("test", {}, {records.CONFIG: json.encode(change(config))}))
-        return config
+__all__ = ["pair", "restored"]
 
 
 async def test_a_rescue_takes_the_budget_and_the_quorum_from_before_an_adopt(cli, pair):
@@ -94,7 +66,7 @@ async def test_masks_come_back_with_their_smallest_bucket_or_are_asked_about(
     async with forgotten(cli, cluster):
         await cli.text("settings", "--set=goal=14", "--set=masks.least_phones=14")
         for _ in range(2):
-            await cli.text("end-round")
+            await cli.text("end-round", "--yes")
         await cluster.add_model(
             "de", tiny_checkpoint, replace(maskable_settings, goal=30, masks=MaskSettings())
         )
@@ -354,11 +326,6 @@ async def test_a_restore_says_what_each_model_came_back_with(cli, pair, start_cl
     cli.use(await start_cluster(checkpoint=None))
     first, _, second = (await cli.text("restore", older)).partition("And for de")
     assert "quorum 2, no privacy budget" in first and "quorum 3, a budget of epsilon 8" in second
-
-
-def lose_frozen_weights(cluster, manifest):
-    folder = "_".join(filter(None, ["v0", model_ids.scope_of(manifest.model or "")]))
-    next(cluster.storage[0].data_dir.glob(f"blobs/{folder}/*{manifest.frozen.name[-64:]}")).unlink()
 
 
 @pytest.mark.parametrize("how", ["rescue", "restore"])

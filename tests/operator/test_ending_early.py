@@ -1,9 +1,12 @@
 """Commands that end a round say first what that costs its counted updates."""
 
+import asyncio
 import sys
 
+import pytest
 from msgspec.structs import replace
 
+from layerfold.cli import stuck
 from layerfold.operator.ending import cost
 from layerfold.protocol.masking import MaskSettings
 from tests.kit.operating import Terminal, upload
@@ -11,12 +14,43 @@ from tests.kit.several import private
 from tests.storage.rig import until
 
 
-def test_only_a_plain_round_with_no_layer_below_quorum_ends_for_nothing(tiny_settings, maskable_settings):
-    masked = replace(maskable_settings, masks=MaskSettings())
-    assert cost("round 1", tiny_settings, [0, 2, 3]) is cost("round 1", masked, [0, 0]) is None
-    assert "under 2 phones" in cost("round 1", tiny_settings, [1, 2])
-    assert "bucket" in cost("round 1", masked, [27, 27])
+def test_the_question_names_what_that_kind_of_round_can_drop(tiny_settings, maskable_settings):
+    plain = cost("round 1", tiny_settings, [0, 1, 3])
+    assert "under 2 phones (so far, 1 of the layers)" in plain and "storage has lost" in plain
+    assert "bucket" not in plain and "budget" not in plain
+    assert "bucket" in cost("round 1", replace(maskable_settings, masks=MaskSettings()), [27, 27])
     assert "privacy budget" in cost("round 1", private(tiny_settings), [27, 27])
+
+
+@pytest.mark.parametrize("counted", [0, 1, 2], ids=["empty", "below Q", "at Q"])
+async def test_without_a_terminal_end_round_needs_yes_whatever_is_counted(cli, start_cluster, counted):
+    """In each case a phone may be about to get a receipt for a layer below Q."""
+    cli.use(cluster := await start_cluster())
+    for number in range(counted):
+        await upload(cluster, f"phone-{number}", 0)
+    assert "pass --yes" in await cli.error("end-round")
+    assert (await upload(cluster, "late", 1)).round == 1
+    assert (await cli.json("end-round", "--yes"))["phones"] == counted + 1
+    assert (await cli.json("end-round", 1))["version"] == 1, "a published round has nothing left to drop"
+
+
+async def test_a_yes_ends_only_the_round_that_was_asked_about(cli, start_cluster, monkeypatch):
+    async def next_round_gets_an_update():
+        await cluster.operator.end_round(1)
+        await until(lambda: is_open(2))
+        await upload(cluster, "late", 0)
+
+    async def is_open(number):
+        return (await cluster.status()).round.number == number
+
+    def answer(*_):
+        asyncio.run_coroutine_threadsafe(next_round_gets_an_update(), loop).result()
+
+    cli.use(cluster := await start_cluster())
+    loop = asyncio.get_running_loop()
+    monkeypatch.setattr(stuck, "confirm", answer)
+    await cli.run("end-round")
+    assert (await upload(cluster, "second", 0)).round == 2
 
 
 async def test_end_round_asks_before_it_drops_an_update(cli, start_cluster, monkeypatch):

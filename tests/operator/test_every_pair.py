@@ -214,7 +214,7 @@ async def test_the_later_one_stands(start_cluster, tiny_checkpoint, tiny_setting
 LINES = {
     "pause": ("paused", ""),
     "resume": ("paused", "--all"),
-    "end-round": ("ended", "--name=de"),
+    "end-round": ("ended", "--name=de --yes"),
     "settings": ("settings", "--name=de --set=goal=1{n}"),
     "retention": ("retention", "--name=de --versions=90{n}"),
     "pin": ("pins", "--name=de 1"),

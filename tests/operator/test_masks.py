@@ -74,7 +74,7 @@ async def test_an_operator_turns_masks_on_and_an_app_sends_nothing_without_them(
     assert "From round 2, masks are on" in (text := await cli.text("status")) and seat.url in text
     with pytest.raises(NotMasked, match="round 1 has no masks"):
         await take_turn(phone(cluster, "early"), DELTAS[0])
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
 
     strange = dict.fromkeys(cluster.seats, tokens.public_hex(cluster.operator_key))
     with pytest.raises(NotMasked, match="no key that this app pins"):

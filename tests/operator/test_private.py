@@ -75,13 +75,13 @@ async def test_a_restore_costs_what_the_lost_rounds_did_and_training_goes_on(cli
     assert "epsilon" in await cli.error("settings", "--set", "privacy.rounds=10")
     assert "drowns a round of 4" in await cli.text("settings", *SET_BUDGET)
     assert "From round 2, privacy changes: epsilon 8," in await cli.text("status")
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     manifest = await private_round(cluster, key, "abcd")
     assert [layer.steps for layer in manifest.layers] == [0, 0, 1, 1]
     assert "Rounds that had, or may have had, no privacy: 1." in await cli.text("status")
     await cli.text("backup", "safe")
     await private_round(cluster, key, "efgh")
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     spent = (await cluster.status()).privacy
 
     cluster = await restored(cli, start_cluster, cluster, before_the_budget)
@@ -227,7 +227,7 @@ async def test_an_app_that_requires_a_budget_takes_part_in_no_looser_round(cli, 
             await strict.submit(saved, {0: np.ones(72, np.float32)}, 1)
         assert (await cluster.status()).round.counted == 0
         await cli.text("settings", *SET_BUDGET)
-        await cli.text("end-round")
+        await cli.text("end-round", "--yes")
         assert (await strict.submit(await invited(strict), {}, 1)).blinded
     for limits in ({"max_epsilon": 7.9}, {"max_epsilon": 8, "max_delta": 1e-8}):
         async with phone_of(cluster, "b", **limits) as stricter:
@@ -244,7 +244,7 @@ async def test_a_year_long_period_sends_no_phone_away_for_weeks(start_cluster, t
 async def test_status_states_what_is_spent_at_the_budgets_own_delta(cli, start_cluster, tiny_settings):
     cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=replace(BUDGET, delta=1e-4))))
     await cli.text("settings", "--set", "privacy.delta=1e-10")
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     spent = (await cluster.status()).privacy
     assert spent.rho > 0 and (spent.epsilon, spent.delta) == (epsilon_of(spent.rho, 1e-10), 1e-10)
 
@@ -334,18 +334,18 @@ async def test_a_model_takes_its_rounds_without_privacy_into_a_new_cluster(
     cli.use(await start_cluster(replace(tiny_settings, privacy=[*budgets, "off"][0])))
     await cli.text("settings", *SET_BUDGET)
     for _ in budgets:
-        await cli.text("end-round")
+        await cli.text("end-round", "--yes")
     await cli.text("export", "out")
     cli.use(cluster := await start_cluster(checkpoint=None))
     await cli.text("init", "out", *SET_BUDGET)
     await cluster.ready()
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     assert (await cluster.status()).unprotected == ((0, 0),) * ("off" in budgets)
 
 
 async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster, tiny_settings):
     cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     await cli.text("export", "out")
     spent = (await cluster.status()).privacy.rho
     cli.use(cluster := await start_cluster(checkpoint=None))
@@ -353,21 +353,21 @@ async def test_a_model_takes_what_it_spent_into_a_new_cluster(cli, start_cluster
     await cluster.ready()
     await cli.text("settings", *SET_BUDGET)
     for _ in range(2):
-        await cli.text("end-round")
+        await cli.text("end-round", "--yes")
     assert (await cluster.status()).privacy.period.rho_before == spent > 0
 
 
 @pytest.mark.parametrize("at_least", [0, 0.5, 7])
 async def test_saved_settings_do_not_lower_what_a_model_spent(cli, start_cluster, tiny_settings, at_least):
     cli.use(cluster := await start_cluster(replace(tiny_settings, privacy=BUDGET)))
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     await cli.text("export", "out")
     spent = (await cluster.status()).privacy.epsilon
     Path("saved.toml").write_text(await cli.text("settings", f"--set=privacy.spent_at_least={at_least}"))
     cli.use(cluster := await start_cluster(checkpoint=None))
     await cli.text("init", "out", "--settings", "saved.toml")
     await cluster.ready()
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     before = epsilon_of((await cluster.status()).privacy.period.rho_before, BUDGET.delta)
     assert 0.5 < spent < 7 and before == pytest.approx(max(spent, at_least))
 

@@ -84,7 +84,7 @@ class History:
     async def train(self, name):
         status = await self.cluster.operator_of(name).status(history=0)
         if status.round.settings.masking:
-            await self.cli.text("end-round", f"--name={name}")
+            await self.cli.text("end-round", "--yes", f"--name={name}")
         else:
             await play(self.cluster, name)
             self.shown[self.models[name].id] = status.round.settings

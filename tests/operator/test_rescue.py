@@ -103,7 +103,7 @@ async def test_half_of_the_disks_hold_every_write_so_their_loss_is_no_rescue(cli
     await lose(cluster, cluster.storage[1:])
     assert "has not gone back" in await cli.text("nodes", "declare-lost", "storage-1")
     await cluster.ready()
-    assert await cli.json("end-round") == {
+    assert await cli.json("end-round", "--yes") == {
         "version": early.round,
         "phones": 1,
         "layers_changed": 0,
@@ -161,7 +161,7 @@ async def test_a_rescue_publishes_nothing_before_the_operators_word(
     await cluster.ready()
     before = (await cluster.status()).version
     await status_says(cli, "--last-version N")
-    for command in (["end-round"], ["revert", 0, "--yes"]):
+    for command in (["end-round", "--yes"], ["revert", 0, "--yes"]):
         assert "--last-version N" in await cli.error(*command)
     await let_aggregators_work(cluster, 2)  # Long enough for a close.
     assert (await cluster.status()).version == before

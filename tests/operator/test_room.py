@@ -44,7 +44,7 @@ async def test_the_smallest_aggregator_can_restart_under_any_settings_and_makers
     with pytest.raises(Refusal, match="memory_gb"):
         for number in range(24):
             await operator.add_key(f"new-{number}", tokens.public_hex(Ed25519PrivateKey.generate()))
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     await restart()
 
 

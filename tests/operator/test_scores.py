@@ -103,11 +103,11 @@ async def test_a_verdict_and_a_point_outlast_other_comparisons_retention_and_a_r
     await play(cluster)
     for command in (
         ["compare", 3],
-        ["end-round"],
+        ["end-round", "--yes"],
         ["compare", 1],
-        ["end-round"],
-        ["end-round"],
-        ["end-round"],
+        ["end-round", "--yes"],
+        ["end-round", "--yes"],
+        ["end-round", "--yes"],
     ):
         await cli.text(*command)
     await cli.text("pin", 2)
@@ -132,7 +132,11 @@ async def test_a_verdict_and_a_point_outlast_other_comparisons_retention_and_a_r
 
 
 async def test_the_last_verdict_outlasts_retention_and_a_restore(cli, worse_trial, start_cluster):
-    for command in (["end-round"], ["end-round"], ["retention", "--versions=1", "--receipt-days=0", "--yes"]):
+    for command in (
+        ["end-round", "--yes"],
+        ["end-round", "--yes"],
+        ["retention", "--versions=1", "--receipt-days=0", "--yes"],
+    ):
         await cli.text(*command)
 
     async def is_pruned():
@@ -195,13 +199,17 @@ async def test_weights_that_were_found_worse_are_questioned_under_any_number(
     if how != "revert first":
         number = (await cli.json("revert", 1, "--yes"))["version"]
     if how == "empty round":
-        await cli.text("end-round")
+        await cli.text("end-round", "--yes")
         number += 1
     assert "pass --yes" in await cli.error("release", 1)
     assert "pass --yes" in await cli.error("release", number)
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     await cli.text("pin", number)
-    for command in (["end-round"], ["end-round"], ["retention", "--versions=1", "--receipt-days=0", "--yes"]):
+    for command in (
+        ["end-round", "--yes"],
+        ["end-round", "--yes"],
+        ["retention", "--versions=1", "--receipt-days=0", "--yes"],
+    ):
         await cli.text(*command)
 
     async def is_pruned():
@@ -231,7 +239,7 @@ async def test_a_verdict_follows_weights_that_an_earlier_release_renumbered(cli,
 
 
 async def test_a_verdict_that_an_earlier_release_forgot_is_found_in_its_round(cli, worse_trial):
-    for command in (["compare", 2], ["end-round"]):
+    for command in (["compare", 2], ["end-round", "--yes"]):
         await cli.text(*command)
     await asyncio.gather(*(node.stop() for node in worse_trial.aggregators))
     async with connect(worse_trial.storage_urls) as storage:
@@ -251,7 +259,7 @@ async def test_a_verdict_that_an_earlier_release_forgot_is_found_in_its_round(cl
 async def test_comparisons_with_no_result_push_out_no_verdict_and_do_not_pile_up(cli, worse_trial):
     for _ in range(9):
         await cli.text("compare", 1)
-        await cli.text("end-round")
+        await cli.text("end-round", "--yes")
     assert "worse for 2" in await cli.error("release", 1, "--share", "99%")
     assert len(await worse_trial.operator.comparisons(1)) == 3
 

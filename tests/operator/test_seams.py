@@ -39,13 +39,13 @@ async def test_a_spent_budget_starves_no_layer_and_takes_no_comparison(cli, clus
     cli.use(cluster)
     await cli.text("settings", "--set", "privacy.epsilon=8", "--set", "privacy.rounds=2")
     for _ in range(3):
-        await cli.text("end-round")
+        await cli.text("end-round", "--yes")
     assert "budget is spent" in await cli.error("compare", 2, "--against", 1)
     status = await cli.text("status")
     assert "in 2 of 2 rounds" in status and "Starved" not in status
 
     await cli.text("settings", "--set", "privacy.epsilon=9")
-    await cli.text("end-round", 4)
+    await cli.text("end-round", "--yes", 4)
     assert "8.00 of 9, in 0 of 2 rounds" in await cli.text("status")
 
 

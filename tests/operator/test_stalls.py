@@ -268,7 +268,7 @@ async def one_node_loses_its_disk(case):
 async def no_quorum(case):
     await case.status_says("No layer has its quorum of 2 phones (the best has 1)", ready=True)
     await case.cli.text("settings", "--set", "quorum=1", "--set", "deadline_s=600")
-    await case.cli.text("end-round")
+    await case.cli.text("end-round", "--yes")
     case.is_filled, case.ends_with = True, case.ends_with | {"phones": 1, "layers_changed": 0}
 
 
@@ -277,7 +277,7 @@ async def a_failed_step(case):
     (case.server.directory / "failing step").touch()
     await case.fill_round()
     await case.status_says("ZeroDivisionError: planted. Publish it without that", ready=True)
-    await case.cli.text("end-round")
+    await case.cli.text("end-round", "--yes")
     case.ends_with["layers_changed"] = 0
 
 
@@ -539,7 +539,7 @@ async def test_status_names_the_cause_and_its_remedy_loses_nothing(
         await case.status_says("1 of 4 counted", stalled=False, ready=True)
         await case.fill_round()
     await case.status_says("0 of 4 counted", stalled=False, ready=True)
-    assert await cli.json("end-round", first.round) == case.ends_with
+    assert await cli.json("end-round", "--yes", first.round) == case.ends_with
 
 
 ROWS.add("Key holders are awaited")

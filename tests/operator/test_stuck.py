@@ -28,10 +28,10 @@ async def test_a_flipped_bit_in_the_only_copy_of_a_sum_costs_only_its_layer(cli,
     others = await asyncio.gather(*(upload(cluster, phone, 1) for phone in "abc"))
     await status_says(cli, "`layerfold end-round`")
     assert "has not opened" in await cli.error("end-round", 2)
-    ended = await cli.json("end-round")
+    ended = await cli.json("end-round", "--yes")
     unhonoured = {"maker": "maker-0", "phone": "unlucky", "digest": taken.digest, "layers": [0]}
     assert ended == {"version": 1, "phones": 4, "layers_changed": 1, "unhonoured": [unhonoured]}
-    assert await cli.json("end-round", 1) == ended
+    assert await cli.json("end-round", "--yes", 1) == ended
     assert (await cli.json("status"))["round"]["number"] == 2
 
     root, proof, held = (tmp_path / name for name in ("root", "proof", "held"))
@@ -56,5 +56,5 @@ async def test_a_lost_seal_key_costs_only_the_open_round(cli, start_cluster, tra
     assert "nothing changed" in await cli.error("replace-seal-key")
     await cli.text("replace-seal-key", "--lose-updates")
     await aggregator.ready()
-    assert [one["phone"] for one in (await cli.json("end-round"))["unhonoured"]] == ["sealed-away"]
+    assert [one["phone"] for one in (await cli.json("end-round", "--yes"))["unhonoured"]] == ["sealed-away"]
     assert {receipt.round for _, receipt in await train_round(cluster)} == {2}

@@ -140,7 +140,7 @@ async def test_a_guests_verdict_outlasts_a_new_number_its_rival_and_a_first_adop
         return 4 not in [each.version for each in (await cluster.status()).history]
 
     await until(is_pruned)
-    await cli.text("end-round", "--name=worse")
+    await cli.text("end-round", "--yes", "--name=worse")
     for _ in range(2):
         number = (await cli.json("adopt", "worse:1", DEFAULT, "--yes"))["version"]
         assert "worse for 1" in await cli.error("release", number, DEFAULT)

@@ -51,7 +51,7 @@ async def test_every_metric_in_the_rules_is_exported_and_makers_are_named_only_t
     [url], viewer = cluster.urls, tokens.sign(cluster.operator_key, "viewer")
     await cli.text("settings", "--set", "privacy.epsilon=8", "--set", "learning.optimiser=muon")
     await cli.text("settings", "--set", "privacy.layers=2")
-    await cli.text("end-round")
+    await cli.text("end-round", "--yes")
     assert (await scrape(url, viewer))["cluster_backup_time_seconds",] == 0
     await cli.text("backup", "backups")
     backup, found = (await cli.json("status"))["backup"], await scrape(url, viewer)

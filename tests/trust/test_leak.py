@@ -76,7 +76,8 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
             return "Copy each folder" in (await replace_all(1)).stderr
 
         refusal = (await layerfold("keys", "replace-all", linked, root, "--wait=20")).stderr
-        assert "Ending round 1 of de now drops counted updates" in refusal and "of default" not in refusal
+        # The first model's only layer has its quorum, but an upload to another may be on its way.
+        assert all(f"Ending round 1 of {name} now can drop" in refusal for name in ("de", "default"))
         assert not (await nodes.ledger.read(records.CONFIG)).required(records.CONFIG, records.Config).paused
 
         await until(waits_for_the_copy)

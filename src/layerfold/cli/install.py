@@ -26,6 +26,7 @@ def install(
     """Install the program and each host's folder by ssh, and start the servers under systemd.
 
     Run it again after `certs`. A running server keeps its program, and its settings until it restarts.
+    An upgrade is refused while a masked round has receipts under terms that the new apps refuse.
     It leaves out key holders: an operator with root on most of them could read every update.
     """
     from layerfold.operator import installing

@@ -118,7 +118,7 @@ def replace_all(
     """After a leak: replace the authority, every TLS key, and the seal, operator, manifest and ticket keys.
 
     It publishes the open round, writes new folders, and waits for you to copy them. It can be run again.
-    It asks first if ending that round could drop counted updates.
+    It asks first if that round has any acknowledged update, since ending it can drop some.
     """
     import asyncio
     import functools

@@ -1,6 +1,5 @@
 """The commands for a round that cannot finish by itself."""
 
-import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -29,7 +28,8 @@ def end_round(
 ) -> None:
     """Close a round with what it has, under the quorum that it opened with. Layers below it carry over.
 
-    It works while rounds are paused. At a terminal, it asks first if that could drop counted updates.
+    It works while rounds are paused. It always asks first, since uploads that are on their way get receipts
+    too, and may then be dropped. Without a terminal it needs --yes.
     It gives up stored updates only if every storage node answers and too few sound pieces are left.
     That takes the loss of more than a minority of disks. It then prints the receipts that are not honoured.
 
@@ -40,10 +40,12 @@ def end_round(
 
     async def work(client: "OperatorClient") -> tuple["Manifest", list["Unhonoured"]]:
         ending = number or (await client.version()).version + 1
-        if sys.stdin.isatty() and not yes:
+        if not yes:
             now = (await client.status(history=0)).round
-            if now.number == ending and (loss := cost(f"round {ending}", now.settings, now.by_layer)):
-                confirm(loss, yes)
+            if number and number > now.number:
+                raise LayerfoldError(f"round {number} has not opened: the open one is {now.number}")
+            if ending >= now.number:  # The server that gave the status may lag.
+                confirm(cost(f"round {ending}", now.settings, now.by_layer * (ending == now.number)), yes)
         await client.end_round(ending)
         await published(client, ending)
         manifest = await client.manifest(ending)

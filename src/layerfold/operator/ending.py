@@ -1,29 +1,24 @@
-"""What ending a round early can cost the updates that it has counted."""
+"""What ending a round early can cost its acknowledged updates. No I/O.
 
-from collections import Counter
-from collections.abc import Collection
+Whoever ends a round asks first, whatever the round holds now. The close takes in the uploads that are in
+flight, and gives up whatever then proves lost. See journal/bugs/ending-a-round-dropped-updates-unasked.md.
+"""
 
-from layerfold.protocol import receipt_table, records
+from collections.abc import Sequence
+
 from layerfold.protocol.settings import RoundSettings
-from layerfold.storage import paging
-from layerfold.storage.interfaces import Ledger
 
 
-def cost(round_in_words: str, settings: RoundSettings, by_layer: Collection[int]) -> str | None:
-    """None if every update would be applied. Only the close knows that of a masked or private round."""
-    if not (counted := [phones for phones in by_layer if phones]):
-        return None
-    unapplied = {
-        f"those on a layer with under {settings.quorum} phones": min(counted) < settings.quorum,
-        "those in any bucket that is still too small": settings.masking,
-        "all of them, or a layer's, if they are too few for the privacy budget": settings.budget,
-    }
-    if not (which := "; ".join(words for words, applies in unapplied.items() if applies)):
-        return None
-    return f"Ending {round_in_words} now drops counted updates for good: {which}."
-
-
-async def phones_by_layer(ledger: Ledger) -> Collection[int]:
-    """Of the open round, without the layers that have none."""
-    tables = map(receipt_table.decode, await paging.values_under(ledger, records.COMMIT))
-    return Counter(layer for table in tables for layer in table.cells["layer"].tolist()).values()
+def cost(round_in_words: str, settings: RoundSettings, by_layer: Sequence[int]) -> str:
+    """The words of that question. `by_layer` has the phones that are counted on each layer so far."""
+    thin = sum(0 < phones < settings.quorum for phones in by_layer)
+    dropped = [
+        f"those on a layer with under {settings.quorum} phones (so far, {thin} of the layers)",
+        *["those in any bucket that is still too small"] * bool(settings.masking),
+        *["all of them, if they are too few for the privacy budget"] * bool(settings.budget),
+        "any that storage has lost, or whose layer's step fails",
+    ]
+    return (
+        f"Ending {round_in_words} now can drop acknowledged updates for good, also ones that are still "
+        f"on their way: {'; '.join(dropped)}."
+    )

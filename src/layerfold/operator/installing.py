@@ -11,7 +11,7 @@ from typing import NamedTuple
 import aiohttp
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import deployment
+from layerfold.operator import deployment, settings, upgrading
 from layerfold.support import config
 from layerfold.trust.authority import is_elsewhere
 from layerfold.trust.hosts import Hosts, address
@@ -29,6 +29,7 @@ _RUNNING_RELEASE = (
     "then /opt/layerfold/bin/layerfold --version; fi"
 )
 _STOP = "if [ -f /etc/systemd/system/layerfold-{0}.service ]; then systemctl stop layerfold-{0}; fi"
+_START_AGGREGATOR = _STOP.replace("stop", "start").format("aggregator")
 _INSTALL = (  # /tmp may forbid programs.
     'work=$(mktemp -d -p /opt); trap "rm -rf $work" EXIT; cd $work; tar -xz --no-same-owner; '
     "source/deploy/install-host.sh host {}"
@@ -85,11 +86,28 @@ async def install(
         for line in (*await _run(host, _INSTALL.format(roles), bundle), "installed"):
             tell(f"{host}: {line}")
 
-    for role in ("aggregator", "storage") if restart else ():
-        await _all(_run(host, _STOP.format(role)) for host in chosen)
+    if restart:
+        await _stop(folder, chosen, is_upgrade=any(runs != release for runs in running.values()))
     tell(f"Installing {release} on {', '.join(chosen)}. The first time takes a few minutes.")
     await _all(map(put, chosen))
     await _all(_wait_for(server, path, wait_s) for server, path in paths.items())
+
+
+async def _stop(folder: Path, hosts: Sequence[str], is_upgrade: bool) -> None:
+    """The check of an upgrade is made again once no aggregator can give a receipt."""
+
+    async def check() -> None:
+        if is_upgrade:
+            await upgrading.require_none_stranded(settings.load(folder / "operator" / settings.FILE_NAME))
+
+    await check()
+    await _all(_run(host, _STOP.format("aggregator")) for host in hosts)
+    try:
+        await check()
+    except LayerfoldError:
+        await _all(_run(host, _START_AGGREGATOR) for host in hosts)
+        raise
+    await _all(_run(host, _STOP.format("storage")) for host in hosts)
 
 
 def _release_of(source: Path) -> str:

@@ -9,6 +9,7 @@ where they left it: once it has gone on, the keys that they made may have leaked
 import asyncio
 import shutil
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -21,8 +22,8 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import catalogue, deployment, ending, rekey
 from layerfold.operator.settings import OperatorSettings
 from layerfold.privacy import lost_rounds
-from layerfold.protocol import keyring, names, records, tokens
-from layerfold.storage import Cluster, connect, every_model, membership, scopes, transactions
+from layerfold.protocol import keyring, names, receipt_table, records, tokens
+from layerfold.storage import Cluster, connect, every_model, membership, paging, scopes, transactions
 from layerfold.storage.every_model import EveryModel
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 from layerfold.support import files
@@ -177,18 +178,24 @@ async def _reseal(ledger: Ledger, every: EveryModel, new_key: Path, confirm: Cal
                 # To end a sealed round is to give up whatever it still waits for.
                 if opened.phase != "sealed" and config.ended_round != opened.number:
                     wanted = replace(wanted, ended_round=opened.number)
-                    by_layer = await ending.phones_by_layer(scopes.ledger_of(ledger, scope))
+                    by_layer = await _phones_by_layer(scopes.ledger_of(ledger, scope))
                     costs.append(ending.cost(awaited[-1], opened.settings, by_layer))
         if wanted != config:
             pauses[scope] = transactions.configure(seen, wanted)
-    if any(costs):
-        confirm(" ".join([*filter(None, costs), "To keep them, run this once that is published."]))
+    if costs:
+        confirm(" ".join([*costs, "To keep them, run this once that is published."]))
     if not await every_model.write(ledger, every, pauses):
         raise Unavailable("the settings changed meanwhile")
     if awaited:
         raise Unavailable(f"{awaited[0]} is not published yet")
     if not await every_model.write(ledger, every, seals):
         raise Unavailable("the round moved on meanwhile")
+
+
+async def _phones_by_layer(ledger: Ledger) -> list[int]:
+    """Of the open round, without the layers that have none."""
+    tables = map(receipt_table.decode, await paging.values_under(ledger, records.COMMIT))
+    return list(Counter(layer for table in tables for layer in table.cells["layer"].tolist()).values())
 
 
 def _write_files(folder: Path, notes: Path, operator_key: Path) -> None:

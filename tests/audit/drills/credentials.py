@@ -105,7 +105,7 @@ class Credentials(Drill):
         async def written():
             return running.done() or all(path.read_bytes() != before for path in copies)
 
-        running = asyncio.ensure_future(self.must("keys", "replace-all", "certs", "root.pem"))
+        running = asyncio.ensure_future(self.must("keys", "replace-all", "certs", "root.pem", "--yes"))
         await self.faults.until("new folders", written)
         await asyncio.sleep(2)
         await self.restart()
@@ -130,7 +130,7 @@ class Credentials(Drill):
         return await self.command(*words) is not None
 
     async def lesser_roles(self):
-        acts = ["pause"], ["release", 1], ["pin", 1], ["settings", "--set", "goal=99"], ["end-round"]
+        acts = ["pause"], ["release", 1], ["pin", 1], ["settings", "--set", "goal=99"], ["end-round", "--yes"]
         acts += (
             ["revert", 1, "--yes"],
             ["retention", "--versions", 9, "--yes"],

@@ -143,7 +143,7 @@ class Drill:
 
     async def play_round(self, count=3):
         await self.send(count)
-        return await self.manifest((await self.must("end-round"))["version"])
+        return await self.manifest((await self.must("end-round", "--yes"))["version"])
 
     async def nobody_is_invited(self, why):
         answers = [await self.phones.insist(self.check_in) for _ in range(10)]

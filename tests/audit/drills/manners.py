@@ -43,7 +43,7 @@ class Manners(Drill):
                 scores = {f"score.{n}": f"{3 + n + self.rng.random() / 10:09.6f} 00.1 00.2" for n in (1, 2)}
                 uploads.append(await self.phones.train(await self.invited(), layers=[5], scores=scores))
             await asyncio.gather(*map(self.phones.deliver, uploads))
-            await self.must("end-round")
+            await self.must("end-round", "--yes")
         await self.must("pin", 3)
         await self.unasked(["promote"], ["release", 2], ["release", 2, "--share", 0.9], ["revert", 1])
         retentions = ["retention", "--versions", 2], ["retention", "--receipt-days", 0.00001]

@@ -43,7 +43,7 @@ class Masks(Drill):
         await self.must("keys", "endorse", "root.pem")
         holders = await self.seat_holders()
         await self.must("settings", "--set", "masks.bits=12", "--yes")
-        await self.must("end-round")
+        await self.must("end-round", "--yes")
         for name, is_masked in list(MODELS.items())[1:]:
             settings = PATIENT | ROUNDS | ({"masks.bits": 12} if is_masked else {})
             await self.must("init", "model.safetensors", "--name", name, *options(settings))
@@ -53,7 +53,7 @@ class Masks(Drill):
             playing.cancel()
         await self.must("pause")
         for name in MODELS:
-            await self.must("end-round", "--name", name)
+            await self.must("end-round", "--yes", "--name", name)
             await self.read(name)
         self.record.add("finished")
 

@@ -21,7 +21,7 @@ class Precision(Drill):
             for _ in range(6):
                 deltas = {name: formats.pack_int4(self.noise(like) / 20) for name, like in tensors.items()}
                 await self.send_deltas(await self.invited(), deltas)
-            await self.must("end-round")
+            await self.must("end-round", "--yes")
         await read(self, "final")
 
     @staticmethod

@@ -97,7 +97,7 @@ class Recovery(Masks):
     async def round_of(self, name):
         self.phones.model, self.phones.latest = self.ids[name], 0
         await self.send(0 if name == self.masked else 6)  # These phones know no masks.
-        await self.note(name, (await self.must("end-round", "--name", name))["version"])
+        await self.note(name, (await self.must("end-round", "--yes", "--name", name))["version"])
 
     async def go_on(self, steps):
         for step in steps:

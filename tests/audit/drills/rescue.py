@@ -31,7 +31,7 @@ class Rescue(Drill):
         self.faults.start(cluster.nodes)
         await self.faults.ready(cluster.aggregators)
         await self.send(4)
-        output = await self.must("end-round")
+        output = await self.must("end-round", "--yes")
         for maker in MAKERS:
             await phones.insist(phones.get_receipts, output["version"], maker, "unhonoured")
         await read(self, "with most blobs lost")
@@ -49,9 +49,11 @@ class Rescue(Drill):
         await self.declare_lost(lost)
         self.record.add("most_lost")
         await self.faults.ready(self.cluster.aggregators)
-        unasked = await self.command("resume", "--without-privacy") or await self.command("end-round")
+        unasked = await self.command("resume", "--without-privacy") or await self.command(
+            "end-round", "--yes"
+        )
         await self.must("resume", "--without-privacy", "--last-version", seen)
-        await self.command("end-round")
+        await self.command("end-round", "--yes")
         for _ in range(4):
             await self.latest()
             await self.play_round()

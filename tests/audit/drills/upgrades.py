@@ -175,7 +175,7 @@ class BusyUpgrade(Upgrade):
             for task in tasks:
                 task.cancel()
         await self.must("pause")
-        await self.must("end-round")
+        await self.must("end-round", "--yes")
         self.record.add("reading")
         self.record.add("last_version", version=await self.read_with_noise())
 

@@ -33,7 +33,7 @@ async def case():
         with nullcontext() if CONTROL else mock.patch("layerfold.masks.arithmetic._mask", garbage):
             first = await phone(0)
         receipts = [first, *await asyncio.gather(*map(phone, range(1, 19)))]
-        await rig.command("end-round")
+        await rig.command("end-round", "--yes")
         await rig.published(1)
         outcome = (await rig.model(1)).manifest.round.layers[1]
         sound, dropped = sum(map(bool, receipts[1:])), [(one.why, one.phones) for one in outcome.dropped]

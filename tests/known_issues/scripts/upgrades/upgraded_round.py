@@ -53,7 +53,7 @@ async def case():
             await asyncio.gather(*(rig.phone(MAKERS[at % 3], f"q{at}").upload(*own) for at, *own in late))
             if not (SEALED or CONTROL):
                 print("a new app is told", await rig.phone("acme", "new").check_in(Profile(budget=2)))
-                print(await rig.command("status"), await rig.command("end-round"))
+                print(await rig.command("status"), await rig.command("end-round", "--yes"))
             try:
                 made = await seen(rig, 2, sent)
             except TimeoutError:

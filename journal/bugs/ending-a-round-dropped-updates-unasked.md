@@ -1,0 +1,18 @@
+# `keys replace-all` and `end-round` dropped acknowledged updates unasked
+
+**Found by** a model testing the fixes to phones and budgets.
+
+**How it showed.** `keys replace-all` asked nothing, since every layer with a phone had its quorum. A phone whose upload was in flight then got a receipt, and its layers were below Q. `end-round` did the same, and without a terminal it never asked at all.
+
+**Cause.** The question was about the commits of one moment, and the close then takes in the uploads that have arrived. An ended round also gives up a lost sum or a failed step, which nobody knows of until the close tries them.
+
+**Fix.** The question no longer depends on the counts, so no later state can outdate the answer. `end-round` always asks, and without a terminal it needs `--yes`. The answer holds only for the round that the question named. `keys replace-all` asks whenever it must end a round, which is when that has a receipt. It passes an empty round by a transaction that fails if any commit has landed since, and then asks.
+
+| Weighed and not built | Why not |
+|---|---|
+| Ask only if some layer is below Q, even an empty one | With every layer at Q, a sum that proves lost or a step that fails is still given up unasked. With 24 layers it would also spare few questions. |
+| Let the leader reopen the round if the seal would drop anything | An empty round would then need no `--yes`. But it takes a second kind of ending in the ledger, and each of the twenty places that give something up must tell the two apart. |
+
+**Test.** `tests/operator/test_ending_early.py`, and the refusal in `tests/trust/test_leak.py`.
+
+**Cost.** A script that calls `end-round` must add `--yes`.
