@@ -18,3 +18,21 @@ Each model notes the round up to which its results have been copied there. One f
 The keys are never deleted, since weights can come back from any export. By estimate that is 1 to 3 kB for each comparison that found harm.
 
 Release 0.5.0 did not note which weights a guest had. Its verdicts against a guest still hold only in the model that compared it.
+
+## Weights are known by their tensors
+
+At first weights were known by the hashes of their files, and by a note in an export for other layouts. Two fixes to that note each left [a case open](bugs/a-verdict-missed-the-same-tensors.md), because the note is lost whenever another program saves the file, and two models that load one checkpoint never had one.
+
+Now each file that a version ships lists a hash of each of its tensors, with 16-bit floats widened first. The hash of all names and those hashes is the same in any layout, and needs only the manifest. A verdict is filed under it, under the files' hash and under an export's notes, and `release` looks under all three. The files' hash keeps the verdicts of 0.6.0 in force. The notes still tie a rounded export to its source.
+
+| Weighed and not built | Why not |
+|---|---|
+| Only file a verdict under every old name | It mends the case that was seen, and not two layouts of one checkpoint. |
+| Hash the tensors only in `init` | A trained version would have no such hash, so its export would be unknown once the note is lost. |
+| Read the weights when a verdict is filed or sought | It would cover the models of 0.6.0 too. But `release` would have an aggregator read a whole model, within its memory budget, and would fail on weights that retention has deleted. |
+| One sum of the tensors' hashes for each file | It is smaller, but it is a hash of our own making. |
+| Leave the tensors' names out | It would outlast a renaming, but two models whose equal blocks were trained in different places would count as the same. |
+
+**Cost.** Hashing a Tallow layer took 2.5 and 2.9 ms of a core, in two medians of nine on shared cores. That is a tenth of encoding its files (23 and 30 ms with the hash), and about 0.07 core-seconds a round.
+
+**What is left.** A version that still has a file which 0.6.0 wrote has no hash of its tensors, and is known by its files and notes alone. A frozen file is never written again, so that lasts for a model that 0.6.0 loaded with frozen tensors.

@@ -1,6 +1,5 @@
 """Fixtures and steps for the tests of what a restore or a rescue brings back."""
 
-
 import pytest
 from msgspec import json
 

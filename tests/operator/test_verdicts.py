@@ -307,8 +307,8 @@ async def test_a_verdict_in_another_layout_comes_back_to_the_exports_source(cli,
         await cli.text("export", name, "--version=0", f"--name={source}")
         await cli.text("init", name, f"--name={name}", "--layers=blocks.{n}", *freeze)
         found.append(await cluster.operator_of(source := name).manifest(0))
-    assert len(identities(found[2])) == 3
-    assert {identity(one) for one in found} == set(identities(found[0]))
+    assert len({identity(one) for one in found}) == 3
+    assert all(set(identities(found[0])) <= set(identities(one)) for one in found)
 
 
 def test_beating_version_0_pushes_out_no_result_that_other_models_heed():

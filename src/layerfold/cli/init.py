@@ -84,7 +84,9 @@ def init(
     pairs: SetOption = None,
     new_tokenizer: Annotated[
         bool,
-        typer.Option("--new-tokenizer", help="Take a deleted model's name though its tokenizer was another."),
+        typer.Option(
+            "--new-tokenizer", help="Take a deleted model's name though its tokenizer gave other ids."
+        ),
     ] = False,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Check the model and show its layers. Needs no cluster.")

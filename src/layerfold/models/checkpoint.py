@@ -5,12 +5,15 @@ import re
 from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 
 from layerfold.errors import LayerfoldError
+from layerfold.models import token_ids
 from layerfold.models.tensor_files import DTYPES, FLOATS, TRAINABLE, Tensor
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.messages import Tokenizer
 from layerfold.protocol.tensors import MAX_HEADER_BYTES, MAX_TENSORS
 
 MAX_LAYERS = 1024
@@ -61,6 +64,10 @@ class Checkpoint:
     """Which models spent `spent_rho`, by their ids."""
     identities: tuple[str, ...] = ()
     """`weights.identities` of the version that it is an export of."""
+
+    @cached_property
+    def tokenizer(self) -> Tokenizer | None:
+        return token_ids.identify(self.assets)
 
     def check(self, max_layers: int) -> None:
         """Raise unless a cluster can train this model with updates of `max_layers` layers."""

@@ -75,7 +75,7 @@ class Source(NamedTuple):
                 return held[_hash(file)]
             name = f"v{number}-{file.name.partition('-')[2]}"
             await blobs.put({name: await self.read(whole, file.name)}, storage)
-            return FileRef(name, file.size_bytes)
+            return replace(file, name=name)
 
         async def copy_layer(layer: LayerFiles) -> LayerFiles:
             files = asdict(layer := layer.without_state()).items()

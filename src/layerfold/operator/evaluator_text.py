@@ -16,7 +16,7 @@ from layerfold.client.training_loss import next_token_logits
 from layerfold.client.training_names import as_tensor
 from layerfold.client.training_text import Text, context_length, text_files
 from layerfold.errors import LayerfoldError
-from layerfold.models import assets, whole
+from layerfold.models import assets, token_ids, whole
 from layerfold.models.layers import block_of
 from layerfold.operator.evaluator_scores import HeldOut
 from layerfold.protocol.operator import Evaluation
@@ -27,8 +27,6 @@ _LONGEST_WINDOW = 256
 _OTHER_TASK = re.compile(r"For(?!CausalLM|ConditionalGeneration)[A-Z]")
 _LEAK = 1e-4
 """The share of a change in later logits that may show in earlier ones. Rounding gives about 1e-6."""
-_FEWEST_TOKENS = 2
-"""Without its files, a tokenizer is built with its special tokens, and at most a space."""
 
 
 class TextScorer:
@@ -112,7 +110,7 @@ def build(model: Model, needs_tokenizer: bool = True) -> tuple[Any, Any]:
             make = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
             module, source, revision = make(model, scratch)
             try:
-                return module.eval(), _tokenizer(source, revision)
+                return module.eval(), token_ids.load(source, revision)
             except Exception as error:  # Without its files, each class of tokenizer fails in its own way.
                 if needs_tokenizer:
                     raise
@@ -122,21 +120,6 @@ def build(model: Model, needs_tokenizer: bool = True) -> tuple[Any, Any]:
         raise LayerfoldError(f"scoring this model needs `pip install {error.name}`") from None
     except (OSError, ValueError) as error:
         raise LayerfoldError(f"the model has no usable config, base or tokenizer: {error}") from None
-
-
-def _tokenizer(source: str, revision: str | None) -> Any:
-    """For some model types, `AutoTokenizer` would rebuild a team's own tokenizer as the stock one."""
-    from transformers import AutoTokenizer, PreTrainedTokenizerFast
-    from transformers.models.auto.tokenization_auto import get_tokenizer_config
-
-    saved_as = get_tokenizer_config(source, revision=revision).get("tokenizer_class")
-    is_own = saved_as in ("TokenizersBackend", "PreTrainedTokenizerFast")
-    kind: Any = PreTrainedTokenizerFast if is_own else AutoTokenizer
-    tokenizer = kind.from_pretrained(source, revision=revision, trust_remote_code=False)
-    ordinary = tokenizer.get_vocab().keys() - {*tokenizer.get_added_vocab(), *tokenizer.all_special_tokens}
-    if len(ordinary) < _FEWEST_TOKENS:
-        raise LayerfoldError("the model was loaded without its tokenizer's files")
-    return tokenizer
 
 
 def _whole(model: Model, folder: str) -> tuple[nn.Module, str, str | None]:

@@ -81,21 +81,26 @@ async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint:
         await blobs.put(data, storage)
         return files
 
-    def encode_frozen() -> bytes:
-        return tensor_files.encode(
-            {
+    async def write_frozen() -> FileRef:
+        def encode() -> tuple[bytes, str]:
+            arrays = {
                 spec.name: checkpoint.tensors[spec.name].astype(tensor_files.DTYPES[spec.dtype], copy=False)
                 for spec in layout.frozen
             }
-        )
+            return tensor_files.encode(arrays), weights.hashes_of(arrays.values())
 
+        data, hashes = await asyncio.to_thread(encode)
+        return msgspec.structs.replace(await write("weights", data), tensors=hashes)
+
+    tokenizer = await asyncio.to_thread(lambda: checkpoint.tokenizer)
     written = Manifest(
         version=0,
         previous=None,
         layout=layout,
         layers=tuple(await each(layout.layers, write_layer)),
-        frozen=await write("weights", await asyncio.to_thread(encode_frozen)) if layout.frozen else None,
+        frozen=await write_frozen() if layout.frozen else None,
         assets={name: await write("asset", data) for name, data in sorted(checkpoint.assets.items())},
+        tokenizer=tokenizer or msgspec.UNSET,
         learning=await write("learning", msgspec.json.encode(initial_state(layout))),
         round=None,
         privacy=first_spending(checkpoint),

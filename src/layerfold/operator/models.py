@@ -1,5 +1,6 @@
 """Finds a model by its name, and changes the list of those beside the first."""
 
+import contextlib
 import secrets
 
 from msgspec.structs import replace
@@ -89,13 +90,12 @@ async def delete(
             raise commands.overtaken("another change to that model")
         blobs.use(seen.required(records.STORAGE, records.StorageMap))
         await verdicts.catch_up(*scopes.of(ledger, blobs, scope))
-        spent = await _account(
-            scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1], is_ending=True
-        )
-        known = across_models.merged(listed, spent)
+        own, own_blobs = scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1]
+        spent = await _account(own, own_blobs, is_ending=True)
+        known = across_models.merged(listed, spent, await _tokenizer(own, own_blobs))
         shorter = replace(
             # A lost model's records are old, and its name may have been held since.
-            known if scope in listed.lost else remembering(known, scopes.narrowed(seen, scope)),
+            known if scope in listed.lost else remembering(known, own),
             relisted=tuple(other for other in listed.relisted if other != scope),
             scopes={name: other for name, other in listed.scopes.items() if other != scope},
             deleted=(*listed.deleted, scope),
@@ -103,6 +103,15 @@ async def delete(
         )
         await ledger.write(transactions.models(seen, shorter, scope, keys))
     raise Unavailable(CHANGING)
+
+
+async def _tokenizer(own: Snapshot, blobs: Blobs) -> records.Models:
+    """The note of a model's tokenizer, with its ids even if its manifest lacks them."""
+    if records.ROUND in own.entries:
+        with contextlib.suppress(Missing):
+            base = decode_manifest(await blobs.get(current_round(own).base.manifest))
+            return tokenizers.noting(records.Models(), await tokenizers.identified(base, blobs.get))
+    return records.Models()
 
 
 def remembering(listed: records.Models, own: Snapshot) -> records.Models:

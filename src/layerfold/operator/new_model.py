@@ -1,6 +1,7 @@
 """Gives a cluster a model, whether or not it has one."""
 
 import asyncio
+import functools
 import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -65,8 +66,7 @@ async def load(
         if revived := await first_model.revive(ledger, blobs, name, source, has_new_tokenizer):
             return Loaded(*revived, ["It keeps its own settings, and has no kit until `layerfold kit`."])
         if not has_new_tokenizer:
-            assets = source.manifest.assets if isinstance(source, Source) else source.assets
-            tokenizers.require_the_same((await models.read(ledger))[1], name, assets)
+            await _require_the_names_tokenizer(ledger, blobs, name, source)
         ref = await add_model(ledger, blobs, name, source, config, rooms=rooms)
         own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
         if isinstance(source, Source) and (kit := source.config.kit):
@@ -179,6 +179,20 @@ async def _require_resumed(ledger: Ledger) -> None:
             )
     elif not any(map(_is_resumed, configs)):
         raise LayerfoldError("the cluster's keys may be old ones until `layerfold resume`, so run that first")
+
+
+async def _require_the_names_tokenizer(
+    ledger: Ledger, blobs: Blobs, name: str, source: Checkpoint | Source
+) -> None:
+    if name not in (listed := (await models.read(ledger))[1]).tokenizers:
+        return
+    if isinstance(source, Source):
+        manifest = await tokenizers.identified(source.manifest, functools.partial(source.read, blobs))
+        tokenizers.require_the_same(listed, name, manifest.assets, manifest.tokenizer or None)
+    else:
+        tokenizers.require_the_same(
+            listed, name, source.assets, await asyncio.to_thread(lambda: source.tokenizer)
+        )
 
 
 def _shared_config(own: records.Config, first: records.Config) -> records.Config:

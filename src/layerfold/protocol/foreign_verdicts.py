@@ -24,11 +24,18 @@ class Weights(NamedTuple):
 def _harmed_sides(one: Judged, weights: str) -> list[int]:
     votes = set(map(leaning, one.result.makers.values()))
     harmed = (at for at, bad in enumerate(("worse", "better")) if bad in votes or one.result.unreadable)
-    return [at for at in harmed if one.weights[at] == weights]
+    return [at for at in harmed if weights in one.identities(at)]
 
 
-def _pair(one: Judged) -> set[tuple[str, str]]:
-    return set(zip(one.weights, (side.precision for side in one.result.comparison.sides), strict=True))
+def _is_same_pair(one: Judged, other: Judged) -> bool:
+    def is_same(at: int, others: int) -> bool:
+        ours, theirs = one.result.comparison.sides[at], other.result.comparison.sides[others]
+        is_named_alike = one.weights[at] == other.weights[others] or one.identities(at) & other.identities(
+            others
+        )
+        return bool(is_named_alike) and ours.precision == theirs.precision
+
+    return (is_same(0, 0) and is_same(1, 1)) or (is_same(0, 1) and is_same(1, 0))
 
 
 def with_result(kept: Iterable[Judged], new: Judged, weights: str) -> list[Judged]:
@@ -39,8 +46,8 @@ def with_result(kept: Iterable[Judged], new: Judged, weights: str) -> list[Judge
 
     def overruled(one: Judged, later: Judged) -> Iterator[str]:
         """Other models may pass over `later`, so it cannot stand for a harm that it confirms."""
-        is_weaker = later.weights[1] == weights and _is_first_progress(later.result.comparison, 1)
-        for maker, own in later.result.makers.items() if _pair(later) == _pair(one) else ():
+        is_weaker = weights in later.identities(1) and _is_first_progress(later.result.comparison, 1)
+        for maker, own in later.result.makers.items() if _is_same_pair(later, one) else ():
             if not (is_weaker and leaning(own) == "better") or is_only_progress(one):
                 yield maker
 
@@ -68,14 +75,18 @@ def harm(
 ) -> Iterator[ComparisonResult]:
     """As comparisons of `own.ref` with the release, or with a guest. Its own model still has `listed`."""
     known = {one.comparison.round: one for one in listed}
+    told = set[tuple[str, int, int, tuple[str, ...]]]()
     for one in judged:
         result, asked = one.result, one.result.comparison
         is_own = asked.made_in == own.ref.model
         if is_own and asked.round in known and (result.unreadable or not known[asked.round].unreadable):
             continue
         for at in (at for weights in own.identities for at in _harmed_sides(one, weights)):
+            if (mark := (asked.made_in, asked.round, at, tuple(result.makers))) in told:
+                continue  # It is filed under each of the weights' identities.
+            told.add(mark)
             rival = asked.sides[1 - at].ref
-            shipped = release.ref if release and one.weights[1 - at] in release.identities else None
+            shipped = release.ref if release and one.identities(1 - at) & {*release.identities} else None
             if _is_first_progress(asked, at) and not (shipped or is_own):
                 continue
             if not may_see(asked.made_in):

@@ -226,6 +226,9 @@ class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
 class FileRef(Struct, frozen=True):
     name: str
     size_bytes: int
+    tensors: str | UnsetType = UNSET
+    """For the weights that a version ships in float32, and for its frozen ones: a hash of each tensor's
+    values, in the layout's order and between spaces. Verdicts know weights by these."""
 
 
 class LayerFiles(Struct, frozen=True):
@@ -352,6 +355,15 @@ class RoundRecord(Struct, frozen=True):
     """The same for `masks.least_phones`."""
 
 
+class Tokenizer(Struct, frozen=True):
+    """Tells a model's tokenizer from others, however it was saved."""
+
+    ids: str
+    """A hash of its vocabulary, and of the ids that it gives for some texts."""
+    files: tuple[str, ...]
+    """The `assets` that it is made of."""
+
+
 class Manifest(Struct, frozen=True, kw_only=True):
     """The signed description of a version, which names all of its files."""
 
@@ -366,6 +378,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """One safetensors file of the tensors that are never trained, in their own types."""
     assets: dict[str, FileRef] = {}
     """The checkpoint's other files, such as `config.json`."""
+    tokenizer: Tokenizer | UnsetType = UNSET
+    """Absent if `init` could not run one."""
     learning: FileRef
     """The learning state that the next round starts from. Never served to phones."""
     round: RoundRecord | None
@@ -384,7 +398,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     inherited: dict[str, float] | UnsetType = UNSET
     """Another model's id -> the part of the account's rho that came from its rounds."""
     exported_as: dict[str, tuple[str, ...]] | UnsetType = UNSET
-    """The hash of weights that were loaded from an export -> those by which earlier verdicts know them."""
+    """The hash of weights that were loaded from an export -> the others that the export noted for them."""
     model: str | UnsetType = UNSET
     """Its id, unless that is empty."""
 

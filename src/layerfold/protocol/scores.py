@@ -204,6 +204,8 @@ class Comparison(Struct, frozen=True, omit_defaults=True):
     """If it is not `precision`. One side is then in 8 bits, and the other is the average."""
     stand_in: VersionRef | None = None
     """What phones then get for that other side: its manifest without the 8-bit files, as a guest's."""
+    guest_aliases: tuple[str, ...] = ()
+    """The guest's other `weights.identities`."""
 
     @property
     def sides(self) -> tuple[Side, Side]:
@@ -273,6 +275,12 @@ class Judged(Struct, frozen=True):
     result: ComparisonResult
     weights: tuple[str, str]
     """The `weights.identity` of the candidate, and of its rival."""
+    aliases: tuple[tuple[str, ...], tuple[str, ...]] = (), ()
+    """The other `weights.identities` of each."""
+
+    def identities(self, side: int) -> set[str]:
+        """Of the candidate, which is side 0, or of its rival. Empty if nothing says which weights it had."""
+        return {self.weights[side], *self.aliases[side]} - {""}
 
 
 def verdict_of(difference: Figures) -> Verdict:

@@ -1,6 +1,6 @@
 """A version's files: its layers and its signed manifest."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import ml_dtypes
@@ -19,6 +19,9 @@ from layerfold.support.pages import Number, recycled_array
 from layerfold.support.threads import side_by_side
 
 Floats = NDArray[np.float32]
+_TENSOR_HASH_DIGITS = 16
+_MOST_EXPORTS = 16
+"""How many earlier identities weights keep. One transaction files a verdict under all of them."""
 
 
 class Downloaded(dict[str, NDArray[Any]]):
@@ -59,10 +62,13 @@ def encode_layer(
     """`momentum` is the optimiser's, if it has any. It shows where the 6-bit file must be most exact."""
     exact, momenta = split(layer, flat), {} if momentum is None else split(layer, momentum)
     shipped, blobs = exact if average is None else split(layer, average), dict[str, memoryview]()
+    hashed = dict[str, FileRef]()
 
     def add(arrays: Mapping[str, NDArray[np.generic]]) -> FileRef:
         file = names.version_file(version, "weights", data := encode_file(arrays))
         blobs[file.name] = data
+        if arrays is shipped:
+            hashed[file.name] = msgspec.structs.replace(file, tensors=hashes_of(arrays.values()))
         return file
 
     def in_6_bits(name: str) -> codes.Groups | None:
@@ -75,7 +81,8 @@ def encode_layer(
         lambda: add(in_8_bits(layer, shipped)),
         *[lambda: add(shipped)] * (average is not None),
     ]
-    full, half, six, eight, *mean = files = side_by_side(jobs, flat.nbytes)
+    files = [hashed.get(file.name, file) for file in side_by_side(jobs, flat.nbytes)]
+    full, half, six, eight, *mean = files
     listed = LayerFiles(full, half, int6=six, average=mean[0] if mean else None, int8=eight)
     return listed, {file.name: blobs[file.name] for file in files}
 
@@ -153,25 +160,49 @@ def first_version(manifest: Manifest) -> int:
     return max(file.version for file in files if isinstance(file, names.VersionFileName))
 
 
+def hashes_of(arrays: Iterable[NDArray[Any]]) -> str:
+    """For `FileRef.tensors`. A float of 16 bits has the hash of the same value in 32, as a layer holds it."""
+
+    def hash_of(array: NDArray[Any]) -> str:
+        is_short = array.dtype in (np.float16, ml_dtypes.bfloat16)
+        values = np.ascontiguousarray(array, np.float32 if is_short else None)
+        return names.digest(values.reshape(-1).view(np.uint8).data)[:_TENSOR_HASH_DIGITS]
+
+    return " ".join(map(hash_of, arrays))
+
+
 def identity(manifest: Manifest) -> str:
-    """The same for every version that ships these weights, whatever its model, number and layout."""
-    return identities(manifest)[-1]
-
-
-def _identity_of_files(manifest: Manifest) -> str:
-    files = manifest.frozen, *(layer.file("average") for layer in manifest.layers)
+    """The same for every version that ships these weights in these files, whatever its model and number."""
+    files = manifest.frozen, *manifest.layer_files("average")
     return names.digest(" ".join(file.name.rpartition(".")[2] for file in files if file).encode())
 
 
+def _identity_of_tensors(manifest: Manifest) -> list[str]:
+    """The same whatever their files. None is known while some file is one that release 0.6.0 wrote."""
+    layout, lines = manifest.layout, list[str]()
+    groups = [*zip((one.tensors for one in layout.layers), manifest.layer_files("average"), strict=True)]
+    for specs, file in groups + ([(layout.frozen, manifest.frozen)] if manifest.frozen else []):
+        if not file.tensors:
+            return []
+        lines += (f"{spec.name} {its}" for spec, its in zip(specs, file.tensors.split(), strict=True))
+    return [names.digest("\n".join(sorted(lines)).encode())]
+
+
 def identities(manifest: Manifest) -> tuple[str, ...]:
-    """One for each way in which exports have grouped its tensors in files, the newest first."""
-    return (own := _identity_of_files(manifest)), *(manifest.exported_as or {}).get(own, ())
+    """Every name that a verdict on these weights may be filed under, with `identity` first.
+
+    The others are that of its tensors, and those of the version that it was loaded from an export of.
+    """
+    own = identity(manifest)
+    found = own, *_identity_of_tensors(manifest), *(manifest.exported_as or {}).get(own, ())
+    return tuple(dict.fromkeys(found))
 
 
 def loaded_from(manifest: Manifest, earlier: Sequence[str]) -> Manifest:
-    own = _identity_of_files(manifest)
-    others = tuple(earlier[earlier.index(own) + 1 :] if own in earlier else earlier)
-    return msgspec.structs.replace(manifest, exported_as={own: others}) if others else manifest
+    """With the `identities` that an export noted. It may have rounded the weights, or be an old one."""
+    own = identities(manifest)
+    others = tuple(one for one in earlier if one not in own)[-_MOST_EXPORTS:]
+    return msgspec.structs.replace(manifest, exported_as={own[0]: others}) if others else manifest
 
 
 def _tensors(layout: Layout) -> object:
@@ -185,8 +216,12 @@ def require_alike(own: Manifest, other: Manifest) -> None:
         raise LayerfoldError(f"that is a version of {first} itself, and not of another model")
     if _tensors(own.layout) != _tensors(other.layout):
         raise LayerfoldError(f"{first} and {second} differ in their layers or tensors")
+    same = set[str]()
+    if own.tokenizer and other.tokenizer and own.tokenizer.ids == other.tokenizer.ids:
+        same = {*own.tokenizer.files, *other.tokenizer.files}
     ours, theirs = (
-        {(name, file.name.rpartition(".")[2]) for name, file in one.assets.items()} for one in (own, other)
+        {(name, file.name.rpartition(".")[2]) for name, file in one.assets.items() if name not in same}
+        for one in (own, other)
     )
     if ours != theirs:
         raise LayerfoldError(f"{first} and {second} differ in their {min(ours ^ theirs)[0]}")

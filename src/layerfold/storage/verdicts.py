@@ -14,7 +14,7 @@ from layerfold.protocol import foreign_verdicts, records, scored
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Judged, RoundScores
-from layerfold.protocol.weights import decode_manifest, identity
+from layerfold.protocol.weights import decode_manifest, identities
 from layerfold.storage import every_model, paging, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.support import logs
@@ -69,19 +69,20 @@ async def keep(
     """`last` is the config's, and `rounds` ends with the latest version."""
     for asked in sorted(scored.every(entries, last), key=lambda one: one.round):
         if asked.round in rounds:
-            pair = await _weights(get, asked, asked.candidate), await _weights(get, asked, asked.against)
+            one, other = [await _identities(get, asked, side.ref) for side in asked.sides]
             result = await _result(get, asked, entries.get(asked.round))
-            await _note(ledger, rounds[-1], asked.round, Judged(result, pair))
+            await _note(
+                ledger, rounds[-1], asked.round, Judged(result, (one[0], other[0]), (one[1:], other[1:]))
+            )
     await _note(ledger, rounds[-1], rounds[-1], None)
 
 
 async def _note(ledger: Ledger, latest: int, through: int, new: Judged | None) -> None:
     listed = records.version_key(latest)
-    keys = (
-        {records.verdict_key(its, new.result.comparison.made_in): its for its in new.weights if its}
-        if new
-        else {}
-    )
+    keys = dict[str, str]()
+    if new:
+        either = sorted(new.identities(0) | new.identities(1))
+        keys = {records.verdict_key(its, new.result.comparison.made_in): its for its in either}
     for _ in range(_ATTEMPTS):
         seen = await ledger.read(records.JUDGED, listed, *keys)
         # Whoever deleted that entry had caught up.
@@ -110,14 +111,12 @@ async def _result(get: Get, asked: Comparison, entry: records.VersionEntry | Non
         return scored.result(asked, None)
 
 
-async def _weights(get: Get, asked: Comparison, side: VersionRef) -> str:
-    """Empty if nothing says which they were."""
+async def _identities(get: Get, asked: Comparison, side: VersionRef) -> tuple[str, ...]:
+    """One empty one if nothing says which weights that side had."""
+    if side.model == GUEST:
+        return asked.guest_weights, *asked.guest_aliases
     try:
-        return (
-            asked.guest_weights
-            if side.model == GUEST
-            else identity(decode_manifest(await get(side.manifest)))
-        )
+        return identities(decode_manifest(await get(side.manifest)))
     except Missing as error:
         logs.event(logger, "old_manifest_missing", logging.WARNING, why=str(error))
-        return ""
+        return ("",)

@@ -27,7 +27,7 @@ from layerfold.protocol.recipe import Precision, ReleasePrecision
 from layerfold.protocol.scores import GUEST, Comparison
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Action, Audience, Shipping
-from layerfold.protocol.weights import decode_manifest, identity, require_alike, signing_key
+from layerfold.protocol.weights import decode_manifest, identities, require_alike, signing_key
 from layerfold.storage import paging, transactions, verdicts
 from layerfold.storage.interfaces import Transaction
 from layerfold.support.clock import now_s
@@ -264,7 +264,10 @@ class VersionRoutes:
             refs[side] = refs.get(side) or await keep(side, precision == "int8")
         made = Comparison(number, refs[sides[0]], refs[sides[1]], _phones(asked, settings), precisions[0])
         if copy:
-            made = replace(made, guest=copy.taken_from or None, guest_weights=identity(copy))
+            own, *aliases = identities(copy)
+            made = replace(
+                made, guest=copy.taken_from or None, guest_weights=own, guest_aliases=tuple(aliases)
+            )
         if precisions[0] == precisions[1]:
             return made
         stand_in = await self._without_8_bits(state, refs[sides[precisions.index("average")]], number)
