@@ -134,7 +134,8 @@ class OwnView:
 
     @property
     def others(self):
-        return pool([*self._view.beats, *self._view.gone], self.round.number, self._process)
+        beats, traffic = [beat for beat, _ in self._view.beats], [told for _, told in self._view.beats]
+        return pool([*beats, *self._view.gone], traffic, self.round.number, self._process)
 
 
 class Server:
@@ -175,8 +176,8 @@ class Cluster:
 
     def lose_server(self, with_its_phones):
         lost = self.servers.pop(0)
-        lost.is_lost, said = True, lost.admission.beat(lost.view, self.book, self.now_s)
-        self.view.gone.append(Beat(round=said.round, invited=said.invited))
+        lost.is_lost = True
+        self.view.gone.append(self._said_by(lost, self.now_s)[0])
         for visit in self.visits.values():
             if with_its_phones and visit.inviter is lost and not visit.is_over:
                 visit.on_time, visit.is_over = False, True
@@ -184,6 +185,11 @@ class Cluster:
             self._download(visit)
         for visit in (*lost.uploads.visits, *lost.waiting, *lost.batch):
             self._upload(visit)
+
+    def _said_by(self, server, now_s):
+        traffic = server.admission.traffic(server.view, self.book, now_s)
+        invited = server.admission.own_invitations(server.view, self.book, now_s)
+        return Beat(round=traffic.round, invited=invited), traffic
 
     def forget_beats(self):
         self.view.beats = []
@@ -366,7 +372,7 @@ class Cluster:
                 step(visit)
         self._move_bytes()
         self._commit()
-        self._beats.append([one.admission.beat(one.view, book, now_s) for one in self.servers])
+        self._beats.append([self._said_by(one, now_s) for one in self.servers])
         if len(self._beats) * TICK_S > self.lag_s:
             view.beats = self._beats.popleft()
         if self._closed_s is None and book.is_due(now_s) and not view.config.paused:

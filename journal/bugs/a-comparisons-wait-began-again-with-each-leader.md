@@ -13,7 +13,7 @@
 
 **Fix.** The promise is now a record in the ledger, `live/overdue`. An aggregator writes it before it gives a late phone a comparison, and gives none if that fails. The write and the close each compare the other's key, so one of them always sees the other.
 The leader adds the round's age when nothing else holds the round, and every later leader counts from there. A round that is ready gives no more comparisons, so the wait cannot be prolonged.
-`status` prints the reason that `next_action` returns.
+`status` prints the reason that [`next_action`](../four-splits.md#3-the-close) returns.
 
 **Options.**
 

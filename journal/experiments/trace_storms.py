@@ -2,8 +2,8 @@
 
     PYTHONHASHSEED=0 PYTHONPATH=. python trace_storms.py FIRST COUNT
 
-Run it from the roots of two checkouts. If a change keeps the behaviour, the two print the same lines. With
-`--without-beats`, the hash leaves out what the aggregators say of themselves. See journal/four-splits.md.
+Run it from the roots of two checkouts. If a change keeps the behaviour, the two print the same lines.
+See journal/four-splits.md.
 """
 
 import asyncio
@@ -15,7 +15,6 @@ from tests.simulation.link import Link
 from tests.simulation.storm import EndingStorm, run_seed
 from tests.simulation.world import simulate
 
-OF_THEMSELVES = ("live/beat/", "live/traffic/", "live/clock", "live/digest", "note/")
 KINDS = {
     "plain": run_seed,
     "private": lambda seed: run_seed(seed, private=True),
@@ -23,12 +22,12 @@ KINDS = {
 }
 
 
-def trace(run, seed, skipped):
+def trace(run, seed):
     hasher, usual, calls = hashlib.sha256(), Link._call, []
 
     def call(link, label, subject, *more, **named):
         puts = getattr(subject, "puts", {})
-        written = sorted((key, bytes(value)) for key, value in puts.items() if not key.startswith(skipped))
+        written = sorted((key, bytes(value)) for key, value in puts.items())
         blobs = subject if label in ("put", "get", "delete") else None
         hasher.update(repr((asyncio.get_running_loop().time(), label, written, blobs)).encode())
         calls.append(label)
@@ -43,6 +42,4 @@ if __name__ == "__main__":
     first, count = map(int, sys.argv[1:3])
     for seed in range(first, first + count):
         kind = list(KINDS)[seed % len(KINDS)]
-        print(
-            seed, kind, *trace(KINDS[kind], seed, OF_THEMSELVES * ("--without-beats" in sys.argv)), flush=True
-        )
+        print(seed, kind, *trace(KINDS[kind], seed), flush=True)

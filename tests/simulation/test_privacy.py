@@ -90,7 +90,7 @@ def in_the_clear(values, log_chance):
         disks = {}
 
         def on_write(transaction):
-            riding = records.BEAT, records.CLOCK  # a beat, on whichever call came next
+            riding = records.BEAT, records.TRAFFIC, records.CLOCK  # a beat, on whichever call came next
             puts = {key: mask(value) for key, value in transaction.puts.items() if not key.startswith(riding)}
             if transaction.label != "beat":
                 seen.append((transaction.label, puts))

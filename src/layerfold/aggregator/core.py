@@ -92,12 +92,11 @@ class Aggregator:
         )
         self.tracker.budget.foresee = self._foresee
         self.fitness, self._reported = Fitness(), "starting"
-        self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe)
+        self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe, self._traffic)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
         self.load: Load = Load(settings, beside.load if beside else None)
-        window_s = self._presence.beat_s + 2 * settings.poll_s
-        self.admission = Admission(process, window_s, self.load, self.supervisor)
+        self.admission = Admission(process, self._presence.window_s, self.load, self.supervisor)
         judging = self.tracker, self.fitness, self.load, self.admission
         self.entrance: Entrance = Entrance(settings, *judging, beside.entrance if beside else None)
         taking = self.archive, self.notary, self.entrance, self._tally_for, self.patience
@@ -370,7 +369,7 @@ class Aggregator:
     def _describe(self, state: State) -> records.Beat:
         beat = records.Beat(process=self.admission.process)
         with self.supervisor.containing("admission"):
-            beat = self.admission.beat(*state, now_s())
+            beat = replace(beat, invited=self.admission.own_invitations(*state, now_s()))
         awaits, scheme = self._impasses.of(state.book.number, Awaiting), state.book.scheme
         return replace(
             self._with_flushing(beat, state),
@@ -385,12 +384,16 @@ class Aggregator:
             silent_holders=tuple(
                 name for name in self.tracker.holders.silent if awaits or scheme.awaits(name)
             ),
-            failing=tuple(self.supervisor.failing),
             open_uploads=self.entrance.open,
-            refusals=self.refusals,
             trouble=self.fitness.told,
             date=time.time(),
         )
+
+    def _traffic(self, state: State) -> records.Traffic:
+        traffic = records.Traffic(process=self.admission.process)
+        with self.supervisor.containing("admission"):
+            traffic = self.admission.traffic(*state, now_s())
+        return replace(traffic, refusals=dict(self.refusals), failing=tuple(self.supervisor.failing))
 
     async def _close(self, me: Incarnation, closer: Closer) -> None:
         while not me.retired.is_set():

@@ -62,6 +62,7 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
     is_near = left <= _LAST_PHONES + min(coming, _LAST_SHARE * goal) or book.is_due(now_s + longest_s)
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s
-    if is_paced(book) and any(beat.check_ins_per_s >= _FLEET_CHECK_INS_PER_S for beat in view.beats.values()):
+    has_a_fleet = any(told.check_ins_per_s >= _FLEET_CHECK_INS_PER_S for told in view.traffic.values())
+    if is_paced(book) and has_a_fleet:
         return max(poll_s, longest_s)
     return max(poll_s, min(longest_s, (now_s - book.first_seen_s) / _SPACINGS_A_ROUND))

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from layerfold.aggregator import absences, metrics
+from layerfold.aggregator.bulletin import Bulletin
 from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
 from layerfold.aggregator.settings import AggregatorSettings
@@ -72,9 +73,14 @@ class Presence:
         fitness: Fitness,
         new_id: Callable[[], str],
         describe: Callable[[State], records.Beat],
+        traffic: Callable[[State], records.Traffic],
     ) -> None:
         self._settings, self._tracker, self._new_id, self._describe = settings, tracker, new_id, describe
         self.beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
+        self.window_s = self.beat_s + 2 * settings.poll_s
+        """How often admission plans, which is about how long news takes to reach every aggregator."""
+        self._traffic = traffic
+        self._bulletin = Bulletin(self.window_s)
         self.me: Incarnation | None = None
         self._fitness = fitness
         self.beat_now = asyncio.Event()
@@ -226,13 +232,14 @@ class Presence:
         if now_s() - self._tracker.read_at_s >= meant_s + self._settings.give_up_s:
             return None
         self._said = replace(self._describe(state), rest_s=rest_s, is_dozing=self._tracker.is_dozing)
+        traffic = self._bulletin.to_write(self._traffic(state), state.view.traffic.get(me.id), now_s())
         if state.view.leader != me.id:
-            return transactions.beat(me.guard, me.id, self._said, None)
+            return transactions.beat(me.guard, me.id, self._said, traffic)
         book = state.book
         due_at_s = None if book.due_for_s(now_s()) is None else book.due_at_s
         age_s, served_s = book.elapsed_s(now_s()), book.served.elapsed_s(now_s())
         clock = records.Clock(book.number, age_s, due_at_s, state.view.revision, served_s)
-        return transactions.beat(me.guard, me.id, self._said, clock, self._tracker.digests(state))
+        return transactions.beat(me.guard, me.id, self._said, traffic, clock, self._tracker.digests(state))
 
     async def beat_at_once(self) -> None:
         self.beat_now.set()

@@ -43,6 +43,7 @@ RESCUE = "live/rescue"  # Rescue, the last one
 ROSTER = "live/roster"  # nothing to read. It is rewritten whenever a member comes or goes.
 MEMBER = "live/member/"  # + incarnation: Member. Deleting it fences the incarnation for good.
 BEAT = "live/beat/"  # + incarnation: Beat
+TRAFFIC = "live/traffic/"  # + incarnation: Traffic. It comes and goes with the beat.
 SEQUENCE = "live/sequence/"  # + incarnation: the number of its last commit in this round
 
 # The open round's work. Publishing deletes all of it, and SEQUENCE too.
@@ -416,50 +417,68 @@ class Room(Struct, frozen=True):
     """The least that its models need."""
 
 
-class Beat(Struct, frozen=True, kw_only=True):
-    """An incarnation's sign of life, with the counts that aggregators share."""
+class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """An incarnation's sign of life, and all that a close must know of it. It rides on claims and commits."""
 
     round: int = 0
-    flushed: bool = False
-    """It saw `round` closing, and has committed all that arrived before."""
-    cut_off_from: tuple[str, ...] = ()
-    """A few of the aggregators that cannot reach it, by name."""
-    commit_s: float = 0.0
-    """How long it expects a commit to take, which is at least as long as any body here has waited."""
-    stores_bytes_per_s: int = 0
-    """How fast its commits have gone of late. 0 until they have had enough bytes to tell."""
+    process: str = ""
+    """The same for every incarnation of one process."""
+    date: float | None = None
     rest_s: float = 0.0
-    """How much later than usual its next beat may come. It is 0 with a claim."""
+    """How much later than usual the next beat may come. It is 0 with a claim."""
     is_dozing: bool = False
-    """Its polls are far apart, since nothing is going on. One who has work greets it."""
+    """The aggregator's polls are far apart, since nothing is going on. One who has work greets it."""
+    trouble: str = ""
+    """What is wrong with the aggregator's machine."""
+
+    # What a close waits for.
+    invited: dict[str, int] = {}
+    """Process/maker -> its invitations in `round`."""
+    open_uploads: int = 0
+    flushed: bool = False
+    """The aggregator saw `round` closing, and has committed all that arrived before."""
     unsaved: tuple[str, ...] = ()
     """The last few phones whose bodies arrived here in time, and are not counted yet."""
     awaits_resends: bool = False
-    """It lost bodies that had arrived in time. A closing round then takes uploads, on every aggregator."""
+    """Bodies that had arrived in time were lost. A closing round then takes uploads, on every aggregator."""
+    commit_s: float = 0.0
+    """How long a commit is expected to take, which is at least as long as any body here has waited."""
+    is_storing_noise: bool = False
+    """The leader keeps the round open until it has stored the noise that a key holder has given."""
+
+    # How a close shares out its work.
+    stores_bytes_per_s: int = 0
+    """How fast commits have gone here of late. 0 until they have had enough bytes to tell."""
+    cut_off_from: tuple[str, ...] = ()
+    """A few of the aggregators that cannot reach this one, by name."""
+    misses_storage: bool = False
+    """In this close, the storage nodes have not been seen to answer this aggregator promptly."""
+
+    # What holds a close up. These are nearly always empty.
     lost_blob: str = ""
     """What storage said of a blob that this round's close needs and no node has."""
-    is_storing_noise: bool = False
-    """It leads, and keeps the round open until it has stored the noise that a key holder has given."""
-    misses_storage: bool = False
-    """It has not shown, in this close, that the storage nodes answer it and take its writes promptly."""
     failed_step: str = ""
     """What this round's close needs and cannot compute."""
     awaits: str = ""
     """Whose word this round's close needs and has not had."""
     silent_holders: tuple[str, ...] = ()
-    """The key holders that it waits for and does not hear."""
+    """The key holders that this aggregator waits for and does not hear."""
     shut_keys: tuple[str, ...] = ()
     """Of makers: too few key holders could open their phones' buckets in this round."""
-    failing: tuple[str, ...] = ()
-    """The jobs of its own that have lately failed, and were started again."""
+
+
+class Traffic(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """An incarnation's hints for admission, and its figures for `status`. No promise rests on any of them.
+
+    They are written with a beat, but only when they have changed, and about once a window of admission.
+    """
+
+    round: int = 0
     process: str = ""
-    """The same for every incarnation of one process."""
-    invited: dict[str, int] = {}
-    """Process/maker -> its invitations in `round`."""
     away: dict[str, int] = {}
     """Maker -> about how many of its phones this process has told to come back later."""
     fleet: dict[str, int] = {}
-    """Maker -> about how many of its phones are away, where the beats have come to add up to far fewer."""
+    """Maker -> about how many of its phones are away, where `away` has come to add up to far fewer."""
     early: dict[int, float] = {}
     """Of a few phones that just came too soon: a keyed hash -> the seconds that it was told to wait."""
     winners: dict[int, float] = {}
@@ -468,19 +487,17 @@ class Beat(Struct, frozen=True, kw_only=True):
     """A hash of each phone that has just begun its upload here, the newest first."""
     check_ins_per_s: float = 0.0
     limit: Limit | None = None
-    """Why it invites fewer phones than the round wants."""
+    """Why this aggregator invites fewer phones than the round wants."""
     trip_s: float = 0.0
     """The mean time from the invitation to the last byte, of the `trips` that ended here in `round`."""
     trips: int = 0
     receipt_s: float = 0.0
     """What a commit has taken here of late, from its start to its receipts. 0 if there was none."""
     commits_grow: bool = False
-    """Their time has been seen to grow with their updates."""
-    open_uploads: int = 0
+    """The time of a commit has been seen to grow with its updates."""
     refusals: dict[str, int] = {}
-    trouble: str = ""
-    """What is wrong with its machine."""
-    date: float | None = None
+    failing: tuple[str, ...] = ()
+    """The aggregator's own jobs that have lately failed, and were started again."""
 
 
 class Part(Struct, frozen=True):

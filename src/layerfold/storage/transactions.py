@@ -5,7 +5,7 @@
 | upgrade | round; config | both in today's format; fences every member |
 | join | no such member; seal | member, beat, seal; fences its former ids |
 | unseal | round; seal; roster; each member's sequence | replaces or deletes the seal; fences every member |
-| beat | me | beat, and the leader's clock and digest. It rides on reads, claims and commits. |
+| beat | me | beat, at times traffic, and the leader's clock and digest. It rides on other calls. |
 | fence | me; the other's beat | deletes its member and beat; notes its absence |
 | leave | | deletes its own member and beat; notes its absence |
 | lead | me; leader | leader |
@@ -70,6 +70,8 @@ SHARE_SLOTS = 32
 
 _NEW_ROSTER = {records.ROSTER: b""}
 _NEVER_WRITTEN = "none"
+_OF_A_MEMBER = records.MEMBER, records.BEAT, records.TRAFFIC
+_EVERY_MEMBER = tuple(map(under, _OF_A_MEMBER))
 
 
 class Seen(Protocol):
@@ -83,7 +85,7 @@ def unchanged(seen: Seen, *keys: str) -> Guards:
 
 
 def _keys_of(incarnations: Iterable[str]) -> list[str]:
-    return [prefix + name for name in incarnations for prefix in (records.MEMBER, records.BEAT)]
+    return [prefix + name for name in incarnations for prefix in _OF_A_MEMBER]
 
 
 def nothing() -> Transaction:
@@ -110,7 +112,7 @@ def upgrade(seen: Seen, opened: records.Round) -> Transaction:
     """An older aggregator exits when it reads the new format. What it committed stays."""
     raised = replace(opened, format=records.LEDGER_FORMAT, opened_in=opened.first_format)
     puts = {records.ROUND: encode(replace(raised, was_sealed_at_upgrade=opened.phase == "sealed"))}
-    deletes = [under(records.MEMBER), under(records.BEAT), under(records.REDUCED)]
+    deletes = [*_EVERY_MEMBER, under(records.REDUCED)]
     return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes, records.ROUND)
 
 
@@ -134,18 +136,24 @@ def unseal(live: Snapshot, fingerprint: str | None = None) -> Transaction:
     """With no `fingerprint`, the next aggregator to join sets that of its own key."""
     sequences = (records.SEQUENCE + one for one in live.decoded_under(records.MEMBER, records.Member))
     guards = unchanged(live, records.ROUND, records.SEAL, records.ROSTER, *sequences)
-    everyone = [under(records.MEMBER), under(records.BEAT)]
     if fingerprint:
         puts = {records.SEAL: encode(fingerprint)} | _NEW_ROSTER
-        return Transaction("unseal", guards, puts, everyone, records.SEAL)
+        return Transaction("unseal", guards, puts, _EVERY_MEMBER, records.SEAL)
     marked = {records.ROSTER: encode(live.revision)}
-    return Transaction("unseal", guards, marked, [records.SEAL, *everyone], records.ROSTER)
+    return Transaction("unseal", guards, marked, [records.SEAL, *_EVERY_MEMBER], records.ROSTER)
 
 
 def beat(
-    me: Guards, my_id: str, said: records.Beat, clock: records.Clock | None, digest: Mapping[str, bytes] = {}
+    me: Guards,
+    my_id: str,
+    said: records.Beat,
+    traffic: records.Traffic | None = None,
+    clock: records.Clock | None = None,
+    digest: Mapping[str, bytes] = {},
 ) -> Transaction:
     puts = {records.BEAT + my_id: encode(said), **digest}
+    if traffic:
+        puts[records.TRAFFIC + my_id] = encode(traffic)
     return Transaction("beat", me, puts | ({records.CLOCK: encode(clock)} if clock else {}))
 
 
@@ -403,7 +411,7 @@ def rescue(rescue_id: str, number: int = 0, scopes: Iterable[str] = ()) -> Trans
     once = records.RESCUES + rescue_id
     puts = {once: b"", records.RESCUE: encode(records.Rescue(rescue_id, number=number))} | _NEW_ROSTER
     members = (under(records.prefix_of(scope) + records.MEMBER) for scope in scopes)
-    return Transaction("rescue", {once: 0}, puts, [under(records.MEMBER), under(records.BEAT), *members])
+    return Transaction("rescue", {once: 0}, puts, [*_EVERY_MEMBER, *members])
 
 
 def recall(seen: Seen, puts: Mapping[str, bytes], gone: int | None = None) -> Transaction:
@@ -426,7 +434,7 @@ def jump(
     entry = replace(entry, kit=config.kit)
     puts = {records.version_key(entry.ref.version): encode(entry), records.ROUND: encode(next_round)}
     puts |= {records.CONFIG: encode(config), records.PRUNED: b"", **more} | _NEW_ROSTER
-    deletes = map(under, (records.WORK, records.SEQUENCE, records.MEMBER, records.BEAT))
+    deletes = map(under, (records.WORK, records.SEQUENCE, *_OF_A_MEMBER))
     return Transaction("jump", guards, puts, [*deletes, *gone], records.version_key(entry.ref.version))
 
 

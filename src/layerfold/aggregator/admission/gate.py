@@ -21,7 +21,7 @@ from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View
 from layerfold.protocol.messages import ComeBackReason
-from layerfold.protocol.records import Beat, Limit
+from layerfold.protocol.records import Limit, Traffic
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.supervisor import Supervisor
 
@@ -228,15 +228,19 @@ class Admission:
         """About how long so many rounds take."""
         return rounds * max(self._returns.recall.round_s, self._window_s)
 
-    def beat(self, view: View, book: Book, now_s: float) -> Beat:
-        """This server's part of a beat."""
+    def own_invitations(self, view: View, book: Book, now_s: float) -> dict[str, int]:
+        """As `Beat.invited`."""
+        own = self._follow(view, book, now_s).invitations.own
+        return {f"{self.process}/{maker}": count for maker, count in own.items()}
+
+    def traffic(self, view: View, book: Book, now_s: float) -> Traffic:
+        """What the other aggregators' admission should know of this one's."""
         current, commits = self._follow(view, book, now_s), self._load.commits
         if current.book.number == book.number:
             current.entrants.hear(view.others.let_in)
-        return Beat(
+        return Traffic(
             round=current.book.number,
             process=self.process,
-            invited={f"{self.process}/{maker}": count for maker, count in current.invitations.own.items()},
             away=dict(self._returns.away),
             fleet=self._returns.fleet.to_tell,
             early=self._returns.early,

@@ -20,7 +20,7 @@ _CAUSES: dict[Limit, str] = {
 def warnings(view: View) -> list[str]:
     found = []
     for limit, cause in _CAUSES.items():
-        held = (key for key, beat in view.beats.items() if beat.limit == limit and key in view.members)
+        held = (key for key, told in view.traffic.items() if told.limit == limit and key in view.members)
         if names := ", ".join(sorted(view.members[key].name for key in held)):
             found.append(
                 f"Overloaded, so rounds may be smaller. Invitations are held back at {names}: {cause}."

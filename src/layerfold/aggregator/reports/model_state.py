@@ -45,8 +45,9 @@ def members_of(view: View, date_s: float) -> list[AggregatorHealth]:
     found = []
     for key, member in sorted(view.members.items(), key=lambda item: item[1].name):
         beat, leads = view.beats[key], key == view.leader
+        failing = view.traffic.get(key, records.Traffic()).failing
         ahead_s = beat.date and beat.date - date_s
-        state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, beat.failing
+        state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, failing
         found.append(AggregatorHealth(member.name, key, leads, *state))
     return found
 

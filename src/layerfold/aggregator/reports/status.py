@@ -157,9 +157,9 @@ class Reporter:
         me = self._aggregator.me
         layers = [layer.name for layer in book.base.layout.layers]
         refusals = Counter(self._aggregator.refusals)
-        for incarnation, beat in view.beats.items():
+        for incarnation, told in view.traffic.items():
             if me is None or incarnation != me.id:
-                refusals.update(beat.refusals)
+                refusals.update(told.refusals)
         rule, shown = view.config.retention, history[max(0, len(history) - history_length) :]
         sums_bytes = sum(map(book.scheme.sum_bytes, book.open_layers))
         working_bytes = forecast.working_bytes(book.base, sums_bytes, len(members), len(view.storage.nodes))

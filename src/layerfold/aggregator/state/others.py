@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from layerfold.protocol.records import Beat
+from layerfold.protocol.records import Beat, Traffic
 
 T = TypeVar("T")
 
@@ -44,8 +44,9 @@ def _a_few(told: Iterable[Iterable[T]], most: int) -> tuple[T, ...]:
     return tuple(itertools.islice(filter(None, in_turn), most))
 
 
-def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
-    beats, counts, invited, away = list(beats), Counter[str](), Counter[str](), Counter[str]()
+def pool(beats: Iterable[Beat], traffic: Iterable[Traffic], round_number: int, process: str) -> Others:
+    """What all processes but that one say."""
+    counts, invited, away, fleet = (Counter[str]() for _ in range(4))
     for beat in beats:
         for key, count in beat.invited.items() if beat.round == round_number else ():
             counts[key] = max(count, counts.get(key, 0))
@@ -56,24 +57,23 @@ def pool(beats: Iterable[Beat], round_number: int, process: str) -> Others:
             mine_heard += count
         else:
             invited[maker] += count
-    beats = [beat for beat in beats if beat.process != process]
-    fleet = Counter[str]()
-    for beat in beats:
-        away.update(beat.away)
-        fleet |= Counter(beat.fleet)
-    current = [beat for beat in beats if beat.round == round_number]
+    told = [one for one in traffic if one.process != process]
+    for one in told:
+        away.update(one.away)
+        fleet |= Counter(one.fleet)
+    current = [one for one in told if one.round == round_number]
     return Others(
         invited=invited,
         mine_heard=mine_heard,
-        trips=sum(beat.trips for beat in current),
-        trips_s=sum(beat.trips * beat.trip_s for beat in current),
+        trips=sum(one.trips for one in current),
+        trips_s=sum(one.trips * one.trip_s for one in current),
         away=away,
         fleet=fleet,
-        early=dict(_a_few((beat.early.items() for beat in beats), MOST_TOLD)),
-        winners=dict(_a_few((beat.winners.items() for beat in beats), MOST_TOLD)),
-        let_in=_a_few((beat.let_in for beat in current), _MOST_LET_IN),
-        check_ins_per_s=sum(beat.check_ins_per_s for beat in beats),
-        committing=sum(beat.receipt_s > 0 for beat in beats),
-        commits_s=sum(beat.receipt_s for beat in beats),
-        growing=sum(beat.commits_grow for beat in beats),
+        early=dict(_a_few((one.early.items() for one in told), MOST_TOLD)),
+        winners=dict(_a_few((one.winners.items() for one in told), MOST_TOLD)),
+        let_in=_a_few((one.let_in for one in current), _MOST_LET_IN),
+        check_ins_per_s=sum(one.check_ins_per_s for one in told),
+        committing=sum(one.receipt_s > 0 for one in told),
+        commits_s=sum(one.receipt_s for one in told),
+        growing=sum(one.commits_grow for one in told),
     )

@@ -8,7 +8,7 @@ from layerfold.aggregator.state.digest import Counts, Digest
 from layerfold.aggregator.state.others import Others, pool
 from layerfold.aggregator.state.view import View
 from layerfold.protocol import records
-from layerfold.protocol.records import Beat
+from layerfold.protocol.records import Beat, Traffic
 
 _BEATS_REMEMBERED = 256
 _NOBODY = "-"
@@ -37,16 +37,17 @@ class Pooling:
         self._process = process
         self._round, self._invited = 0, dict[str, int]()
         """Process/maker -> the most invitations that it has told of in that round, dead or alive."""
-        self._said: deque[tuple[int, Beat]] = deque(maxlen=_BEATS_REMEMBERED)
-        """This process's beats, with the revisions at which they landed."""
+        self._said: deque[tuple[int, Beat, Traffic]] = deque(maxlen=_BEATS_REMEMBERED)
+        """The revision at which each of this process's beats landed, the beat, and its traffic then."""
 
     def others(self, view: View) -> Others:
         """Give this every view."""
         self._hear(view)
         if view.is_whole or view.digest is None:
             return self._pooled(view, self._process)
-        said = (beat for revision, beat in reversed(self._said) if revision <= view.digest.revision)
-        return _without(view.digest.pooled, pool([next(said, Beat())], self._round, _NOBODY))
+        said = (one for one in reversed(self._said) if one[0] <= view.digest.revision)
+        _, beat, traffic = next(said, (0, Beat(), Traffic()))
+        return _without(view.digest.pooled, pool([beat], [traffic], self._round, _NOBODY))
 
     def digest(self, view: View, counts: Counts, keeps_all: bool) -> Digest:
         """`view` must be whole, and the last that `others` was given."""
@@ -60,7 +61,7 @@ class Pooling:
 
     def _pooled(self, view: View, without: str) -> Others:
         remembered = Beat(round=self._round, invited=self._invited)
-        return pool([*view.beats.values(), remembered], self._round, without)
+        return pool([*view.beats.values(), remembered], view.traffic.values(), self._round, without)
 
     def _hear(self, view: View) -> None:
         if self._round != view.round.number:
@@ -73,4 +74,5 @@ class Pooling:
             revision = view.revision_of(records.BEAT + incarnation)
             if beat.process == self._process and not (self._said and self._said[-1][0] >= revision):
                 own = {key: n for key, n in beat.invited.items() if key.partition("/")[0] == self._process}
-                self._said.append((revision, replace(beat, invited=own)))
+                traffic = view.traffic.get(incarnation, Traffic())
+                self._said.append((revision, replace(beat, invited=own), traffic))

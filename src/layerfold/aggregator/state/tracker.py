@@ -201,7 +201,8 @@ class Tracker:
         """
         view, revision_of = copy.copy(state.view), state.view.revision_of
         if not view.is_whole:
-            seen = await self.ledger.read(under(records.MEMBER), under(records.BEAT))
+            seen = await self.ledger.read(under(records.MEMBER), under(records.BEAT), under(records.TRAFFIC))
+            view.traffic = seen.decoded_under(records.TRAFFIC, records.Traffic)
             view.members = seen.decoded_under(records.MEMBER, records.Member)
             view.beats, revision_of = seen.decoded_under(records.BEAT, records.Beat), seen.revision_of
         old = (one for one in view.beats if revision_of(records.BEAT + one) <= self._revision_after_gap)
@@ -281,7 +282,11 @@ class Tracker:
                 extras = self._next_commits(self.state)[:_COMMITS_A_READ]
             else:
                 watched = view.seniors[: min(self._settings.bookkeepers, _MOST_WATCHED)]
-                asked = [*SHARED_KEYS, *keys_of(self.my_id), *(records.BEAT + one for one in watched)]
+                asked = [
+                    *SHARED_KEYS,
+                    *keys_of(self.my_id),
+                ]
+                asked += (prefix + one for one in watched for prefix in (records.BEAT, records.TRAFFIC))
                 extras = list(self._claims_asked)
             self._claims_asked.clear()
             if view.round.phase != "open" and not (view.is_booked or book.final):

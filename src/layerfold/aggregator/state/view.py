@@ -10,7 +10,7 @@ from layerfold.protocol.channels import Channel, Channels
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.interfaces import Snapshot, Span, under
 
-_OF_EACH = sorted((records.BEAT, records.MEMBER, records.SEQUENCE))
+_OF_EACH = sorted((records.BEAT, records.MEMBER, records.SEQUENCE, records.TRAFFIC))
 SHARED_KEYS = [
     Span(start, end)
     for start, end in zip(
@@ -55,6 +55,8 @@ class View:
         self.release = self.shipping.general
         self.members = snapshot.decoded_under(records.MEMBER, records.Member)
         self.beats = snapshot.decoded_under(records.BEAT, records.Beat)
+        self.traffic = snapshot.decoded_under(records.TRAFFIC, records.Traffic)
+        """A member has none until its second beat."""
         self.sequences = snapshot.decoded_under(records.SEQUENCE, int)
         self.awaits_resends = any(
             beat.awaits_resends and beat.round == self.round.number for beat in self.beats.values()
