@@ -64,6 +64,8 @@ class NodeHealth(Struct, frozen=True):
     holds: Holds = "both"
     cause: Cause | None = None
     etcd_version: str = ""
+    newest_format: int = 0
+    """The newest format of the ledger that it reads. Releases up to 0.6.0 do not say."""
 
 
 class AggregatorHealth(Struct, frozen=True):

@@ -184,6 +184,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     cause: Cause | None = None
     date: float | None = None
     etcd_version: str = ""
+    newest_format: int = 0
+    """The newest format of the ledger that it reads. Releases up to 0.6.0 do not say."""
     follows: frozenset[str] = frozenset()
     """The rescues that its ledger has marked."""
     reached: Reached | None = None

@@ -62,4 +62,5 @@ def _described(
         holds=holds,
         cause=info.cause,
         etcd_version=info.etcd_version,
+        newest_format=info.newest_format,
     )

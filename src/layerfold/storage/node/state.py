@@ -400,6 +400,7 @@ class NodeState:
             cause=cause,
             date=time.time(),
             etcd_version=self.etcd_version,
+            newest_format=records.LEDGER_FORMAT,
             follows=memory.follows,
             reached=self.reached,
             is_copy=self.is_copy,
