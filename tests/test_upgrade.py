@@ -145,6 +145,14 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         for phone in "abc":
             assert await train(phone) == [2]
 
+        await first.stop()
+        command = [sys.executable, "-m", "layerfold", "aggregator", "--config", first.config_path]
+        alone = await asyncio.to_thread(
+            subprocess.run, command, env=new_env, capture_output=True, timeout=120
+        )
+        assert alone.returncode and b"an earlier release still runs" in alone.stderr, alone.stderr
+        await first.start()
+
         in_flight = asyncio.create_task(train(*"de"))
         await first.kill()
         await asyncio.gather(*(node.stop() for node in (second, *storage)))
@@ -185,13 +193,16 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         assert await client.model_names() == ["default", "other"]
 
 
-async def test_the_last_release_refuses_what_this_one_stores(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    ("release", "refused"), [("0.5.0", [True] * 4), ("0.6.0", [True, False, False, True])]
+)
+async def test_an_earlier_release_refuses_what_this_one_stores(release, refused, start_cluster, tmp_path):
     """It would drop the fields that it does not know, such as declared spending."""
-    old_env, cluster = releases.environment_of(releases.LAST, tmp_path / "release"), await start_cluster()
+    old_env, cluster = releases.environment_of(release, tmp_path / "release"), await start_cluster()
     ledger, backup, holder = (tmp_path / name for name in ("ledger", "backup", "holder"))
     async with connect(cluster.storage_urls) as storage:
         ledger.write_bytes((await storage.ledger.read(records.ROUND)).entries[records.ROUND].value)
         await back_up(storage.ledger, storage.blobs, backup)
     Disk(holder, "h").close()
     said = await python(old_env, "-c", GO_BACK, ledger, backup, cluster.storage[0].data_dir, holder)
-    assert [" format " in line for line in said.splitlines()] == [True] * 4, said
+    assert [" format " in line for line in said.splitlines()] == refused, said

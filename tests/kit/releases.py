@@ -13,9 +13,10 @@ RELEASES = {
     "0.3.0": "b52f5b1",
     "0.4.0": "142b742",
     "0.5.0": "ed39892",
+    "0.6.0": "cdf463c",
 }
-LAST = "0.5.0"
-STILL_IN_USE = "0.4.0", LAST
+LAST = "0.6.0"
+STILL_IN_USE = "0.4.0", "0.5.0", LAST
 ROOT = Path(__file__).parents[2]
 
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import absences, metrics
+from layerfold.aggregator import absences, metrics, upgrading
 from layerfold.aggregator.bulletin import Bulletin
 from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
@@ -121,7 +121,7 @@ class Presence:
         if not outage.reaches_most(await self._tracker.blobs.health()):
             raise Unavailable("it reaches the ledger, but not most of the storage nodes")
         if view.round.format < records.LEDGER_FORMAT:
-            await self._upgrade(view)
+            await upgrading.raise_format(self._tracker.ledger, settings)
             view = (await self._tracker.fresh()).view
         if settings.is_public:
             await self._make_public()
@@ -166,11 +166,6 @@ class Presence:
             raise Unavailable("the settings changed while this server was joining")
         logs.event(logger, "public", paused=config.paused)
         await self._tracker.fresh()
-
-    async def _upgrade(self, view: View) -> None:
-        if not await self._tracker.ledger.write(transactions.upgrade(view, view.round)):
-            raise Unavailable("the ledger changed while its format was being raised")
-        logs.event(logger, "upgraded", ledger_format=records.LEDGER_FORMAT, round=view.round.number)
 
     async def leave(self, why: str = absences.EXITED) -> None:
         """Spare the others the wait before they fence this aggregator. It is missed unless it has drained."""

@@ -21,7 +21,7 @@ from layerfold.protocol.privacy import Loss, Runs
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
-LEDGER_FORMAT = 6
+LEDGER_FORMAT = 7
 
 # Small keys that a bookkeeper polls with one read. Other aggregators skip most of those of each incarnation.
 LIVE = "live/"
