@@ -1,13 +1,15 @@
-# An idle private round turns a quorum away (open)
+# An idle private round turned a quorum away
 
 **Found by.** A model testing the fixes to phones and budgets.
 
-**How it showed.** The last 60 phones with a turn each kept to one of two aggregators, and the round passed without them.
+**How it showed.** The last 60 phones with a turn each kept to one of two aggregators, and the round passed without them. It spent its budget all the same.
 
-**Cause.** By reading, each aggregator counts the waiting phones by itself, and invites none until it has seen enough for some layer to reach Q.
+**Cause.** Each aggregator counted the waiting phones by itself, and invited none until it had seen enough for some layer to reach Q.
 
-**Fix.** One was tried and undone: [each aggregator needed only its share](../experiments/fix_checks/idle-round-by-shares.patch) of the waiting phones' layers. The script then counted 60 phones of 60. But a model testing that fix [showed](../experiments/fix_checks/few_phones_keep_an_idle_round_open.py) that 8 phones were invited under Q = 20, and their receipts kept the round open until an operator ended it. Turns come back only as rounds close, so that is worse than one round's wasted budget. An exact count needs each beat to list its waiting phones, which changes the ledger's format.
+**A try that was undone.** [Each aggregator needed only its share](../experiments/fix_checks/idle-round-by-shares.patch) of the waiting phones' layers. That counted 60 phones of 60. But a model testing it [showed](../experiments/fix_checks/few_phones_keep_an_idle_round_open.py) that 8 phones were invited under Q = 20, and their receipts kept the round open until an operator ended it. Adding up the servers' *counts* would fail in the same way, since one phone can ask every server.
 
-**Test.** `tests/known_issues/scripts/privacy/idle_round_turns_a_quorum_away.py`.
+**Fix.** Each aggregator lists a hash of each waiting phone in its `Traffic`, and all count the union (`admission/waiting.py`). A list that is late or lost only counts too few, which is the old behaviour.
 
-**Cost.** None.
+**Test.** `test_the_phones_that_wait_at_several_aggregators_count_together_and_once_each` in `tests/simulation/test_thin_rounds.py`.
+
+**Cost.** Only in a round that may pass idle: up to 11 bytes for each phone that the round needs, in the ledger's live keys. Other servers learn of a phone a few seconds late.

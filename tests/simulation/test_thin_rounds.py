@@ -189,14 +189,11 @@ def test_no_storm_releases_a_thin_round_or_pays_for_one(seeds=range(12), least=6
 
 @simulated
 async def test_a_round_that_may_pass_idle_invites_nobody_until_enough_come_for_q(world):
-    [server] = await start(world, 1, goal=30, fleet=62, privacy=replace(BUDGET, rounds=8, turns=2))
     with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
-        for number, name in enumerate("ab", 1):
-            await send(world, server, name, 30)
-            await world.published(number)
-        scheme = (await server.core.tracker.fresh()).book.scheme
-        waits = [await scheme.rounds_to_wait("acme", phone) for phone in ("x", "a0", *"x123456789")]
-    assert waits == [1, 2, *[1] * (2 * QUORUM - 1), 0]
+        [server] = await _out_of_turns(world, 1)
+        invited = [await _is_invited(server, phone) for phone in ("x", "a0", *"x123456789")]
+        assert await server.core.tracker.state.book.scheme.rounds_of_rest("acme/a0") == 2
+    assert invited == [False] * (2 * QUORUM + 1) + [True]
 
 
 @simulated
@@ -219,3 +216,33 @@ async def test_a_round_that_opened_before_there_was_a_least_number_does_not_wait
         [server] = await start(world, 1)
         await send(world, server, "a", 2)
         assert (await world.published(1)).round.layers[2].applied
+
+
+async def _out_of_turns(world, servers, **aggregator):
+    """Round 3 may pass idle. It takes `2 * QUORUM` phones for one of its two layers to be sure of Q."""
+    privacy = replace(BUDGET, rounds=8, turns=2)
+    started = await start(world, servers, goal=30, fleet=62, privacy=privacy, aggregator=aggregator)
+    for number, name in enumerate("ab", 1):
+        await send(world, started[0], name, 30)
+        await world.published(number)
+    await asyncio.sleep(2)
+    return started
+
+
+async def _is_invited(server, phone):
+    return isinstance(await server.check_in(phone), Invitation)
+
+
+@pytest.mark.parametrize("bookkeepers", [1, 3], ids=["by the digest", "by their own keys"])
+@simulated
+async def test_the_phones_that_wait_at_several_aggregators_count_together_and_once_each(world, bookkeepers):
+    with mock.patch.object(worth, "least_phones", lambda *_: LEAST):
+        servers = await _out_of_turns(world, 3, bookkeepers=bookkeepers)
+        for number in range(2 * QUORUM - 1):  # Each asks two of the three.
+            for server in servers[number % 3], servers[(number + 1) % 3]:
+                assert not await _is_invited(server, f"x{number}")
+        await asyncio.sleep(6)
+        assert not await _is_invited(servers[2], "x0")
+        assert await _is_invited(servers[2], "last")
+        await asyncio.sleep(6)
+        assert await _is_invited(servers[1], "x0")

@@ -485,6 +485,8 @@ class Traffic(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The same of a few that were just invited."""
     let_in: tuple[int, ...] = ()
     """A hash of each phone that has just begun its upload here, the newest first."""
+    waiting: tuple[int, ...] = ()
+    """In a private round that may pass idle, a hash of each phone with a turn that it was first to see."""
     check_ins_per_s: float = 0.0
     limit: Limit | None = None
     """Why this aggregator invites fewer phones than the round wants."""

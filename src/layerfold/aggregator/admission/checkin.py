@@ -215,7 +215,9 @@ class Desk:
         applicant = Applicant.of(
             view, caller.maker, caller.subject, request.profile, is_proven=True, token=token
         )
-        resting_rounds = await book.scheme.rounds_to_wait(caller.maker, caller.subject)
+        resting_rounds = await book.scheme.rounds_of_rest(applicant.phone)
+        if not resting_rounds and admission.would_train_in_vain(view, book, applicant, now_s()):
+            resting_rounds = 1
         reason: ComeBackReason | None
         if resting_rounds or not book.scheme.can_invite(caller, request):
             reason = "not_sampled"

@@ -17,6 +17,7 @@ from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
 from layerfold.aggregator.admission.quota import Quota
 from layerfold.aggregator.admission.returns import Returns
+from layerfold.aggregator.admission.waiting import Waiting
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.others import Others
 from layerfold.aggregator.state.view import View
@@ -85,6 +86,7 @@ class _Round:
         self.joined_s = book.elapsed_s(now_s) - _CATCHING_UP_WINDOWS * window_s
         """By the round's clock. It is above 0 only for a process that came late."""
         self.invitations, self.entrants = Invitations(), Entrants()
+        self.waiting = Waiting(book)
         self.invited: dict[str, float] = {}
         """Phone -> when this server invited it, by the round's clock."""
         self.offered: dict[str, float] = {}
@@ -157,6 +159,12 @@ class Admission:
             chance=0.0 if reason else self._draw.chance,
             soonness=-recall.longer_s.get(applicant.maker, recall.usual_s),
         )
+
+    def would_train_in_vain(self, view: View, book: Book, applicant: Applicant, now_s: float) -> bool:
+        """For a phone that has a private turn: see `waiting.py`."""
+        current = self._follow(view, book, now_s)
+        is_current = current.book.number == book.number  # A phone of an older round is refused anyway.
+        return is_current and current.waiting.would_train_in_vain(applicant.phone, view.others.waiting)
 
     def spot_checks(self, view: View, token: str) -> bool:
         """Whether a token is checked even in a rush, and called bad if it is forged.
@@ -246,6 +254,7 @@ class Admission:
             early=self._returns.early,
             winners=self._returns.winners,
             let_in=current.entrants.to_tell(now_s) if book.settings.invite_s else (),
+            waiting=current.waiting.to_tell(),
             check_ins_per_s=round(self._returns.arriving_per_s, 1),
             limit=self._limit,
             trips=current.trips,

@@ -31,7 +31,8 @@ class BudgetedScheme(Scheme[TotalT]):
 
     def _spend(self, round: PrivateRound, files: TurnFiles) -> None:
         """The end of `__init__`."""
-        self.round, self._turn_files, self._spared = round, files, set[str]()
+        self.round = round
+        self._turn_files = files
         self.layers, self.is_spent = self.round.layers, self.round.period is None
         if period := self.round.period:
             self.gap, self.resting = period.gap, self.round.turns.resting()
@@ -48,20 +49,8 @@ class BudgetedScheme(Scheme[TotalT]):
         if self.round.period and is_guarded and not self.settings.simulated_phones:
             self.least_phones = worth.least_phones(self.round.period, bool(self.settings.masking))
 
-    async def rounds_to_wait(self, maker: str, phone: str) -> int:
-        key = phone_key(maker, phone)
-        return await self.rounds_of_rest(key) or int(self._would_train_in_vain(key))
-
     async def rounds_of_rest(self, phone_key: str) -> int:
         return await self._turn_files.ask(partial(self.round.turns.rounds_to_wait, phone_key))
-
-    def _would_train_in_vain(self, phone: str) -> bool:
-        """A round that may pass idle invites nobody until so many have come that some layer must reach Q."""
-        if self.has_receipts or not (self.is_out_of_turns and self.least_phones):
-            return False
-        if len(self._spared) < (enough := self.quorum(self.least_phones) * len(self.layers)):
-            self._spared.add(phone)
-        return len(self._spared) < enough
 
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         private, phone = self.round, phone_key(guest.maker, guest.phone)

@@ -30,6 +30,7 @@ class Others(Struct, frozen=True, kw_only=True):
     early: dict[int, float] = {}
     winners: dict[int, float] = {}
     let_in: tuple[int, ...] = ()
+    waiting: frozenset[int] = frozenset()
     check_ins_per_s: float = 0.0
     committing: int = 0
     commits_s: float = 0.0
@@ -72,6 +73,7 @@ def pool(beats: Iterable[Beat], traffic: Iterable[Traffic], round_number: int, p
         early=dict(_a_few((one.early.items() for one in told), MOST_TOLD)),
         winners=dict(_a_few((one.winners.items() for one in told), MOST_TOLD)),
         let_in=_a_few((one.let_in for one in current), _MOST_LET_IN),
+        waiting=frozenset(mark for one in current for mark in one.waiting),
         check_ins_per_s=sum(one.check_ins_per_s for one in told),
         committing=sum(one.receipt_s > 0 for one in told),
         commits_s=sum(one.receipt_s for one in told),

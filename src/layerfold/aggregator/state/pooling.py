@@ -25,6 +25,7 @@ def _without(total: Others, own: Others) -> Others:
         early=total.early,
         winners=total.winners,
         let_in=total.let_in,
+        waiting=total.waiting,
         check_ins_per_s=max(0.0, total.check_ins_per_s - own.check_ins_per_s),
         committing=max(0, total.committing - own.committing),
         commits_s=max(0.0, total.commits_s - own.commits_s),

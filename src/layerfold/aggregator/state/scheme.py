@@ -221,11 +221,8 @@ class Scheme(ABC, Generic[TotalT]):
         """One that invitations name, and that is not in storage."""
         raise Missing(f"round {self.number} has no such file")
 
-    async def rounds_to_wait(self, maker: str, phone: str) -> int:
-        return 0
-
     async def rounds_of_rest(self, phone_key: str) -> int:
-        """That are left after the phone's last private turn."""
+        """How many rounds the phone must still rest after its last private turn."""
         return 0
 
     @abstractmethod
