@@ -68,7 +68,7 @@ Visit::Visit(const App& app, const std::string& folder, std::optional<std::strin
     : world_(world),
       cancellation_(cancellation),
       masking_(app.masking),
-      account_{folder + "/turns", app.required, app.cluster},
+      account_{folder + "/turns", app.required, app.cluster, token},
       app_version_(std::move(app_version)),
       folder_(folder),
       notes_path_(folder + "/notes"),

@@ -9,6 +9,7 @@ from layerfold.client import Client, NotPrivate
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
+from tests.kit.clients import BAD_LISTS, token_listing
 from tests.trust.callers import published, until
 
 
@@ -73,3 +74,20 @@ async def test_a_reinstalled_app_learns_where_it_was_counted_and_a_new_one_owes_
         assert (await new.invitation(Profile(2))).model == "default"
         with pytest.raises(NotPrivate, match="own count"):
             await phone.invitation(Profile(2))
+
+
+async def test_the_makers_count_in_the_token_outlasts_a_reinstall(two):
+    """The servers know of no turn of this phone, as when its rest is over."""
+    token = token_listing(two, "p", {"de": {"epsilon": 4, "delta": 1e-7}})
+    async with Client(two.urls, token, max_epsilon=4.5) as phone:
+        with pytest.raises(NotPrivate, match="own count"):
+            await phone.invitation(Profile(2))
+    async with Client(two.urls, token, max_epsilon=4.5) as phone:
+        assert await phone.submit(await phone.invitation(Profile(2), ["de"]), {}, 1)
+
+
+async def test_a_count_in_the_token_that_cannot_be_read_is_not_taken_for_none(two):
+    for number, listed in enumerate(BAD_LISTS):
+        async with Client(two.urls, token_listing(two, f"p{number}", listed), max_epsilon=99) as phone:
+            with pytest.raises(NotPrivate, match="token's claims"):
+                await phone.invitation(Profile(2))

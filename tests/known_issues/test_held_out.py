@@ -1,4 +1,4 @@
-"""An open bug in what phones score. The README lists it."""
+"""A limit of what phones score. docs/scores.md states it."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""Open bugs in privacy. The README lists them."""
+"""A limit that docs/privacy.md states: only the maker's server can remember for a reinstalled app."""
 
 import pytest
 
@@ -10,7 +10,9 @@ from tests.trust.callers import model_of
 
 
 @pytest.mark.xfail(reason="servers know of a phone's turn only until it has rested")
-async def test_max_epsilon_outlasts_a_reinstall(start_cluster, tiny_checkpoint, tiny_settings):
+async def test_max_epsilon_outlasts_a_reinstall_with_no_count_in_the_token(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
     cluster = await start_cluster(private(tiny_settings, 4))
     await cluster.add_model("de", tiny_checkpoint, private(tiny_settings, 4))
     token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject="p")

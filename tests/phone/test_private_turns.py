@@ -12,6 +12,7 @@ from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end, recording
 from tests.kit import apps
 from tests.kit.apps import failing_from, report_of
+from tests.kit.clients import BAD_LISTS, token_listing
 from tests.kit.native import needs_library
 from tests.trust.callers import model_of
 
@@ -70,6 +71,18 @@ async def test_a_reinstalled_app_learns_where_it_was_counted_and_remembers(phone
     shutil.rmtree(phone.folder)
     assert (await phone.turn(max_epsilon=8)).status == "not_private"
     assert (phone.folder / "turns").read_bytes() == account
+
+
+async def test_the_makers_count_in_the_token_outlasts_a_reinstall(phone_in):
+    """The servers know of no turn of these phones, as when their rests are over."""
+    cluster, first = await phone_in(SETTINGS)
+    budget = {"epsilon": 8, "delta": 1e-7}
+    cases = [({"default": budget}, "ok", ""), ({"de": budget}, "not_private", "own count")]
+    cases += [(listed, "not_private", "token's claims") for listed in BAD_LISTS]
+    for number, (listed, status, why) in enumerate(cases):
+        phone = await first.another(f"p{number}")
+        done = await phone.turn(token=token_listing(cluster, f"p{number}", listed), max_epsilon=8)
+        assert done.status == status and why in done.message, done
 
 
 async def test_a_turn_with_no_text_does_not_upload_sooner_than_a_second(phone_in):

@@ -86,9 +86,16 @@ bool Account::exists() const {
 }
 
 void Account::recall(const Invited& invited) const {
-    if (!most || invited.counted_in.empty()) return;
+    if (!most || !invited.budget) return;
+    Invited::Budgets counted_in;
+    std::string rest = token.substr(token.find('.') + 1);
+    if (rest != token)  // No server takes any other.
+        read_json(from_base64(rest.substr(0, rest.find('.'))), "the token's claims", LF_NOT_PRIVATE,
+                  [&](const Json& claims) { counted_in = Invited::counted_in_of(claims); });
+    counted_in.insert(invited.counted_in.begin(), invited.counted_in.end());  // The maker's word stands.
+    if (counted_in.empty()) return;
     auto [turns, budgets] = saved_in(*this);
-    for (const auto& [name, budget] : invited.counted_in) {
+    for (const auto& [name, budget] : counted_in) {
         std::string model = placed(*this, name);
         if (std::none_of(turns.begin(), turns.end(), [&](const Json& turn) { return turn.at(2) == model; }))
             budgets.emplace(model, rho_of(budget));

@@ -11,12 +11,14 @@ struct Account {
     std::string path;
     std::optional<Invited::Budget> most;  ///< Without it, nothing is counted.
     std::string cluster{};
+    std::string token{};  ///< The maker's server may list in it the models that have counted the phone.
 
     /// Throws LF_NOT_PRIVATE if this turn would take the phone past `most`. If it `takes_it`, the turn is
     /// saved in the file. A round without masks has no `terms`, and costs its model's whole budget.
     void require_a_turn(const Invited&, const std::optional<Terms>& terms, bool takes_it) const;
     bool exists() const;
-    /// A model that counted the phone, and of which it has no record, costs its whole budget.
+    /// A model that counted the phone, and of which it has no record, costs its whole budget. The token and the
+    /// invitation name such models. Throws LF_NOT_PRIVATE if the token's list cannot be read.
     void recall(const Invited&) const;
 };
 

@@ -52,6 +52,21 @@ FileSource FileSource::own() const {
     return {model, "v1/files/" + scope + (scope.empty() ? "" : "/")};
 }
 
+static Invited::Budget budget_in(const Json& told) {
+    return {real(told.at("epsilon"), 0, DBL_MAX), real(told.at("delta"), DBL_MIN, 1)};
+}
+
+Invited::Budgets Invited::counted_in_of(const Json& json) {
+    const Json& told = optional(json, "counted_in");
+    expect(told.is_null() || told.is_object(), "counted_in must give a budget for each model's name");
+    Budgets budgets;
+    for (const auto& each : told.items()) {
+        expect(is_model_name(each.key()), "it names no model");
+        budgets[each.key()] = budget_in(each.value());
+    }
+    return budgets;
+}
+
 Invited::Invited(const std::string& given) : Invitation(given), text(given) {
     read_json(text, "the invitation", LF_UNUSABLE, [&](const Json& json) {
         ticket = json.at("ticket"), round = serial(json.at("round")), base = VersionRef::of(json.at("base"));
@@ -62,14 +77,8 @@ Invited::Invited(const std::string& given) : Invitation(given), text(given) {
         if (json.contains("next_check_in_s")) next_check_in_s = seconds(json.at("next_check_in_s"));
         if (const Json& told = optional(optional(json, "compare"), "overdue_s"); !told.is_null())
             overdue_s = seconds(told);
-        auto budget_in = [](const Json& told) {
-            return Budget{real(told.at("epsilon"), 0, DBL_MAX), real(told.at("delta"), 0, 1)};
-        };
         if (const Json& told = optional(json, "budget"); !told.is_null()) budget = budget_in(told);
-        for (const auto& each : optional(json, "counted_in").items()) {
-            expect(is_model_name(each.key()), "it names no model");
-            counted_in[each.key()] = budget_in(each.value());
-        }
+        counted_in = counted_in_of(json);
         if (const Json& told = optional(json, "kit"); !told.is_null())
             kit = FileRef::of(told), kit_signature = told.at("signature");
     });

@@ -36,11 +36,14 @@ struct Invited : Invitation {
         double epsilon, delta;
     };
     std::optional<Budget> budget;
-    std::map<std::string, Budget> counted_in;
+    using Budgets = std::map<std::string, Budget>;  ///< By the model's name.
+    Budgets counted_in;
     std::optional<FileRef> kit;
     std::string kit_signature;
 
     explicit Invited(const std::string& text);
+    /// The `counted_in` of an invitation or of a token's claims. For use inside `read_json`.
+    static Budgets counted_in_of(const Json&);
 };
 
 struct ComeBack {

@@ -1,9 +1,11 @@
 """Holds a phone to its app's `max_epsilon`, over all models. These calls may wait for a disk."""
 
+import base64
 import threading
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 
+import msgspec
 from msgspec.structs import replace
 
 from layerfold.client import hashed_file
@@ -11,6 +13,7 @@ from layerfold.client.machine.seen import Reserved, Seen
 from layerfold.client.masking import Masking
 from layerfold.masks import account
 from layerfold.privacy import accounting
+from layerfold.protocol import model_ids
 from layerfold.protocol.privacy import Bound
 
 _LOCK = threading.Lock()
@@ -77,6 +80,26 @@ def reserves_budget(
             else:
                 seen.unused.pop(model, None)
         return is_within
+
+
+class _Claims(msgspec.Struct):
+    counted_in: dict[str, Bound] | None = None
+
+
+def counted_in(token: str) -> dict[str, Bound]:
+    """The models that the maker's server lists in a token, so that a reinstall does not forget them.
+
+    The phone has the token from that server, so the signature is not checked. A bad list raises.
+    """
+    if len(parts := token.split(".")) != 3:
+        return {}  # No server takes it.
+    claims = base64.urlsafe_b64decode(parts[1] + "==")
+    listed = msgspec.json.decode(claims, type=_Claims).counted_in or {}
+    for name, budget in listed.items():
+        model_ids.checked_name(name)
+        if not (budget.epsilon >= 0 and 0 < budget.delta <= 1):
+            raise ValueError(f"counted_in needs an epsilon and a delta for {name!r:.60}")
+    return listed
 
 
 def recall(masking: Masking | None, seen: Seen, counted_in: Mapping[str, Bound], cluster: str) -> None:

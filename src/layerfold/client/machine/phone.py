@@ -255,9 +255,9 @@ class Phone:
         return None
 
     async def _accept(self, answer: Invitation) -> Invitation | ComeBack:
-        if self._required and answer.counted_in:
+        if self._required and answer.budget and (counted_in := self._counted_in(answer)):
             cluster = await self._anchor.stated_cluster()
-            await self._world.aside(spending.recall, self.masking, self._seen, answer.counted_in, cluster)
+            await self._world.aside(spending.recall, self.masking, self._seen, counted_in, cluster)
         self._seen.has_account |= bool(self._required and answer.budget)
         await self._require_privacy(answer, is_fresh=True)
         if not self._needs_masks(answer):
@@ -269,6 +269,13 @@ class Phone:
             if refusal.reason is not Reason.NOT_FOUND:
                 raise
             return ComeBack("round_closing", answer.next_check_in_s, answer.next_check_in_s)
+
+    def _counted_in(self, invitation: Invitation) -> dict[str, Bound]:
+        """The models that have counted the phone. The maker's word, in the token, stands above a server's."""
+        try:
+            return {**(invitation.counted_in or {}), **spending.counted_in(self.token)}
+        except (ValueError, LayerfoldError) as error:
+            raise NotPrivate(f"the token's claims cannot be read: {error}") from None
 
     async def _require_a_turn(self, invitation: Invitation, round: terms.Round, takes_it: bool) -> None:
         assert self.masking
