@@ -64,7 +64,13 @@ class Copies {
         const int32_t* profile = tokens(part(PROFILE));
         lf_task made{};
         made.budget = profile[0], made.reach = profile[1], made.device_class = profile[2];
-        made.spare_memory_bytes = std::clamp<double>(number(part(AMOUNTS), 0), 0, SIZE_MAX / 2 + 1);
+        enum { SPARE_MEMORY, MEMORY, BATTERY, FLOPS_PER_JOULE };
+        auto amount = [&](size_t index) { return number(part(AMOUNTS), index); };
+        made.spare_memory_bytes = std::clamp<double>(amount(SPARE_MEMORY), 0, SIZE_MAX / 2 + 1);
+        // An app's free memory less its own needs may be negative, which must not read as no limit.
+        made.memory_bytes = amount(MEMORY) ? std::clamp<double>(amount(MEMORY), 1, SIZE_MAX / 2 + 1) : 0;
+        made.battery_joules = amount(BATTERY);
+        made.flops_per_joule = amount(FLOPS_PER_JOULE);
         made.vocabulary = {bytes(part(KINDS)), size(part(KINDS)), 0, tokens(part(START)), size(part(START))};
         made.model = text(part(MODEL));
         made.read_context = &readers_.emplace_back(Reader{this, parts[TASK]});

@@ -98,7 +98,8 @@ const char* lf_status_name(lf_status status) {
     static constexpr const char* NAMES[] = {
         "ok",        "cancelled", "bad_argument", "damaged", "unusable", "disk",
         "no_memory", "diverged",  "runtime",      "no_text", "not_now",  "unavailable",
-        "refused",   "unsound",   "not_private",  "no_kit",  "busy",     "not_masked"};
+        "refused",   "unsound",   "not_private",  "no_kit",  "busy",     "not_masked",
+        "too_costly"};
     return size_t(status) < std::size(NAMES) ? NAMES[status] : "";
 }
 

@@ -1,5 +1,6 @@
 // What a phone remembers between calls, in one file that is replaced whole.
 #pragma once
+#include "costs.h"
 #include "protocol/phone.h"
 
 namespace layerfold {
@@ -16,6 +17,8 @@ struct ModelNotes {
     int broken_readings = 0;
     /// A comparison may be what ended the call, so each turn begins only one.
     bool has_compared = false;
+    Costs costs;  ///< By the last invitation, if the app has told of its device.
+    double costs_at = 0;
     Names training_files, coming_release_files, release_files, earlier_release_files;
 };
 

@@ -72,51 +72,47 @@ void ask_app(const lf_task& task, lf_reading& reading) {
 class Training {
   public:
     Training(const lf_task& task, const Invitation& invitation, Folder& folder, const OrtApiBase* runtime,
-             const Cancellation& cancellation)
-        : task_(without_text(task)),
+             const Cancellation& cancellation, TrainingHooks& hooks)
+        : hooks_(hooks),
+          task_(without_text(task)),
           reading_(text_of(task)),
           folder_(folder),
           cancellation_(cancellation),
           invitation_(invitation),
-          count_(invitation_.is_private() ? invitation_.private_layers.size()
-                                          : std::min<size_t>(task.budget, invitation_.max_layers)),
           kit_(tensors_in(folder.verified(task.kit))),
           model_(folder, Manifest(folder.text_of(invitation_.manifest), invitation_.precision), kit_),
           plan_(plan_in(kit_), model_),
+          count_(fit_to_device()),
           vocabulary_(task_, kit_, plan_.head.linear.outputs()),
           runtime_(runtime),
           graphs_(runtime_, kit_, plan_, cancellation),
           weights_(model_, delta_memory_bytes(), task.body_path, cancellation),
-          passes_(plan_, graphs_, weights_) {
-        require(invitation_.prices.size() == layer_count(), LF_BAD_ARGUMENT,
-                "the invitation does not have a price for each layer");
-    }
+          passes_(plan_, graphs_, weights_) {}
 
-    std::string run(TrainingHooks& hooks) {
+    std::string run() {
         Scales scales = private_scales();
-        is_masked_ = hooks.is_masked;
-        if (hooks.before_reading) hooks.before_reading();
+        if (hooks_.before_reading) hooks_.before_reading();
         Metadata metadata = blank_scores();
         if (task_.read) dispensable([&] { ask_app(task_, reading_); });
-        unseen([&] { read(hooks.used); });
+        unseen([&] { read(hooks_.used); });
         bool can_score = dispensable([&] { vocabulary_ = {task_, kit_, plan_.head.linear.outputs()}; });
         if (can_score) dispensable([&] { fill(metadata, score(passes_).metadata("")); });
         metadata["examples"] = std::to_string(examples());
         if (!invitation_.is_private())
             scales = choose_and_train();
-        else if (!unseen([&] { train_privately(hooks.make_room); }))
+        else if (!unseen([&] { train_privately(hooks_.make_room); }))
             forget_deltas();
-        if (hooks.compare && !invitation_.compared.empty())
-            hooks.compare([&](const Manifest& other, const Cancellation& in_time) {
+        if (hooks_.compare && !invitation_.compared.empty())
+            hooks_.compare([&](const Manifest& other, const Cancellation& in_time) {
                 if (can_score) dispensable([&] { fill(metadata, score_of(other, in_time)); });
             });
         auto write = [&] {
             File::replace(task_.body_path, [&](File& file) {
-                if (hooks.write) return hooks.write(file, model_, weights_, scales, metadata);
+                if (hooks_.write) return hooks_.write(file, model_, weights_, scales, metadata);
                 write_body(file, model_, weights_, scales, invitation_.wire, metadata);
             });
         };
-        hooks.used.save();
+        hooks_.used.save();
         if (!unseen(write)) forget_deltas(), write();
         if (hidden_.empty() && !vocabulary_.has_kinds)
             return "nothing was scored, since the kit does not describe the tokens: run `layerfold kit` again";
@@ -130,7 +126,7 @@ class Training {
 
     /// As `unseen`, for work without which a masked turn can go on too. It cannot go on with zeros.
     bool dispensable(const std::function<void()>& work) {
-        return tried(work, invitation_.is_private() || is_masked_);
+        return tried(work, invitation_.is_private() || hooks_.is_masked);
     }
 
     bool tried(const std::function<void()>& work, bool hides_failure) {
@@ -141,6 +137,20 @@ class Training {
             if (hidden_.empty()) hidden_ = words_of(cause);
             return false;
         }
+    }
+
+    /// Narrows the task to what its device affords, and gives the number of layers to train.
+    size_t fit_to_device() {
+        require(invitation_.prices.size() == layer_count(), LF_BAD_ARGUMENT,
+                "the invitation does not have a price for each layer");
+        Costs costs(plan_, model_, invitation_, hooks_.reserved_bytes);
+        if (hooks_.note_costs) hooks_.note_costs(costs);
+        bool is_private = invitation_.is_private();
+        Costs::Fit fit = is_private ? costs.require_affordable(task_, invitation_.private_layers) : costs.plan(task_);
+        task_.budget = fit.budget;
+        task_.reach = fit.reach;
+        task_.spare_memory_bytes = fit.spare_memory_bytes;
+        return is_private ? fit.budget : std::min<size_t>(fit.budget, invitation_.max_layers);
     }
 
     void read(UsedText& used) {
@@ -161,7 +171,7 @@ class Training {
     /// The true number would tell how much text the phone has.
     size_t examples() const {
         if (invitation_.is_private()) return 1;
-        return is_masked_ ? std::min(invitation_.steps, MOST_STEPS) : batches_.size();
+        return hooks_.is_masked ? std::min(invitation_.steps, MOST_STEPS) : batches_.size();
     }
 
     Metadata blank_scores() const {
@@ -301,15 +311,16 @@ class Training {
 
     size_t activation_bytes() const { return task_.spare_memory_bytes - delta_memory_bytes(); }
 
+    TrainingHooks& hooks_;
     lf_task task_;  ///< It has no text until `read` has given it `reading_`.
     lf_reading reading_;
     Folder& folder_;
     const Cancellation& cancellation_;
     Invitation invitation_;
-    size_t count_;
     std::map<std::string, Stored> kit_;
     Model model_;
     Plan plan_;
+    size_t count_;
     Vocabulary vocabulary_;
     Text text_;
     std::vector<lf_batch> batches_;  ///< One for each step.
@@ -317,7 +328,6 @@ class Training {
     Graphs graphs_;
     Weights weights_;
     Passes passes_;
-    bool is_masked_ = false;
     std::string hidden_;
 };
 
@@ -328,11 +338,13 @@ void check_task(const lf_task* task) {
     const lf_vocabulary& vocabulary = task->vocabulary;
     require(has(vocabulary.kinds, vocabulary.kind_count) && has(vocabulary.start, vocabulary.start_count),
             LF_BAD_ARGUMENT, "a field of the task is NULL");
+    require(task->battery_joules >= 0 && task->flops_per_joule >= 0 && (task->flops_per_joule || !task->battery_joules),
+            LF_BAD_ARGUMENT, "battery_joules must be 0 or more, and needs a flops_per_joule above 0");
 }
 
 std::string train(const lf_task& task, const Invitation& invitation, Folder& folder,
                   const OrtApiBase* runtime, const Cancellation& cancellation, TrainingHooks hooks) {
-    return Training(task, invitation, folder, runtime, cancellation).run(hooks);
+    return Training(task, invitation, folder, runtime, cancellation, hooks).run();
 }
 
 }  // namespace layerfold

@@ -1,5 +1,6 @@
 #pragma once
 #include "body.h"
+#include "costs.h"
 #include "used_text.h"
 
 namespace layerfold {
@@ -19,6 +20,10 @@ struct TrainingHooks {
     /// Gives up a private turn's comparison, whose files may have filled the disk.
     std::function<void()> make_room{};
     bool is_masked = false;
+    /// Of memory, for `write`.
+    uint64_t reserved_bytes = 0;
+    /// Runs before the task is held against these costs.
+    std::function<void(const Costs&)> note_costs{};
 };
 
 /// Of the fields that do not depend on the text.

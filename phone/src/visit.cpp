@@ -15,6 +15,8 @@ namespace {
 /// Until a turn that was cut short goes on, and until a check-in that failed is tried again. Up to as much is
 /// added.
 constexpr double RESUME_S = 30, AFTER_FAILURE_S = 900;
+/// A model's costs are known from its last invitation. A phone that they keep away must hear of a cheaper recipe.
+constexpr double COSTS_KEPT_S = 7 * 86'400;
 /// The stage in which a private turn works on the text. No report tells how it ended.
 constexpr char READING[] = "reading";
 /// Phones kill apps for many reasons. A second time, it may be the text that does it.
@@ -47,8 +49,6 @@ uint64_t id_of(const Names& files) {
     for (const std::string& name : files) id = XXH3_64bits_withSeed(name.data(), name.size(), id);
     return id >> 11;
 }
-
-Profile profile_of(const lf_task* task) { return {task->budget, task->reach, task->device_class}; }
 
 bool may_pass(lf_status status) {
     return std::set{LF_CANCELLED, LF_UNAVAILABLE, LF_UNSOUND, LF_DAMAGED, LF_DISK, LF_NO_MEMORY}.count(
@@ -215,15 +215,34 @@ void Visit::begin_or_resume(const Tasks& tasks) {
     check_in({*tasks.find(chosen_->name)});
 }
 
+/// Of the models that the device affords now. It throws LF_TOO_COSTLY if there is none. Until a model's costs are
+/// known, its profile is the most that its task allows.
+std::map<std::string, Profile> Visit::profiles_of(const Tasks& tasks) {
+    std::map<std::string, Profile> profiles;
+    std::exception_ptr refusal;
+    for (const auto& [name, task] : tasks) try {
+            const ModelNotes& own = shelf(name).notes;
+            bool is_known = std::abs(world_.unix_s() - own.costs_at) < COSTS_KEPT_S;
+            Costs::Fit fit = (is_known ? own.costs : Costs()).plan(*task);
+            profiles[name] = {fit.budget, fit.reach, task->device_class};
+        } catch (const Failure& failure) {
+            if (failure.status != LF_TOO_COSTLY) throw;
+            refusal = std::current_exception();
+        }
+    if (profiles.empty()) std::rethrow_exception(refusal);
+    return profiles;
+}
+
 void Visit::check_in(const Tasks& tasks) {
+    std::map<std::string, Profile> profiles = profiles_of(tasks);
     enter("check_in");
     std::vector<Offer> offers;
-    for (const auto& [name, task] : tasks)
-        if (!name.empty()) offers.push_back({name, profile_of(task)});
+    for (const auto& [name, profile] : profiles)
+        if (!name.empty()) offers.push_back({name, profile});
     std::variant<ComeBack, Invited> answer;
     phone_.has_account = account_.exists();
     try {
-        answer = phone_.check_in(profile_of(tasks.begin()->second), offers);
+        answer = phone_.check_in(profiles.begin()->second, offers);
     } catch (const std::exception&) {
         if (phone_.inviter) chosen_ = &shelf_of(*phone_.inviter);  // So that it gives way.
         throw;
@@ -236,7 +255,7 @@ void Visit::check_in(const Tasks& tasks) {
     account_.recall(invited);
     ModelNotes& own = chosen_->notes;
     own.invitation = invited.text, own.deadline_at = world_.unix_s() + invited.deadline_s;
-    own.profile = profile_of(tasks.at(chosen_->name)), own.update = {invited.ticket, "", ""};
+    own.profile = profiles.at(chosen_->name), own.update = {invited.ticket, "", ""};
     own.broken_readings = 0, own.has_compared = false;
 }
 
@@ -272,7 +291,12 @@ void Visit::make_update(Invited& invited, lf_task task, const OrtApiBase* runtim
         hooks.write = [&](auto&... trained) {
             write_masked_body(trained..., *terms, {*masking_, invited.compared});
         };
-    if (terms) task.spare_memory_bytes -= std::min<uint64_t>(task.spare_memory_bytes, masking_bytes(*terms));
+    if (terms) hooks.reserved_bytes = masking_bytes(*terms);
+    if (has_device(task))
+        hooks.note_costs = [&](const Costs& costs) {
+            own.costs = costs;
+            own.costs_at = world_.unix_s();
+        };
     task.kit = invited.kit->name.c_str(), task.body_path = body_path.c_str();
     bool gives_up = own.broken_readings >= MOST_BROKEN_READINGS;
     if (gives_up) {

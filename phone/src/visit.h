@@ -48,6 +48,7 @@ class Visit {
     Tasks next_in_line(const Tasks&);
     Shelf* unfinished(const Tasks&);
     void begin_or_resume(const Tasks&);
+    std::map<std::string, Profile> profiles_of(const Tasks&);
     void check_in(const Tasks&);
     void make_update(Invited&, lf_task, const OrtApiBase*);
     void begin_reading(const Invited&, const std::optional<Terms>&);

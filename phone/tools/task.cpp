@@ -77,6 +77,9 @@ lf_task task_of(Json given) {
     task.spare_memory_bytes = given.value("spare_memory_bytes", size_t{56} << 20);
     task.luck = array_of<double>(given["luck"]), task.luck_count = given["luck"].size();
     task.model = string_of(given.value("model", ""));
+    task.battery_joules = given.value("battery_joules", 0.0);
+    task.flops_per_joule = given.value("flops_per_joule", 0.0);
+    task.memory_bytes = given.value("memory_bytes", size_t{0});
     task.read = read;
     task.read_context = kept(std::move(given));
     return task;

@@ -58,6 +58,9 @@ public final class App {
         Phone.Task task = new Phone.Task(filled -> read(given, filled));
         task.model = model.isEmpty() ? null : model;
         task.budget = Integer.parseInt(given.getProperty("budget-" + model, given.getProperty("budget")));
+        task.batteryJoules = Double.parseDouble(given.getProperty("battery_joules", "0"));
+        task.flopsPerJoule = Double.parseDouble(given.getProperty("flops_per_joule", "0"));
+        task.memoryBytes = Long.parseLong(given.getProperty("memory_bytes", "0"));
         return task;
     }
 

@@ -32,7 +32,8 @@ typedef enum {
     LF_NOT_PRIVATE = 14,
     LF_NO_KIT = 15,
     LF_BUSY = 16, /* Another call is using the folder. */
-    LF_NOT_MASKED = 17
+    LF_NOT_MASKED = 17,
+    LF_TOO_COSTLY = 18 /* The task's battery or memory affords no layer. lf_train gives this too. */
 } lf_status;
 
 /* Such as "not_now". */
@@ -88,7 +89,7 @@ typedef struct {
     const char* folder;
     const char* kit;                      /* The kit's name. */
     const char* invitation;               /* The JSON that the check-in gave. */
-    uint32_t budget, reach, device_class; /* As in the check-in. */
+    uint32_t budget, reach, device_class; /* The most layers, the lowest layer, and the hardware tier. */
     lf_vocabulary vocabulary;
     /* About a tenth is scored, and is never trained on, in any round. Random windows of the rest are trained
      * on. */
@@ -114,6 +115,12 @@ typedef struct {
      * returns. It must not call the library, and should give only as much text as it can read in seconds. */
     const char* (*read)(void* read_context, lf_reading* reading);
     void* read_context;
+    /* What the device may spend on one turn. The library then trains as deep as it can afford, and then as many
+     * layers, within `budget` and `reach`. `flops_per_joule` is measured on the hardware, and with 0 the battery
+     * sets no limit. `memory_bytes` is for the library's whole work, without the app's text. Unless it is 0, it
+     * decides the spare memory too. */
+    double battery_joules, flops_per_joule;
+    size_t memory_bytes;
 } lf_task;
 
 /* `runtime` is what OrtGetApiBase() gives, of release 1.20 or later. The library links no runtime, so an app

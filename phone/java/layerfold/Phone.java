@@ -18,7 +18,7 @@ public final class Phone implements Closeable {
 
     public enum Status {
         OK, CANCELLED, BAD_ARGUMENT, DAMAGED, UNUSABLE, DISK, NO_MEMORY, DIVERGED, RUNTIME, NO_TEXT,
-        NOT_NOW, UNAVAILABLE, REFUSED, UNSOUND, NOT_PRIVATE, NO_KIT, BUSY, NOT_MASKED
+        NOT_NOW, UNAVAILABLE, REFUSED, UNSOUND, NOT_PRIVATE, NO_KIT, BUSY, NOT_MASKED, TOO_COSTLY
     }
 
     public static final class Config {
@@ -53,6 +53,8 @@ public final class Phone implements Closeable {
         public String model;
         public int budget = 4, reach, deviceClass;
         public long spareMemoryBytes = 56 << 20;
+        public double batteryJoules, flopsPerJoule;
+        public long memoryBytes;
         public byte[] tokenKinds;
         public int[] startTokens;
         public double droppedPerToken;
@@ -81,8 +83,8 @@ public final class Phone implements Closeable {
 
         private Object[] packed() {
             return new Object[] {
-                bytes(model), new int[] {budget, reach, deviceClass}, new double[] {spareMemoryBytes}, tokenKinds,
-                startTokens, this
+                bytes(model), new int[] {budget, reach, deviceClass},
+                new double[] {spareMemoryBytes, memoryBytes, batteryJoules, flopsPerJoule}, tokenKinds, startTokens, this
             };
         }
 

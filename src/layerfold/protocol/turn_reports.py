@@ -9,7 +9,7 @@ from layerfold.protocol.messages import TurnReport
 
 OUTCOMES = (
     *("finished", "killed", "cancelled", "late", "refused", "unavailable", "unsound", "not_private"),
-    *("not_masked", "no_kit", "unusable", "damaged", "disk", "no_memory", "runtime"),
+    *("not_masked", "no_kit", "unusable", "damaged", "disk", "no_memory", "runtime", "too_costly"),
 )
 STAGES = "", "check_in", "download", "training", "upload"
 OTHER = "other"
