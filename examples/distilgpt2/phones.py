@@ -6,6 +6,7 @@ import os
 import sys
 from pathlib import Path
 
+import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from layerfold.client import Client
@@ -64,8 +65,8 @@ async def main(options):
     async with phone(0) as client:
         manifest = await client.manifest(await client.latest())
     trainer = Trainer(module, manifest.layout, next_token_loss(module))
-    largest = text.windows(min(usual.window, context_length(module) or usual.window))[0][None]
-    costs = measure(trainer, largest)
+    window = min(usual.window, context_length(module) or usual.window)
+    costs = measure(trainer, torch.zeros(1, window, dtype=torch.long))
 
     for number in range(manifest.version + 1, manifest.version + 1 + options.rounds):
         for index, share in enumerate(text.split(PHONES)):
