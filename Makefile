@@ -1,12 +1,17 @@
 PYTHON ?= python3
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # Most tests wait for servers, so there are more workers than cores.
-TEST_WORKERS ?= $(shell echo $$(($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)))
+TEST_WORKERS ?= $(shell echo $$(($(CORES) + 2)))
+# At most 20 workers run tests that start processes, and eight more run the rest. See journal/quick-tests.md.
+POOLS = --numprocesses $(TEST_WORKERS) --maxprocesses 28 --cluster-workers 20
 FUZZ_RUNS ?= 300
 # So that a simulation repeats from its seed. Real servers still draw their own: see conftest.py.
-test test-quick test-newest-python: export PYTHONHASHSEED ?= 0
+test test-all test-newest-python: export PYTHONHASHSEED ?= 0
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
+# Tests start hundreds of processes. Without bytecode, each would compile the source.
+unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: setup demo test test-quick test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
+.PHONY: setup demo test test-all costs test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -19,14 +24,16 @@ setup: .venv/.installed
 demo: setup
 	.venv/bin/layerfold demo
 
-# Tests start hundreds of processes. Where Python may not write bytecode, each would compile the source.
+# The promises on real processes, the simulations of races and the close, and every cheap test.
 test: setup $(if $(wildcard build/phone),phone)
-	.venv/bin/python -m compileall -q src
-	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal
+	.venv/bin/pytest -q $(POOLS) --quick
 
-test-quick: setup
-	.venv/bin/python -m compileall -q src
-	.venv/bin/pytest -q --numprocesses $(TEST_WORKERS) --maxprocesses 10 --dist worksteal $$(tests/tiers.sh quick)
+test-all: setup $(if $(wildcard build/phone),phone)
+	.venv/bin/pytest -q $(POOLS) --record-costs build/costs.tsv
+
+# After `make test-all`: its measurements choose the tests of `make test`, and order every run.
+costs:
+	cp build/costs.tsv tests/costs.tsv
 
 # CI always draws the same cases. A failure here is a bug, and `make test-new-seeds SEED=N` repeats it.
 test-new-seeds test-faults: SEED := $(or $(SEED),$(shell date +%s))
@@ -49,8 +56,13 @@ test-known-issues: setup
 	.venv/bin/pytest -q -rsX --numprocesses auto --maxprocesses 4 -k '$(ONLY)' \
 		tests/known_issues/test_*.py tests/known_issues/run_*.py
 
+# These need no PyTorch, and reach the C, the event loop, TLS, the processes and the stored data.
 test-newest-python: setup
-	scripts/test-newest-python.sh --numprocesses 4 --dist worksteal $$(tests/tiers.sh servers)
+	scripts/test-newest-python.sh --numprocesses 4 --cluster-workers 4 tests/aggregator tests/holder tests/support \
+		$(patsubst %,tests/test_%.py,promises config stored_clusters) \
+		$(patsubst %,tests/trust/test_%.py,access certs check_tls keys receipts renewal seal tls tokens) \
+		$(patsubst %,tests/storage/test_%.py,wire_secrecy blobs calls coding connections disk etcd grpc ledger node) \
+		$(patsubst %,tests/simulation/test_%.py,masked races rulings)
 
 # Between them these use every dependency.
 test-floors: setup

@@ -12,4 +12,4 @@ if [ -z "${CMAKE_PREFIX_PATH:-}" ]; then
   fi
 fi
 cmake -S phone -B "build/$1" --log-level=WARNING -DLAYERFOLD_TOOLS=ON "${@:2}" >/dev/null
-cmake --build "build/$1" --parallel "$(getconf _NPROCESSORS_ONLN)" >/dev/null
+cmake --build "build/$1" --parallel "$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)" >/dev/null

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from tests.aggregator.phones import Phones
 
+pytestmark = pytest.mark.real_starts
+
 TOP = (2, 3)
 
 

@@ -105,7 +105,8 @@ async def test_a_file_that_is_on_no_node_keeps_no_full_one_from_being_replaced(t
 async def test_a_frozen_member_is_found_by_full_nodes(tmp_path, monkeypatch):
     async with full_cluster(tmp_path, monkeypatch) as (rig, needed, _):
         new = await larger(rig, "s3")
-        [etcd] = (one for one in psutil.Process().children() if "--name=s2" in one.cmdline())
+        children = [(one, one.as_dict(["cmdline"], [])) for one in psutil.Process().children()]
+        [etcd] = (one for one, about in children if "--name=s2" in about["cmdline"])
         etcd.suspend()
         await membership.replace(rig.cluster, "s2", "s3", new.url, 120)
         await rig.check_outlasts_any_minority(needed)
