@@ -108,10 +108,15 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} has {{ $value | humanize }}B left.
       - alert: LayerfoldCertificateExpiring
-        expr: min by (holder) (layerfold_cluster_certificate_expiry_seconds) - time() < 60 * 86400
+        expr: min by (holder) (layerfold_cluster_certificate_due_seconds) < time()
         labels: {severity: ticket}
         annotations:
           summary: A certificate of {{ $labels.holder }} ends within 60 days. Run `layerfold certs FOLDER`, and copy the folders.
+      - alert: LayerfoldOutsideCertificateExpiring
+        expr: min by (holder) (layerfold_cluster_outside_certificate_due_seconds) < time()
+        labels: {severity: ticket}
+        annotations:
+          summary: A certificate of {{ $labels.holder }} is near its end, and is not from the cluster's authority. Have its issuer renew it, and replace its files.
       - alert: LayerfoldBackupOld
         expr: time() - max(layerfold_cluster_backup_time_seconds) > 26 * 3600
         for: 1h

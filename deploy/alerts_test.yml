@@ -9,7 +9,9 @@ tests:
       - {series: layerfold_cluster_ledger_up, values: 1x120}
       - {series: layerfold_cluster_backup_time_seconds, values: 0x120}
       - {series: layerfold_cluster_disks_full_in_seconds, values: 1e9x120}
-      - {series: 'layerfold_cluster_certificate_expiry_seconds{holder="a"}', values: 1e8x120}
+      - {series: 'layerfold_cluster_certificate_expiry_seconds{holder="a"}', values: 3888000x120} # in 45 days
+      - {series: 'layerfold_cluster_outside_certificate_due_seconds{holder="a"}', values: 2916000x120}
+      - {series: 'layerfold_cluster_certificate_due_seconds{holder="a"}', values: 1e8x120}
       - {series: 'layerfold_cluster_evaluated_loss{maker="acme"}', values: 4-0.01x120}
       - {series: 'layerfold_cluster_maker_phones{maker="acme"}', values: 0x9 5x9 0x9 5x90}
     promql_expr_test:
@@ -86,7 +88,8 @@ tests:
       - {series: 'layerfold_cluster_storage_recent_starts{node="s"}', values: 9x1700}
       - {series: 'layerfold_cluster_storage_free_bytes{node="s"}', values: 1e9x1700}
       - {series: layerfold_cluster_disks_full_in_seconds, values: 3600x1700}
-      - {series: 'layerfold_cluster_certificate_expiry_seconds{holder="a"}', values: 1e6x1700}
+      - {series: 'layerfold_cluster_certificate_due_seconds{holder="a"}', values: 60x1700}
+      - {series: 'layerfold_cluster_outside_certificate_due_seconds{holder="a"}', values: 60x1700}
       - {series: layerfold_cluster_backup_time_seconds, values: 0x1700}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 28h, exp_samples: [{value: 19}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 28h, exp_samples: [{value: 20}]}

@@ -7,10 +7,13 @@ import shutil
 import ssl
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
 import aiohttp
 import numpy as np
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 from playwright.async_api import expect
 from safetensors.numpy import save_file
@@ -264,3 +267,50 @@ async def test_a_dead_aggregator_does_not_hide_the_others_refusal(cluster, tmp_p
             )
             async with session.post(f"{url}/v1/check-in", json=asked, headers=headers, ssl=trust) as answer:
                 assert answer.status == 503 and (await answer.json())["reason"]
+
+
+async def test_phones_share_one_slow_fetch_of_the_cdn_and_get_bytes_before_it_ends(tmp_path):
+    data, sent_bytes, all_have_begun = os.urandom(5 << 19), [], asyncio.Barrier(4)
+    may_go_on = asyncio.Event()
+
+    async def origin(request):
+        """Its first answer outlasts nginx's default wait. It sends no more until each phone has bytes."""
+        wanted = range(len(data))[request.http_range]
+        sent_bytes.append(len(wanted))
+        await (may_go_on.wait() if wanted.start else asyncio.sleep(6))
+        headers = {"Content-Range": f"bytes {wanted.start}-{wanted.stop - 1}/{len(data)}"}
+        headers["Cache-Control"] = "public, max-age=60"
+        status = 206 if "Range" in request.headers else 200
+        return web.Response(status=status, body=data[wanted.start : wanted.stop], headers=headers)
+
+    async def phone(session, url, trust):
+        async with session.get(url, ssl=trust) as answer:
+            start = await answer.content.readexactly(16)
+            await all_have_begun.wait()
+            may_go_on.set()
+            return start + await answer.read()
+
+    (app := web.Application()).router.add_get("/v1/files/{name}", origin)
+    own = Authority.open_or_create(tmp_path / "own").issue("origin", [])
+    (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(own.cert, own.key)
+    (config := tmp_path / "operator.toml").write_text(
+        f'aggregators = ["https://unused"]\nca = "{own.ca}"\ntoken_file = "unused"'
+    )
+    await (server := TestServer(app)).start_server(ssl=context)
+    origins = SimpleNamespace(urls=[f"https://127.0.0.1:{server.port}"] * 2, config_path=config)
+    settings = CDN.read_text().replace("/var/cache/layerfold", "cache")
+    settings = settings.replace("proxy_read_timeout 10s", "proxy_read_timeout 10m")
+    async with (
+        server,
+        balancing(origins, tmp_path, settings=settings) as (port, ca),
+        aiohttp.ClientSession() as session,
+    ):
+        url, trust = f"https://127.0.0.1:{port}", ssl.create_default_context(cafile=ca)
+
+        async def is_listening():
+            with contextlib.suppress(aiohttp.ClientConnectorError):
+                return (await session.get(url, ssl=trust)).status == 404
+
+        await until(is_listening)
+        got = await asyncio.gather(*(phone(session, f"{url}/v1/files/a", trust) for _ in range(4)))
+    assert sum(sent_bytes) == len(data) and got == [data] * 4

@@ -58,6 +58,16 @@ def days_left(retention, kept, room=1440):
     return seconds and seconds / forecast.DAY_S
 
 
+def test_the_forecast_counts_inodes():
+    version = {"close_s": 0, "phones": 1, "quorum": 1, "by_layer": [1], "evaluation": None}
+    history = [
+        VersionSummary(version=n, published_at=600.0 * n, new_bytes=1000, new_files=50, **version)
+        for n in range(3)
+    ]
+    storage = [NodeHealth("s", "", True, "", free_bytes=10**12, free_files=50 * 144)]
+    assert forecast.full_in_s(history, storage, Retention(), 0) == forecast.DAY_S
+
+
 def test_the_forecast_follows_the_fullest_disk_and_the_retention():
     assert days_left(Retention(), 0) == days_left(Retention(versions=2000), 500) == 10
     assert days_left(Retention(versions=2000), 1900) is None

@@ -355,7 +355,6 @@ def test_certs_says_when_a_holder_needs_new_files(tmp_path):
 def test_no_warning_says_that_apps_refuse_a_certificate_that_the_system_trusts(tmp_path, monkeypatch):
     own, other, public = (Authority.open_or_create(tmp_path / n).issue("a", []) for n in "abc")
     monkeypatch.setenv("SSL_CERT_FILE", public.ca)
-    monkeypatch.setattr(authority, "_of_the_system", authority._of_the_system.__wrapped__)
     monkeypatch.setattr(
         trust_warnings.keyring, "verify", lambda *_: Mock(authorities=Path(own.ca).read_text())
     )

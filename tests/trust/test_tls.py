@@ -107,9 +107,9 @@ async def test_a_round_over_tls_and_no_way_in_without_a_certificate(
     routes = [path for path in vars(messages).values() if isinstance(path, str) and path.startswith("/")]
     async with aiohttp.ClientSession(operator.storage[0]) as monitor:
         for path in (*routes, gateway.TXN, f"{messages.BLOBS}/x", "/metrics", "/healthz", "/readyz"):
-            for method in ("GET", "POST"):
+            for method in ("GET", "HEAD", "POST"):
                 async with monitor.request(method, path, ssl=outside) as answer:
-                    is_health = method == "GET" and path in ("/healthz", "/readyz")
+                    is_health = method != "POST" and path in ("/healthz", "/readyz")
                     assert answer.status == (200 if is_health else 403), (method, path)
     with pytest.raises(aiohttp.ClientError):
         await call(f"http://localhost:{ports[1]}/v1/info", raise_for_status=True)

@@ -18,7 +18,7 @@ from layerfold.protocol.operator import ModelState, NodeHealth, Status
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect, outage, scopes
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
-from layerfold.support import tls
+from layerfold.trust import expiry
 
 _ANSWER_S, _LAST_ANSWER_S, _MANIFEST_S = 8.0, 0.5, 3.0
 Answer = Status | LayerfoldError
@@ -78,9 +78,9 @@ async def _ask_aggregators(
     problems += [
         f"Aggregator {url} alone refused the token: {why.problem.message}" for url, why in refusals.items()
     ]
-    ends_at = {holder: end for each in statuses for holder, end in each.certificates.items()}
-    own = {"the operator": tls.expires_at(settings.cluster_tls)}
-    return status, problems + tls.expiry_warnings(ends_at | own, time.time())
+    due = {holder: own for each in statuses for holder, own in each.renewals.items()}
+    due["the operator"] = expiry.of(settings.cluster_tls)
+    return status, problems + expiry.warnings(due, time.time())
 
 
 def _cut_off(url: str, reaches: str, status: Status | None) -> str | None:

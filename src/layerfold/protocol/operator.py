@@ -47,6 +47,16 @@ Cause = Literal[
 Holds = Literal["both", "blobs", "ledger"]
 
 
+class Expiry(Struct, frozen=True):
+    """A certificate's end, in Unix seconds."""
+
+    ends_at: Annotated[float, Meta(ge=0, le=253_402_300_799)]
+    due_at: float
+    """From then on it is warned of."""
+    is_own: bool
+    """The cluster's authority issued it, so `layerfold certs` renews it."""
+
+
 class NodeHealth(Struct, frozen=True):
     name: str
     url: str
@@ -66,6 +76,9 @@ class NodeHealth(Struct, frozen=True):
     etcd_version: str = ""
     newest_format: int = 0
     """The newest format of the ledger that it reads. Releases up to 0.6.0 do not say."""
+    certificates: tuple[Expiry, ...] = ()
+    free_files: int | None = None
+    """The inodes that are left, beyond the reserve for etcd. None if its file system has no limit."""
 
 
 class AggregatorHealth(Struct, frozen=True):
@@ -89,6 +102,7 @@ class HolderHealth(Struct, frozen=True):
     trouble: str
     """Empty if it is ready."""
     certificate_expires_at: float | None = None
+    certificates: tuple[Expiry, ...] = ()
 
 
 class Absence(Struct, frozen=True):
@@ -161,6 +175,8 @@ class VersionSummary(Struct, frozen=True, kw_only=True):
     """What its weights added to each storage node."""
     record_bytes: int = 0
     """What its receipts, scores and manifest added."""
+    new_files: int = 0
+    """How many files those two figures are of."""
 
 
 class Baseline(Struct, frozen=True):
@@ -289,3 +305,5 @@ class Status(Struct, frozen=True, kw_only=True):
     """By the clock of the aggregator that answers."""
     certificates: dict[str, float] = {}
     """When each one's first certificate runs out: the aggregator that answers, nodes and key holders."""
+    renewals: dict[str, tuple[Expiry, ...]] = {}
+    """For each of those: the first that is due of the cluster's certificates, and of any other issuer's."""

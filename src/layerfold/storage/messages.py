@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
-from layerfold.protocol.operator import Cause, Fault
+from layerfold.protocol.operator import Cause, Expiry, Fault
 from layerfold.protocol.records import StorageMap
 from layerfold.storage.listing import Listing, Newness
 
@@ -51,6 +51,7 @@ blob that it has whole."""
 CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
 """Present if the sender has refilled."""
 FULL = "the disk is full"
+NO_INODES = f"{FULL}: it has no inodes left for more files, as `df -i` shows"
 HAS_WHOLE = 409
 OTHER_HASH = 422
 """The bytes that were sent are not those that the blob's name promises."""
@@ -180,6 +181,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     is_out_of_reserve: bool = False
     """So little is left of that reserve that etcd might not start again."""
     certificate_expires_at: float | None = None
+    certificates: tuple[Expiry, ...] = ()
+    free_files: int | None = None
     fault: Fault | None = None
     cause: Cause | None = None
     date: float | None = None

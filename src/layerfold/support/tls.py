@@ -9,7 +9,7 @@ import os
 import ssl
 import time
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -24,7 +24,9 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 LOOK_EVERY_S = 2.0
-WARN_WITHIN_S = 60 * 86_400
+_NO_CHECK_TIME = 0x200000
+"""OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which `ssl` has no name."""
+_MOST_FLIGHTS = 4
 HAS_PASSPHRASE = "the key has a passphrase; remove it with `openssl pkey -in OLD -out NEW`"
 
 
@@ -39,16 +41,16 @@ class Identity(Struct, frozen=True, forbid_unknown_fields=True):
     """With this, a server also demands a certificate signed by it."""
 
 
-class _Public(NamedTuple):
+class Public(NamedTuple):
     """An identity's certificates, in PEM."""
 
     chain: bytes
     authorities: bytes | None
 
 
-def _read_public(identity: Identity) -> _Public | None:
+def _read_public(identity: Identity) -> Public | None:
     with contextlib.suppress(OSError):
-        return _Public(
+        return Public(
             Path(identity.cert).read_bytes(), Path(identity.ca).read_bytes() if identity.ca else None
         )
     return None
@@ -57,7 +59,7 @@ def _read_public(identity: Identity) -> _Public | None:
 _FOLLOWED: "weakref.WeakValueDictionary[int, Following[Any]]" = weakref.WeakValueDictionary()
 
 
-def _in_use(identity: Identity) -> list[_Public]:
+def in_use(identity: Identity) -> list[Public]:
     """What this process has loaded, which a failed renewal leaves as it was. Or else what it would load."""
     users = [user for ref in _FOLLOWED.valuerefs() if (user := ref()) and user.identity == identity]
     for user in users:
@@ -181,7 +183,7 @@ def _ends(pem: bytes) -> tuple[float, ...]:
 def expires_at(*identities: Identity | None) -> float | None:
     """When the first certificate in use runs out, in Unix seconds. An authority file's last one counts."""
     known: list[float] = []
-    for chain, authorities in itertools.chain.from_iterable(map(_in_use, filter(None, identities))):
+    for chain, authorities in itertools.chain.from_iterable(map(in_use, filter(None, identities))):
         with contextlib.suppress(ValueError):  # They are being replaced.
             known += _ends(chain)
             known += [max(_ends(authorities))] if authorities else []
@@ -194,7 +196,7 @@ def is_from_others(identity: Identity, authorities: str) -> bool:
     from cryptography.exceptions import InvalidSignature
 
     try:
-        chain = x509.load_pem_x509_certificates(b"".join(each.chain for each in _in_use(identity)))
+        chain = x509.load_pem_x509_certificates(b"".join(each.chain for each in in_use(identity)))
         issuers = x509.load_pem_x509_certificates(authorities.encode())
     except ValueError:  # It is being replaced.
         return False
@@ -205,16 +207,38 @@ def is_from_others(identity: Identity, authorities: str) -> bool:
     return True
 
 
-def expiry_warnings(ends_at: Mapping[str, float | None], date_s: float) -> list[str]:
-    """`ends_at` is by holder, such as "storage node a"."""
-    return [
-        f"A certificate of {holder} {'ran' if end <= date_s else 'runs'} out on "
-        f"{datetime.fromtimestamp(end, UTC):%Y-%m-%d}: run `layerfold certs FOLDER`, "
-        "and copy the new files to it. "
-        "If they are there, its log's `certificate_not_reloaded` says what is wrong with them."
-        for holder, end in ends_at.items()
-        if end is not None and end - date_s < WARN_WITHIN_S
-    ]
+def is_trusted_by_the_system(identity: Identity) -> bool | None:
+    """Whether a client with this system's authorities accepts the chain, whatever its names and dates.
+
+    None while the files cannot be loaded, as when they are being replaced.
+    """
+    try:
+        return _passes_a_handshake(Identity(identity.cert, identity.key), tuple(_stamps(identity)))
+    except LayerfoldError:
+        return None
+
+
+@functools.lru_cache(4)
+def _passes_a_handshake(identity: Identity, stamps: object) -> bool:
+    """OpenSSL is asked, in memory, since a store that is a folder cannot be listed.
+
+    `stamps` only keeps the answer from outlasting the files.
+    """
+    trusting = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trusting.load_default_certs()
+    trusting.check_hostname = False
+    trusting.verify_flags |= _NO_CHECK_TIME
+    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = trusting.wrap_bio(to_client, to_server)
+    server = _load(identity, is_server=True).wrap_bio(to_server, to_client, server_side=True)
+    with contextlib.suppress(ssl.SSLError):
+        for _ in range(_MOST_FLIGHTS):
+            with contextlib.suppress(ssl.SSLWantReadError):
+                client.do_handshake()
+                return True
+            with contextlib.suppress(ssl.SSLWantReadError):
+                server.do_handshake()
+    return False
 
 
 def is_loopback(host: str) -> bool:

@@ -5,11 +5,9 @@ with its authority. Its certificate is signed again when it is a month old or it
 A certificate from anyone else is the operator's, and is left alone with its key.
 """
 
-import functools
 import ipaddress
 import re
 import secrets
-import ssl
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -104,8 +102,8 @@ class Authority:
     def _add_to(self, trusted: Path) -> None:
         """In place of any earlier authority of ours. Others that the operator added stay."""
         found = _load(trusted) if trusted.exists() else []
-        if [one for one in found if _is_ours(one)] != [self._certificate]:
-            kept = [self._certificate, *(one for one in found if not _is_ours(one))]
+        if [one for one in found if is_ours(one)] != [self._certificate]:
+            kept = [self._certificate, *(one for one in found if not is_ours(one))]
             files.write(trusted, b"".join(one.public_bytes(_PEM) for one in kept))
 
 
@@ -115,24 +113,10 @@ def is_elsewhere(path: Path) -> bool:
 
 
 def is_foreign(path: Path) -> bool:
-    return not _is_ours(_load(path)[0]) if path.exists() else is_elsewhere(path)
+    return not is_ours(_load(path)[0]) if path.exists() else is_elsewhere(path)
 
 
-def is_public(path: Path) -> bool:
-    """Its chain names an authority of this system's, and apps trust their own system's too."""
-    try:
-        issuers = [one.issuer.public_bytes() for one in _load(path)]
-    except LayerfoldError:  # It is being replaced.
-        return False
-    return any(issuer in known for known in _of_the_system() for issuer in issuers)
-
-
-@functools.cache
-def _of_the_system() -> list[bytes]:
-    return ssl.create_default_context().get_ca_certs(binary_form=True)
-
-
-def _is_ours(certificate: x509.Certificate) -> bool:
+def is_ours(certificate: x509.Certificate) -> bool:
     return bool(_OUR_ISSUER.fullmatch(certificate.issuer.rfc4514_string()))
 
 

@@ -6,6 +6,7 @@ The addresses of the phones that were invited show which.
 
 import functools
 import ipaddress
+import re
 from collections import Counter
 from collections.abc import Callable
 
@@ -14,13 +15,18 @@ FEW = 8
 _NEWCOMER = "a newcomer"
 _PHONES_KEPT = 16
 _SUBSCRIBERS_BITS = 64
+_SHARED_SPACE = ipaddress.ip_network("100.64.0.0/10")
+"""No packet from the internet has such an address, and clouds give them to pods and balancers."""
+_WITH_A_PORT = re.compile(r"\[(.*)\](?::[0-9]+)?|([^:]*):[0-9]+")
 
 _Address = ipaddress.IPv4Address | ipaddress.IPv6Address
 
 
 def _parsed(text: str) -> _Address | None:
+    """Some balancers add the caller's port, as in 192.0.2.1:5678 or [2001:db8::1]:5678."""
+    with_a_port = _WITH_A_PORT.fullmatch(text := text.strip())
     try:
-        address = ipaddress.ip_address(text.strip())
+        address = ipaddress.ip_address(with_a_port[1] or with_a_port[2] or "" if with_a_port else text)
     except ValueError:
         return None
     return getattr(address, "ipv4_mapped", None) or address
@@ -29,7 +35,7 @@ def _parsed(text: str) -> _Address | None:
 @functools.lru_cache(256)
 def named(peer: str, forwarded_for: bytes) -> str:
     """Only a peer on a private network is believed about whom it speaks for."""
-    if (address := _parsed(peer)) and address.is_private:
+    if (address := _parsed(peer)) and (address.is_private or address in _SHARED_SPACE):
         address = _parsed(forwarded_for.rpartition(b",")[2].decode("latin-1")) or address
     if isinstance(address, ipaddress.IPv6Address):
         return address.packed[: _SUBSCRIBERS_BITS // 8].hex()

@@ -70,6 +70,11 @@ def _servers(status: Status) -> Iterator[Metric]:
     starts = {node.name: node.recent_starts for node in status.storage}
     yield _by("node", "storage_recent_starts", "Starts in the last ten minutes.", starts)
     yield _by("holder", "certificate_expiry_seconds", "In Unix time.", status.certificates)
+    due = [(holder, one) for holder, expiries in status.renewals.items() for one in expiries]
+    own = {holder: one.due_at for holder, one in due if one.is_own}
+    yield _by("holder", "certificate_due_seconds", "When one from `certs` is due, in Unix time.", own)
+    outside = {holder: one.due_at for holder, one in due if not one.is_own}
+    yield _by("holder", "outside_certificate_due_seconds", "When another issuer's is due.", outside)
     taken_at = status.backup.taken_at if status.backup else 0
     yield _gauge("backup_time_seconds", "The Unix time of the last backup. 0 if there is none.", taken_at)
 

@@ -7,7 +7,7 @@ from itertools import pairwise
 from statistics import fmean
 
 from layerfold.aggregator.counting.backlog import LOG_OVER_SUMS
-from layerfold.protocol.messages import Manifest
+from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.operator import NodeHealth, VersionSummary
 from layerfold.protocol.settings import Retention
 from layerfold.storage.coding.rule import choose_k
@@ -19,16 +19,34 @@ _WARN_S = 14 * DAY_S
 _HORIZON_S = 3650 * DAY_S
 
 
-def new_bytes(manifest: Manifest) -> int:
+def _new_weights(manifest: Manifest) -> list[FileRef]:
     """Optimiser state is left out, because the old goes as the new comes."""
     files = [manifest.learning, *(file for layer in manifest.layers for file in layer.weights())]
-    return sum(file.size_bytes for file in filter(None, files) if number_in(file.name) == manifest.version)
+    return [file for file in filter(None, files) if number_in(file.name) == manifest.version]
+
+
+def _records(manifest: Manifest) -> list[FileRef]:
+    record = manifest.round
+    return list(filter(None, [*record.receipts, record.scores, record.unhonoured] if record else []))
+
+
+def new_bytes(manifest: Manifest) -> int:
+    return sum(file.size_bytes for file in _new_weights(manifest))
 
 
 def record_bytes(manifest: Manifest, manifest_bytes: int) -> int:
-    record = manifest.round
-    files = [*record.receipts, record.scores, record.unhonoured] if record else []
-    return manifest_bytes + sum(file.size_bytes for file in filter(None, files))
+    return manifest_bytes + sum(file.size_bytes for file in _records(manifest))
+
+
+def new_files(manifest: Manifest) -> int:
+    """The manifest and the version's folder each take an inode too."""
+    return len(_new_weights(manifest)) + len(_records(manifest)) + 2
+
+
+def _room_bytes(node: NodeHealth, reserve_bytes: int, file_bytes: float) -> float:
+    """A disk of small files runs out of inodes first. `file_bytes` is the mean size of a round's files."""
+    by_files = math.inf if node.free_files is None else node.free_files * file_bytes
+    return min((node.free_bytes or 0) - reserve_bytes, by_files)
 
 
 def working_bytes(base: Manifest, sums_bytes: int, aggregators: int, nodes: int) -> int:
@@ -63,11 +81,13 @@ def full_in_s(
 ) -> float | None:
     """`kept` is how many versions the retention keeps now, and `with_receipts` how many still have those."""
     steps = [(old, new) for old, new in pairwise(history) if new.version == old.version + 1 and new.new_bytes]
-    rooms = [node.free_bytes for node in storage if node.free_bytes is not None and node.holds != "ledger"]
-    if not steps or not rooms:
+    disks = [node for node in storage if node.free_bytes is not None and node.holds != "ledger"]
+    if not steps or not disks:
         return None
     weights, record = fmean(new.new_bytes for _, new in steps), fmean(new.record_bytes for _, new in steps)
     round_s = max(1e-3, fmean(max(0.0, new.published_at - old.published_at) for old, new in steps))
+    file_bytes = (weights + record) / max(1.0, fmean(new.new_files for _, new in steps))
+    room_bytes = min(_room_bytes(node, reserve_bytes, file_bytes) for node in disks)
     age = _rounds_until(kept, retention)
     more_records = max(0.0, retention.receipt_days * DAY_S / round_s - with_receipts)
 
@@ -76,7 +96,7 @@ def full_in_s(
         more_versions = _versions_after(age + rounds, retention) - _versions_after(age, retention)
         return weights * more_versions + record * min(rounds, more_records)
 
-    seconds = bisect.bisect_left(range(_HORIZON_S), float(min(rooms) - reserve_bytes), key=added_bytes)
+    seconds = bisect.bisect_left(range(_HORIZON_S), room_bytes, key=added_bytes)
     return float(seconds) if seconds < _HORIZON_S else None
 
 

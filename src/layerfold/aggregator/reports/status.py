@@ -69,6 +69,7 @@ class _Origin(NamedTuple):
     reverted_to: int | None
     new_bytes: int
     record_bytes: int
+    new_files: int
     first_layer: int
     taken_from: Origin | None
     recovered_from: int | None
@@ -167,7 +168,8 @@ class Reporter:
             history, storage, rule, *await self._kept((rule, book.number)), working_bytes
         )
         certificates = trust_warnings.certificates(self._aggregator.settings, storage, holders)
-        distrust = trust_warnings.warnings(view, self._aggregator.settings, certificates, date_s)
+        renewals = trust_warnings.renewals(self._aggregator.settings, storage, holders)
+        distrust = trust_warnings.warnings(view, self._aggregator.settings, renewals, date_s)
         scores = self._scores.until(until_s)
         alerts, comparison, (curves, baseline) = await asyncio.gather(
             scores.alerts(state),
@@ -247,6 +249,7 @@ class Reporter:
             backup=notes.decoded(records.BACKUP, LastBackup),
             date=date_s,
             certificates=certificates,
+            renewals=renewals,
             answered_by=name,
         )
 
@@ -299,6 +302,7 @@ class Reporter:
                 dropped_layers=mask_reports.dropped_layers(record),
                 new_bytes=origin.new_bytes,
                 record_bytes=origin.record_bytes,
+                new_files=origin.new_files,
             )
         return None
 
@@ -314,6 +318,7 @@ class Reporter:
             manifest.round,
             manifest.reverted_to,
             *sizes,
+            forecast.new_files(manifest),
             first_layer,
             manifest.taken_from or None,
             recovered_from(manifest),

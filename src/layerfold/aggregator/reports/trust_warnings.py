@@ -1,16 +1,15 @@
 """What an operator should know about keys and certificates before it locks anyone out."""
 
 from collections.abc import Mapping, Sequence
-from pathlib import Path
 
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import keyring, tokens
-from layerfold.protocol.operator import HolderHealth, NodeHealth
+from layerfold.protocol.operator import Expiry, HolderHealth, NodeHealth
 from layerfold.storage import outage
 from layerfold.support import tls
-from layerfold.trust.authority import is_public
+from layerfold.trust import expiry
 
 
 def certificates(
@@ -22,10 +21,24 @@ def certificates(
     return {holder: end for holder, end in ends_at.items() if end is not None}
 
 
+def renewals(
+    settings: AggregatorSettings, storage: Sequence[NodeHealth], holders: Sequence[HolderHealth]
+) -> dict[str, tuple[Expiry, ...]]:
+    found = {f"aggregator {settings.name}": expiry.of(settings.tls, settings.cluster_tls)}
+    found |= {f"{outage.kind_of(node)} {node.name}": node.certificates for node in storage}
+    found |= {f"key holder {one.name}": one.certificates or _only_its_end(one) for one in holders}
+    return {holder: own for holder, own in found.items() if own}
+
+
+def _only_its_end(holder: HolderHealth) -> tuple[Expiry, ...]:
+    """A maker upgrades its holder in its own time, and that of 0.6.0 tells no more."""
+    return (expiry.of_own(holder.certificate_expires_at),) if holder.certificate_expires_at else ()
+
+
 def warnings(
-    view: View, settings: AggregatorSettings, ends_at: Mapping[str, float], date_s: float
+    view: View, settings: AggregatorSettings, due: Mapping[str, Sequence[Expiry]], date_s: float
 ) -> list[str]:
-    found = tls.expiry_warnings(ends_at, date_s)
+    found = expiry.warnings(due, date_s)
     for key_id, holders in tokens.shared_keys(view.config.makers, view.config.operators).items():
         found.append(
             f"Key {key_id} is held by {', '.join(holders)}, so it reads no receipts: "
@@ -43,7 +56,8 @@ def warnings(
         return [*found, f"Apps refuse the stored keyring ({error}): run `layerfold keys replace ROOT_KEY`."]
     mend = "replace" if view.secrets.may_be_replaced else "endorse"
     own = settings.tls
-    if authorities and own and tls.is_from_others(own, authorities) and not is_public(Path(own.cert)):
+    is_unnamed = authorities and own and tls.is_from_others(own, authorities)
+    if own and is_unnamed and tls.is_trusted_by_the_system(own) is False:  # Apps trust their system's too.
         found.append(
             f"The keyring does not name the authority of {settings.name}'s certificate, so apps that pin the "
             f"root key cannot connect: run `layerfold keys {mend} ROOT_KEY`."

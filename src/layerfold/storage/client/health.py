@@ -63,4 +63,6 @@ def _described(
         cause=info.cause,
         etcd_version=info.etcd_version,
         newest_format=info.newest_format,
+        certificates=info.certificates,
+        free_files=info.free_files,
     )

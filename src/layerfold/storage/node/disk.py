@@ -30,6 +30,8 @@ CHUNK_BYTES = 8 << 20
 BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""
+RESERVE_FILES = 256
+"""The same in inodes. It also covers the batches that are being written."""
 MOVED = "data_dir is no longer the folder that this node started on"
 IDLE_BUFFERS = 8
 MAX_SPARES = 32
@@ -303,11 +305,18 @@ class Disk:
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.root).free
 
+    def free_files(self) -> int | None:
+        """None on a file system that has no limit on inodes."""
+        found = os.statvfs(self.root)
+        return found.f_favail if found.f_files else None
+
     @contextlib.contextmanager
     def _room_for(self, size_bytes: int) -> Iterator[None]:
         with self._room_lock:
             if self.free_bytes() - self._promised_bytes < size_bytes + RESERVE_BYTES:
                 raise OSError(errno.ENOSPC, messages.FULL)
+            if (files := self.free_files()) is not None and files <= RESERVE_FILES:
+                raise OSError(errno.ENOSPC, messages.NO_INODES)
             self._promised_bytes += size_bytes
         try:
             yield

@@ -55,6 +55,7 @@ class _Handler:
         self.connection, self._channel = connection, Channel(connection)
         self._state, self._ledger = state, ledger
         self.close_connection = False
+        self._wants_no_body = False
 
     def serve(self, recognise: Callable[[], None]) -> None:
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -64,9 +65,11 @@ class _Handler:
                 self.head = self._channel.read_head(is_request=True)
             except NotHttp as error:
                 self.close_connection = True
+                self._wants_no_body = False
                 return self._reply(400, str(error).encode())
             self.path, self.headers = self.head.path, self.head.headers
             self.close_connection = not self.head.keeps_alive
+            self._wants_no_body = self.head.method == "HEAD"
             if self._state.settings.cluster_tls and not self.connection.has_peer_certificate:
                 return self._answer_outsider()
             recognise()
@@ -76,9 +79,9 @@ class _Handler:
         try:
             self.connection.settimeout(SILENCE_TIMEOUT_S)
             self._require_own_cluster()
-            if self.head.method not in ("GET", "POST"):
+            if self.head.method not in ("GET", "POST") and not self._is_a_probe:
                 raise LayerfoldError("no such route")
-            (self._get if self.head.method == "GET" else self._post)(self._state)
+            (self._post if self.head.method == "POST" else self._get)(self._state)
             return self.connection.settimeout(IDLE_TIMEOUT_S)
         except (ConnectionError, ssl.SSLError):
             raise
@@ -92,10 +95,15 @@ class _Handler:
         self.close_connection = True  # The rest of the body may be unread.
         self._reply(status, reason.encode())
 
+    @property
+    def _is_a_probe(self) -> bool:
+        """Some balancers and monitors ask with HEAD."""
+        return self.head.method in ("GET", "HEAD") and self.path in ("/healthz", "/readyz")
+
     def _answer_outsider(self) -> None:
         """A monitor needs no certificate, since one opens everything. It learns yes or no, and no more."""
         self.close_connection = True
-        if self.head.method != "GET" or self.path not in ("/healthz", "/readyz"):
+        if not self._is_a_probe:
             return self._reply(403, b"this needs a cluster certificate\n")
         is_well = self.path == "/healthz" or self._state.info().ready
         self._reply(*((200, b"ok\n") if is_well else (503, b"not ready\n")))
@@ -265,7 +273,7 @@ class _Handler:
 
     @_on_the_wire()
     def _reply(self, status: int, body: bytes, content_type: str = "text/plain; charset=utf-8") -> None:
-        self._begin(status, len(body), content_type, body=body)
+        self._begin(status, len(body), content_type, body=b"" if self._wants_no_body else body)
 
     def _reply_json(self, value: object) -> None:
         self._reply(200, msgspec.json.encode(value), "application/json")

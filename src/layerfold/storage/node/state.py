@@ -23,11 +23,12 @@ from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
 from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
-from layerfold.storage.node.disk import RESERVE_BYTES, Disk, Folder, folder_of
+from layerfold.storage.node.disk import RESERVE_BYTES, RESERVE_FILES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
 from layerfold.storage.node.turns import ReadTurns, Turns
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
+from layerfold.trust import expiry
 
 log = logging.getLogger(__name__)
 
@@ -332,15 +333,22 @@ class NodeState:
             return "ready, but `nodes` in its settings is out of date"
         return "ready"
 
-    def _room_bytes(self, kept_bytes: int = RESERVE_BYTES) -> int | None:
+    def _room_bytes(self, kept_bytes: int = RESERVE_BYTES, kept_files: int = RESERVE_FILES) -> int | None:
+        """Bytes that no new file can take are no room."""
         try:
-            return max(0, self.disk.free_bytes() - kept_bytes)
+            return 0 if self._room_files(kept_files) == 0 else max(0, self.disk.free_bytes() - kept_bytes)
+        except OSError:
+            return None
+
+    def _room_files(self, kept_files: int = RESERVE_FILES) -> int | None:
+        try:
+            return None if (free := self.disk.free_files()) is None else max(0, free - kept_files)
         except OSError:
             return None
 
     def _disk_trouble(self) -> Obstacle:
         if self.holds_blobs and self._room_bytes() == 0:
-            return Obstacle(messages.FULL, "full")
+            return Obstacle(messages.NO_INODES if self._room_files() == 0 else messages.FULL, "full")
         now_s, (failure, shown_until) = time.monotonic(), self._disk_failure
         if (late_s := now_s - self.probe_due_s) > HUNG_S:
             return Obstacle(f"cannot write: the disk has not answered for {late_s:.0f} s")
@@ -394,8 +402,12 @@ class NodeState:
             formed=memory.formed,
             report=self.report,
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
+            certificates=expiry.of(settings.cluster_tls),
             free_bytes=self._room_bytes(),
-            is_out_of_reserve=not (self._room_bytes() or self._room_bytes(folder.restart_bytes(self.data))),
+            free_files=self._room_files(),
+            is_out_of_reserve=not (
+                self._room_bytes() or self._room_bytes(folder.restart_bytes(self.data), 0)
+            ),
             fault=self._fault(),
             cause=cause,
             date=time.time(),
