@@ -128,8 +128,16 @@ class MaskedWorld(plain.World):
         except Refusal as refusal:
             return refusal.reason.status, msgspec.json.encode(refusal.problem)
         for at, share in zip(request.wanted, answer.shares, strict=False) if path == "release" else ():
-            for phone in (roll := request.rolls[at]).phones if share else ():
-                place = request.terms_digest, request.slot, roll.maker, phone
+            roll = request.rolls[at]
+            for phone, mark in (
+                zip(roll.phones, envelope.split_marks(roll.marks), strict=True) if share else ()
+            ):
+                place = (
+                    request.terms_digest,
+                    request.slot,
+                    roll.maker,
+                    mark if phone == envelope.NOISE else phone,
+                )
                 assert self.opened.setdefault(place, roll) == roll, f"{phone} is in two opened buckets"
         return 200, msgspec.msgpack.encode(answer)
 

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import inspect
 import math
+from collections import Counter
 from unittest import mock
 
 import msgspec
@@ -12,7 +13,7 @@ from blake3 import blake3
 
 from layerfold.masks import body
 from layerfold.masks.arithmetic import MODULUS
-from layerfold.masks.envelope import NOISE, split_marks
+from layerfold.masks.envelope import NOISE
 from layerfold.protocol import records
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
@@ -32,9 +33,10 @@ def drawn(secret, layer):
 
 class NoisedWorld(masked_world.MaskedWorld):
     async def start(self, *given, makers=("acme", "bolt"), **changes):
-        self._every_draw = set()
-        self._drawn_for, self.draws = {}, {}
-        """The second has, by mark, a draw's secret and the one that it takes back."""
+        self.draws = {}
+        """Every one that a holder has made, by mark."""
+        self.in_the_weights = set()
+        """The secret and the layer of each that a version has stepped by."""
         own = {"privacy": BUDGET, "masks": MaskSettings(bits=16, least_phones=3), "holders": 5 - len(makers)}
         servers = await super().start(*given, makers=makers, seated=makers, **own | changes)
         history, unblinded, of_private = self.history, self.history._unblinded, self.history._check_privacy
@@ -47,24 +49,41 @@ class NoisedWorld(masked_world.MaskedWorld):
         return servers
 
     def noises(self):
-        return {key.removeprefix(records.NOISE) for key in self.ledger.read(under(records.NOISE)).entries}
+        """The makers whose holders have given every draw that is due."""
+        seen = self.ledger.read(records.TERMS, under(records.NOISE))
+        stored = Counter(key.split("/")[2] for key in seen.entries if key != records.TERMS)
+        due = msgspec.msgpack.decode(seen.entries[records.TERMS].value)["draws"] if stored else {}
+        return {maker for maker, draws in stored.items() if draws == due.get(maker, 1)}
 
     async def send(self, url, body):
         answer = await super().send(url, body)
         for holder in self.holders.values():
-            for terms, one in holder.core._draws._draws.items():
-                self.draws[one.mark], self._drawn_for[one._secret] = (one._secret, one._before), terms
-                self._every_draw.add(one)
-        takers = {one for one in self._every_draw if one._before}
-        void = {one for one in takers if not (one.took_back or one.has_plan)}
-        assert not {one.digest for one in void} & {key[0] for key in self.opened}, "a void draw was opened"
-        taken = [one._before for one in takers - void]
-        assert len(set(taken)) == len(taken), "one draw was taken back twice"
+            self.draws |= {one.mark: one for one in holder.core._draws._draws.values()}
+        void = {one.digest for one in self.draws.values() if one.is_void}
+        assert not void & {key[0] for key in self.opened}, "a void draw was opened"
+        by_secret, kin = {one.source.secret: one for one in self.draws.values()}, Counter()
+        for one in (one for one in self.draws.values() if not one.is_void):
+            for layer in one.parents:
+                first = one
+                while layer in first.parents:
+                    first = by_secret[first.parents[layer].secret]
+                kin[first, layer, one.source.place] += 1
+        assert max(kin.values(), default=0) <= 1, "one draw was taken back twice at one place"
         return answer
 
+    def opened_draws(self, number, layer):
+        """Each with its bucket."""
+        digest = self.rounds[number].digest
+        return {
+            self.draws[key[3]]: roll
+            for key, roll in self.opened.items()
+            if key[:2] == (digest, layer) and key[3] in self.draws
+        }
+
     def opened_noise(self, number, layer, maker):
-        roll = self.opened[self.rounds[number].digest, layer, maker, NOISE]
-        return self.draws[split_marks(roll.marks)[roll.phones.index(NOISE)]]
+        """The secret of that maker's only draw, and of the one that it takes back."""
+        [draw] = (one for one, roll in self.opened_draws(number, layer).items() if roll.maker == maker)
+        return draw.source.secret, draw.parents[layer].secret if layer in draw.parents else None
 
     def _check_account(self, settings, before, after, counted):
         round = self.rounds.get(after.version)
@@ -75,34 +94,28 @@ class NoisedWorld(masked_world.MaskedWorld):
             with mock.patch.object(checker := self.history._privacy, "leaks", lambda *_: ()):
                 assert list(checker.problems(*given)) == []
 
-    def _in_the_weights(self, secret, layer):
-        """A draw, as the round that it was drawn for opens it."""
-        frame = next(
-            one.frame(self.layout, layer)
-            for one in self.rounds.values()
-            if one.digest == self._drawn_for[secret]
-        )
-        return frame.restore(drawn(secret, layer).astype(np.float32))
-
-    def _decay(self, round, taken):
-        [earlier] = (one for one in self.rounds.values() if one.digest == self._drawn_for[taken])
-        budget, left = round.terms.budget, 1024
+    def _noise(self, round, draw, layer):
+        """A draw less what it takes back, before the rotation is undone."""
+        if not (parent := draw.parents.get(layer)):
+            return drawn(draw.source.secret, layer).astype(float)
+        earlier, budget, left = self.rounds[parent.round], round.terms.budget, 1024
         assert earlier.terms.budget.place < budget.place
+        assert (parent.secret, layer) in self.in_the_weights, "a draw was taken back that was never added"
+        assert earlier.frame(self.layout, layer)._signs == round.frame(self.layout, layer)._signs
         for _ in range(earlier.terms.budget.place, budget.place):
             left = left * budget.schedule.decay // 1024
-        return left / 1024
+        return drawn(draw.source.secret, layer) - drawn(parent.secret, layer) * left / 1024
 
-    def _wrapped(self, round, layer, maker, sent):
-        """What the modulus takes off a bucket. About one value in 10^7 is beyond its range."""
+    def _in_the_step(self, round, layer, draw, maker, sent):
+        """A bucket's noise, less what the modulus takes off. About one value in 10^7 is beyond its range."""
         frame, grain = round.frame(self.layout, layer), round.terms.makers[maker][layer].grain
-        secret, taken = self.opened_noise(round.terms.round, layer, maker)
-        back = drawn(taken, layer) * self._decay(round, taken) if taken else 0
-        whole = (drawn(secret, layer) - back) / grain
+        whole = (noise := self._noise(round, draw, layer)) / grain
         for deltas in sent:
             whole += body.of_delta(round, maker, layer, frame, deltas[layer], len(deltas)).plain
         wraps = np.rint(whole / MODULUS)
         assert np.abs(wraps).sum() <= 1 and (np.abs(whole[wraps != 0]) > 4.5 * whole.std()).all()
-        return frame.restore((wraps * grain * MODULUS).astype(np.float32))
+        self.in_the_weights.add((draw.source.secret, layer))
+        return frame.restore((noise - wraps * grain * MODULUS).astype(np.float32))
 
     def _momentum(self, manifest, layer):
         return decode_state(self.storage.find(manifest.layers[layer].state.name)).get("private_momentum", 0)
@@ -114,27 +127,23 @@ class NoisedWorld(masked_world.MaskedWorld):
         record, period = manifest.round, manifest.privacy.period
         for index, outcome in enumerate(record.layers):
             assert {one.why for one in outcome.dropped} <= self.may_drop, outcome
-            own = [(receipt.maker, deltas) for receipt, deltas in counted if index in deltas]
-            whys = {one.maker: one.why for one in outcome.dropped}
-            kept = [deltas for maker, deltas in own if maker not in whys]
+            own = [(r, one, deltas) for r, deltas in counted for one in r.layers if one.layer == index]
+            gone = {(one.maker, cell) for one in outcome.dropped for cell in one.cells}
+            kept = {(r.maker, r.phone): deltas for r, one, deltas in own if (r.maker, one.cell) not in gone}
             if not outcome.applied:
                 assert manifest.layers[index].float32 == (reverted_to or before).layers[index].float32
-                makers = [maker for maker, _ in own if maker not in whys]
+                makers = [maker for maker, _ in kept]
                 assert reverted_to or sum(makers.count(one) >= 3 for one in makers) < record.quorum
                 continue
             assert outcome.opened == len(kept) >= record.quorum
             assert len(own) - len(kept) == sum(one.phones for one in outcome.dropped)
-            round = self.rounds[manifest.version]
-            noised = [key[2] for key in self.opened if (*key[:2], key[3]) == (round.digest, index, NOISE)]
-            noised = [maker for maker in noised if whys.get(maker) in (None, "too_small")]
-            total = np.zeros(4)
-            for secret, taken in (self.opened_noise(manifest.version, index, maker) for maker in noised):
-                total += self._in_the_weights(secret, index)
-                total -= self._in_the_weights(taken, index) * self._decay(round, taken) if taken else 0
-            for maker in noised:
-                sent = [deltas for one, deltas in own if one == maker and maker not in whys]
-                total -= self._wrapped(round, index, maker, sent)
-            for deltas in kept:
+            round, total, noised = self.rounds[manifest.version], np.zeros(4), []
+            for draw, roll in self.opened_draws(manifest.version, index).items():
+                sent = [kept.get((roll.maker, phone)) for phone in roll.phones if phone != NOISE]
+                if None not in sent:
+                    total += self._in_the_step(round, index, draw, roll.maker, sent)
+                    noised.append(draw)
+            for deltas in kept.values():
                 length = (period.norm << period.shift) / math.sqrt(len(deltas))
                 total += length * deltas[index] / (np.linalg.norm(deltas[index]) or 1)
             seen = self._momentum(manifest, index)

@@ -13,64 +13,14 @@ from layerfold.client.machine.seen import Seen
 from layerfold.client.masking import Masking
 from layerfold.errors import LayerfoldError
 from layerfold.holder import noise as holder_noise
-from layerfold.holder.messages import Certificate
 from layerfold.holder.noise import NOTHING, Draws
 from layerfold.holder.shelf import require_apart
 from layerfold.masks import account, arithmetic, body, envelope, noise, plan, terms, witnesses
-from layerfold.masks.committee import Vote
-from layerfold.masks.opening import Opener
 from layerfold.privacy import accounting, noised_scores
-from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.privacy import Bound, Budget
 from layerfold.protocol.reasons import Refusal
-from tests.kit.masked import LAYOUT, Operator, Parties, Sent
-
-PARTIES = Parties(3, makers=("h0", "h1"))
-TALLOW = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"l{i}", (1_875_000,)),)) for i in range(4)))
-EIGHT = Budget(epsilon=8, rounds=30)
-
-
-def round_at(place, budget=EIGHT, layout=LAYOUT, version=1, phones=40, **changes):
-    schedule = noise.schedule(accounting.plan(budget, None, layout, version), layout)
-    stated = terms.BudgetTerms(budget.epsilon, budget.delta, schedule, place)
-    return terms.Round.of(noise.under(PARTIES.round(layout=layout, bits=12, **changes).terms, stated, phones))
-
-
-def draw_of(draws, round, maker="h0"):
-    return draws.of(round, [PARTIES.identities[maker]])
-
-
-def close(draws, round, plan=bytes(32), voters=("h0", "h1", "h2")):
-    votes = [Vote(name, True).signed(round.digest, plan, [PARTIES.identities[name]]) for name in voters]
-    draws.close(Certificate(round.digest, plan, votes), PARTIES.pins)
-
-
-class Noised(Operator):
-    """It has every key that an operator has, and h0's noise as its holder gave it."""
-
-    def __init__(self, round, draws):
-        super().__init__(PARTIES, round)
-        self.draw = draw = draw_of(draws, round)
-        close(draws, round)
-        upload = body.Upload(envelope.Head(round, draw.envelope), draw.envelope, {}, b"")
-        self.sent[draw.mark] = Sent("h0", envelope.NOISE, {}, upload)
-
-    def plan(self):
-        cells = [plan.Cell(*cell, members) for cell, members in self.cells.items()]
-        return plan.Plan(self.round, cells, {"h0": self.draw.mark})
-
-    def total(self, index=1):
-        def total_of(bucket):
-            pieces = holder_noise.pieces(self.frames[index].values)
-            total = bytearray(b"".join(self.draw.codes(index, piece) for piece in pieces))
-            for name in bucket.cells:
-                arithmetic.fold(total, self.sums[index, "h0", name], 12)
-            return total
-
-        opener = Opener(self.round, index, self.frames[index], self.shares(index))
-        total, judged = opener.open_noised(self.plan().buckets[index], total_of)
-        assert all(one.norms is None for one in judged), "no noise covers a bucket's lengths"
-        return total, [one.fate for one in judged]
+from tests.kit.masked import LAYOUT, Operator
+from tests.kit.noised import EIGHT, PARTIES, TALLOW, Noised, close, draw_of, round_at
 
 
 def test_with_every_key_of_the_operator_a_bucket_has_its_whole_noise_and_the_next_takes_most_back(
@@ -102,10 +52,11 @@ def test_no_draw_is_taken_back_twice_so_many_next_rounds_do_not_average_to_it():
 def test_a_holder_that_missed_rounds_takes_back_as_much_as_those_rounds_would_have_left(places):
     draws = Draws("h0")
     first, later = (Noised(round_at(place), draws).total()[0] for place in (0, places))
-    due = (round_at(0).terms.budget.schedule.decay / 1024) ** places
+    decay = round_at(0).terms.budget.schedule.decay
+    due = (decay / 1024) ** places
     assert (later + due * first).var() == pytest.approx(1, rel=0.06)
-    assert due - places / 1024 < max(one._decay for one in draws._draws.values()) / 1024 <= due
-    assert not draw_of(draws, round_at(places))._before and not draw_of(draws, round_at(1))._before
+    assert due - places / 1024 < holder_noise._over(places, decay) / 1024 <= due
+    assert not draw_of(draws, round_at(places)).parents and not draw_of(draws, round_at(1)).parents
 
 
 @pytest.mark.parametrize("voters", [(), ("h1",), ("h0", "h1", "h2")])
@@ -114,7 +65,7 @@ def test_a_draw_is_taken_back_only_once_its_round_has_a_plan(voters):
     draw_of(draws, round)
     if voters:
         close(draws, round, voters=voters)
-    assert bool(draw_of(draws, round_at(1))._before) == (len(voters) == 3)
+    assert bool(draw_of(draws, round_at(1)).parents) == (len(voters) == 3)
 
 
 @pytest.mark.parametrize(
@@ -126,11 +77,11 @@ def test_a_draw_is_free_again_only_if_nobody_can_open_the_one_that_took_it_back(
     if flaw == "the operator's offers":
         offers = tuple(replace(one, box_key=offers[0].box_key) for one in offers)
     round = terms.Round.of(replace(round.terms, holders=offers[:1] if flaw == "few offers" else offers))
-    assert draw_of(draws, round)._before == first._secret
+    assert draw_of(draws, round).parents[0] == first.source
     voters = ["h0", "h1", "h2"][: 1 if flaw == "too few votes" else 3]
     for _ in range(2):
         close(draws, round, bytes(32) if flaw == "another plan" else NOTHING, voters)
-        assert draw_of(draws, round_at(1))._before == (None if flaw else first._secret)
+        assert draw_of(draws, round_at(1)).parents.get(0) == (None if flaw else first.source)
         flaw = flaw or "it has been used"
 
 
@@ -143,7 +94,7 @@ def test_a_holder_repeats_its_bytes_and_one_that_restarted_cannot_go_on_with_the
     with pytest.raises(Refusal, match="no longer"):
         restarted.named(round.digest, first.mark)
     with pytest.raises(Refusal, match="twice"):
-        require_apart([plan.Roll("h0", (envelope.NOISE,), one.mark) for one in (first, second)])
+        require_apart([plan.Roll("h0", (envelope.NOISE,) * 2, first.mark + second.mark)])
     for wrong in (
         lambda: first.codes(2, 0),
         lambda: first.codes(0, 1),

@@ -292,20 +292,27 @@ async def test_a_holder_that_missed_a_close_and_a_round_still_takes_its_last_noi
     assert world.opened_noise(3, 2, "bolt")[1] == world.opened_noise(1, 2, "bolt")[0]
 
 
+@pytest.mark.parametrize("fault", ["slow", "cut off"])
 @simulated
-async def test_a_close_waits_a_moment_for_noise_that_a_holder_has_already_drawn(world):
+async def test_a_draw_that_misses_the_seal_is_passed_over_and_the_last_one_is_taken_back(world, fault):
     send = world.send
 
-    async def slowly(url, body):
-        await asyncio.sleep(3 * ("//bolt/" in url and url.endswith("/codes")))
+    async def hindered(url, body):
+        if "//bolt/" in url and url.endswith("/codes") and world.history.round.number == 2:
+            world.holders["bolt"].is_up = fault == "slow"
+            await asyncio.sleep(20 * (fault == "slow"))
         return await send(url, body)
 
-    world.send = slowly
+    world.send = hindered
     await world.start(servers=1)
-    await world.until(lambda: "acme" in world.noises())
-    await fill(world, layers=(1, 2))
-    await world.published(1)
-    assert world.opened_noise(1, 2, "bolt")
+    await played(world)
+    await world.until(lambda: sum(one.source.round == 2 for one in world.draws.values()) == 2)
+    await fill(world)
+    await world.published(2)
+    assert [roll.maker for roll in world.opened_draws(2, 2).values()] == ["acme"]
+    world.holders["bolt"].is_up = True
+    await played(world)
+    assert world.opened_noise(3, 2, "bolt")[1] == world.opened_noise(1, 2, "bolt")[0]
 
 
 @simulated

@@ -375,7 +375,6 @@ class Aggregator:
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
             stores_bytes_per_s=self.load.commits.speed.bytes_per_s,
-            is_storing_noise=scheme.is_busy,
             misses_storage=bool(self.fitness.of(Ailment.SLOW_STORAGE)),
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),

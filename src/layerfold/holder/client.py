@@ -188,13 +188,23 @@ class Holders:
         await self._own(round, maker).greet()
 
     async def noise(
-        self, round: Round, maker: str, opened: messages.Certificate | None
+        self,
+        round: Round,
+        maker: str,
+        opened: messages.Certificate | None,
+        strand: int = 0,
+        applied: dict[int, int] | None = None,
     ) -> tuple[Head, bytes]:
         """The envelope of that maker's, checked as a phone's is. It tries once."""
         if self._voiding:
             await asyncio.wait(self._voiding)
         request = messages.Request(
-            terms_digest=round.digest, terms=round.data, closed=self.closed, opened=opened
+            terms_digest=round.digest,
+            terms=round.data,
+            closed=self.closed,
+            opened=opened,
+            strand=strand,
+            applied=applied,
         )
         sealed = await self._own(round, maker).call("noise", request, bytes)
         try:

@@ -20,7 +20,7 @@ from layerfold.holder.voter import Voter
 from layerfold.masks import committee, plan, vouchers
 from layerfold.masks.terms import Round
 from layerfold.protocol import tokens
-from layerfold.protocol.masking import TERMS_FORMAT
+from layerfold.protocol.masking import MOST_STRANDS, TERMS_FORMAT
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import logs
 from layerfold.support.threads import Pool
@@ -104,6 +104,7 @@ class Holder:
             settings.least_phones,
             TERMS_FORMAT,
             tuple(map(_public_hex, self._keys)),
+            most_strands=MOST_STRANDS,
         )
 
     def _accept(self, round: Round) -> None:
@@ -173,8 +174,9 @@ class Holder:
 
         def work() -> bytes:
             self._close_draw(request)
+            round, signers = self._read(request), [self._voter.key, *self.trust.identities]
             try:
-                return self._draws.of(self._read(request), [self._voter.key, *self.trust.identities]).envelope
+                return self._draws.of(round, signers, request.strand, request.applied).envelope
             except ValueError:
                 raise Refusal(Reason.BAD_REQUEST, "nothing can be sealed to one of the offers") from None
 

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from layerfold.masks.committee import Offer, Vote
 from layerfold.masks.plan import Roll
-from layerfold.protocol.masking import MOST_HOLDERS
+from layerfold.protocol.masking import MOST_HOLDERS, MOST_STRANDS
 
 MOST_BYTES = 32 << 20
 """Of a request or an answer. One slot of 250,000 phones with the longest names fits."""
@@ -28,6 +28,8 @@ class Greeting(Struct, frozen=True):
     trouble: str = ""
     """Why it could not vote now."""
     certificate_expires_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None
+    most_strands: Annotated[int, Meta(ge=1)] = 1
+    """How many draws of one maker's noise it makes, and opens, in one round."""
 
 
 class Certificate(Struct, frozen=True):
@@ -46,6 +48,10 @@ class Request(Struct, frozen=True, kw_only=True):
     """With `finish` and `noise`: of the last round to have closed. The next draw of noise depends on it."""
     opened: Certificate | None = None
     """With `noise`: of the last round that opened this holder's, which it may have been away for."""
+    strand: Annotated[int, Meta(ge=0, lt=MOST_STRANDS)] = 0
+    """With `noise`: which of the round's draws."""
+    applied: dict[int, int] | None = None
+    """With `noise`, by layer: the last round whose draw on that strand reached the weights, if known."""
 
 
 class Hear(Request, frozen=True, kw_only=True):

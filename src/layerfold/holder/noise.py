@@ -1,12 +1,17 @@
 """The noise that a holder adds to its maker's buckets, masked like a phone's update. No I/O.
 
-Each round takes back most of the last one's. Were one draw taken back twice, the two sums could be averaged
-to find it. A disk may be an old one, so draws are only ever in memory: after a restart nothing is taken back.
-Nor is a draw taken back before its round has a plan, or the operator could choose that knowing of the draw.
+Each round takes back most of an earlier one's draw. Were one draw taken back twice at one place, the two sums
+could be averaged to find it. So a draw *follows* at most one other, of an earlier place, and is followed at
+most once. On each layer it takes back the draw that it follows, or what that one took back.
+
+A disk may be an old one, so draws are only ever in memory: after a restart nothing is taken back. Nor is a
+draw taken back before its round has a plan, or the operator could choose that knowing of the draw.
+`journal/holders-noise.md` and `journal/several-draws.md` have the proof.
 """
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
@@ -22,7 +27,10 @@ from layerfold.protocol.reasons import Reason, Refusal
 
 PIECE_VALUES = 32 * arithmetic.TILE
 """A piece takes about 30 ms and 30 MB to make, however large its layer is."""
-_MOST_LAYERS, _DRAWS_A_MODEL, _MOST_DRAWS, _MOST_BYTES = 1000, 3, 1024, 64 << 20
+_MOST_LAYERS = 1000
+_DRAWS_A_STRAND = 3
+_MOST_DRAWS = 4096
+_MOST_BYTES = 256 << 20
 NOTHING = plan.digest_of_slots({})
 """The plan of a round that opens no bucket, and no noise."""
 
@@ -35,11 +43,11 @@ def _derived(secret: bytes, purpose: str) -> bytes:
     return blake3(purpose.encode(), key=secret).digest()
 
 
-def _chain(round: Round) -> object:
-    """A draw can be taken back only under terms that have the same."""
+def _chain(round: Round, strand: int) -> object:
+    """A draw can follow only one that has the same."""
     assert round.terms.budget
     sizes = [round.terms.layers[index].values for index in round.noised_layers]
-    return round.model, round.terms.budget.schedule, sizes
+    return round.model, round.terms.budget.schedule, sizes, strand
 
 
 def _over(places: int, decay: int) -> int:
@@ -55,20 +63,42 @@ def _are_the_holders_own(offers: Sequence[committee.Offer], pins: committee.Pins
     return sorted(one.holder for one in offers) == sorted(pins) and all(one.is_sound(pins) for one in offers)
 
 
+class Source(NamedTuple):
+    """All that is needed to take a draw back."""
+
+    secret: bytes
+    round: int
+    place: int
+
+
 class Draw:
-    """For one set of terms. It gives the same bytes however often it is asked."""
+    """For one set of terms and one strand. A draw gives the same bytes however often it is asked."""
 
     def __init__(
-        self, round: Round, maker: str, identities: Sequence[Ed25519PrivateKey], before: "Draw | None"
+        self,
+        round: Round,
+        maker: str,
+        identities: Sequence[Ed25519PrivateKey],
+        strand: int,
+        parents: Mapping[int, Source],
     ) -> None:
+        """`parents` has, by layer, the draw that this one takes back."""
         terms = round.terms
         assert terms.budget
-        self.model, self.chain, self.place = round.model, _chain(round), terms.budget.place
+        self.model = round.model
+        self.chain = _chain(round, strand)
+        self.strand = strand
+        self.digest = round.digest
+        self.offers = terms.holders
         self._secret: bytes = os.urandom(32)
-        self._before = before._secret if before else None
-        self.took_back, self.has_plan, self.offers = before, False, terms.holders
-        self.digest, self._bits = round.digest, terms.bits
-        self._decay = _over(self.place - before.place, terms.budget.schedule.decay) if before else 0
+        self.source = Source(self._secret, terms.round, terms.budget.place)
+        self.parents = parents
+        self.followed: Draw | None = None
+        """Kept until this draw's round has a plan, since a plan that opens nothing frees it."""
+        self.has_plan = False
+        self.is_void = False
+        self._bits = terms.bits
+        self._decay = terms.budget.schedule.decay
         self._layers = {
             index: (terms.layers[index].values, terms.makers[maker][index].grain)
             for index in round.noised_layers
@@ -83,6 +113,14 @@ class Draw:
         self.envelope = envelope.seal(round, envelope.of_holder(round, maker, identities), rows)
         self.mark = envelope.Head(round, self.envelope).mark
 
+    def left_to_take_back(self, applied: Mapping[int, int] | None) -> dict[int, Source]:
+        """By layer, for a draw that follows this one. `applied` is the operator's word, and may be a lie."""
+        own = dict.fromkeys(self._layers, self.source) if self.has_plan else {}
+        if applied is None:
+            return own
+        either = *self.parents.items(), *own.items()
+        return {index: source for index, source in either if applied.get(index) == source.round}
+
     def codes(self, index: int, piece: int) -> bytes:
         if index not in self._layers or piece not in pieces(self._layers[index][0]):
             raise Refusal(Reason.BAD_REQUEST, f"the noise has no piece {piece} of layer {index}")
@@ -93,8 +131,9 @@ class Draw:
             return gaussian.draw(_derived(secret, f"noise {index} {piece}"), count)
 
         noise = drawn(self._secret) + grain // 2
-        if self._before and self._decay:
-            noise -= drawn(self._before) * self._decay // DECAY_ONE
+        parent = self.parents.get(index)
+        if parent and (decay := _over(self.source.place - parent.place, self._decay)):
+            noise -= drawn(parent.secret) * decay // DECAY_ONE
         plain = (noise // grain % arithmetic.MODULUS).astype(np.int32)
         seed = _derived(self._secret, f"mask {index}")
         return arithmetic.mask_part(self.digest, index, self._bits, seed, first, plain)
@@ -105,11 +144,17 @@ class Draws:
 
     def __init__(self, maker: str) -> None:
         self._maker = maker
-        self._draws: dict[bytes, Draw] = {}
-        """By the terms' hash, oldest first. One that has been taken back is gone."""
+        self._draws: dict[tuple[bytes, int], Draw] = {}
+        """By the terms' hash and the strand, oldest first. One that has been followed is gone."""
 
-    def of(self, round: Round, identities: Sequence[Ed25519PrivateKey]) -> Draw:
-        if found := self._draws.get(round.digest):
+    def of(
+        self,
+        round: Round,
+        identities: Sequence[Ed25519PrivateKey],
+        strand: int = 0,
+        applied: Mapping[int, int] | None = None,
+    ) -> Draw:
+        if found := self._draws.get((round.digest, strand)):
             return found
         budget = round.terms.budget
         if not budget or self._maker not in round.terms.makers or len(round.noised_layers) > _MOST_LAYERS:
@@ -117,38 +162,56 @@ class Draws:
                 Reason.BAD_REQUEST,
                 f"the terms need a part for {self._maker}, and a budget on at most {_MOST_LAYERS} layers",
             )
-        earlier = {
-            terms: one for terms, one in self._draws.items() if one.has_plan and one.place < budget.place
-        }
-        last = [terms for terms, one in earlier.items() if one.chain == _chain(round)]
-        before = self._draws.pop(last[-1]) if last else None
-        draw = self._draws[round.digest] = Draw(round, self._maker, identities, before)
-        for terms in [terms for terms, one in self._draws.items() if one.model == round.model][
-            :-_DRAWS_A_MODEL
-        ]:
-            del self._draws[terms]
-        while len(self._draws) > _MOST_DRAWS or self._size_bytes > _MOST_BYTES:
-            del self._draws[next(iter(self._draws))]
+        chain = _chain(round, strand)
+        earlier = [
+            one
+            for one in self._draws.values()
+            if one.chain == chain and one.source.place < budget.place and not one.is_void
+        ]
+        followed = next((one for one in reversed(earlier) if one.left_to_take_back(applied)), None)
+        parents = followed.left_to_take_back(applied) if followed else {}
+        draw = Draw(round, self._maker, identities, strand, parents)
+        if followed:
+            del self._draws[followed.digest, strand]
+            followed.followed = None
+        draw.followed = followed
+        self._draws[round.digest, strand] = draw
+        self._forget_the_oldest(draw)
         return draw
 
+    def _forget_the_oldest(self, newest: Draw) -> None:
+        alike = [
+            key
+            for key, one in self._draws.items()
+            if (one.model, one.strand) == (newest.model, newest.strand)
+        ]
+        for key in alike[:-_DRAWS_A_STRAND]:
+            del self._draws[key]
+        while len(self._draws) > _MOST_DRAWS or self._size_bytes > _MOST_BYTES:
+            del self._draws[next(iter(self._draws))]
+
     def close(self, closed: Certificate, pins: committee.Pins) -> None:
-        """A draw that nobody can ever open frees the one that it took back."""
-        draw = self._draws.get(closed.terms_digest)
-        if not draw or draw.has_plan:
+        """A draw that nobody can ever open frees the one that it followed."""
+        own = [one for one in self._draws.values() if one.digest == closed.terms_digest and not one.has_plan]
+        if not own or not committee.is_certified(
+            offers := own[0].offers, closed.terms_digest, closed.plan, closed.votes, pins
+        ):
             return
-        if not committee.is_certified(draw.offers, draw.digest, closed.plan, closed.votes, pins):
-            return
-        before, draw.took_back = draw.took_back, None
-        if closed.plan != NOTHING:
-            draw.has_plan = True
-        elif before and _are_the_holders_own(draw.offers, pins):
-            self._draws[before.digest] = before
+        is_void = closed.plan == NOTHING and _are_the_holders_own(offers, pins)
+        for draw in own:
+            followed = draw.followed
+            draw.followed = None
+            draw.has_plan = closed.plan != NOTHING and not draw.is_void
+            if is_void and followed:
+                draw.is_void = True
+                self._draws[followed.digest, followed.strand] = followed
 
     @property
     def _size_bytes(self) -> int:
-        return sum(len(one.envelope) * (2 if one.took_back else 1) for one in self._draws.values())
+        return sum(len(one.envelope) * (2 if one.followed else 1) for one in self._draws.values())
 
     def named(self, terms: bytes, mark: bytes) -> Draw:
-        if (draw := self._draws.get(terms)) is None or draw.mark != mark:
-            raise Refusal(Reason.STALE, "this holder no longer has that noise: ask for it anew")
-        return draw
+        for draw in self._draws.values():
+            if (draw.digest, draw.mark) == (terms, mark):
+                return draw
+        raise Refusal(Reason.STALE, "this holder no longer has that noise: ask for it anew")

@@ -102,14 +102,21 @@ class Shelf:
 
 
 def require_apart(rolls: Sequence[plan.Roll]) -> None:
-    """By name, so that this holds also of envelopes that a holder was never shown."""
+    """Phones go by name and noise by mark, so that this holds also of envelopes that a holder never saw."""
     named: dict[str, list[str]] = defaultdict(list)
+    draws: list[tuple[str, bytes]] = []
     for roll in rolls:
         if len(roll.marks) != MARK_BYTES * len(roll.phones):
             raise Refusal(Reason.BAD_REQUEST, "a bucket needs one mark for each phone")
-        named[roll.maker] += roll.phones
+        if roll.phones.count(NOISE) > 1:
+            raise Refusal(Reason.FORBIDDEN, "a bucket lists noise twice")
+        if NOISE in roll.phones:
+            draws.append((roll.maker, roll.marks[MARK_BYTES * roll.phones.index(NOISE) :][:MARK_BYTES]))
+        named[roll.maker] += filter(NOISE.__ne__, roll.phones)
     if any(len(set(phones)) < len(phones) for phones in named.values()):
         raise Refusal(Reason.FORBIDDEN, "a phone is in the plan twice for one slot")
+    if len(set(draws)) < len(draws):
+        raise Refusal(Reason.FORBIDDEN, "a draw of noise is in the plan twice for one slot")
 
 
 class Shelves:

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from layerfold.learning import steering, weighting
 from layerfold.learning.rests import Rest
+from layerfold.learning.splits import Split
 from layerfold.learning.votes import Maker
 from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
@@ -36,6 +37,10 @@ class LearningState(Struct, frozen=True, kw_only=True):
     """By layer: `grid.evenness` of the last mean that it stepped with."""
     rests: dict[str, Rest] = {}
     """By maker, for those that have lately had too few phones for a bucket."""
+    splits: dict[str, Split] = {}
+    """By maker, for those that have lately had a bucket spoiled."""
+    noised: dict[str, dict[int, dict[int, int]]] = {}
+    """By maker, strand and layer: the last round whose draw of the holder's noise reached the weights."""
 
 
 def initial_state(layout: Layout) -> LearningState:

@@ -1,9 +1,10 @@
 """A masked round under a budget: the sizes of its updates, its noise and its codes. No I/O.
 
-Each maker's bucket is a private round of its own, whose total is then divided by a whole number, the *grain*,
+Each bucket is a private round of its own, whose total is then divided by a whole number, the *grain*,
 so that it fits the modulus. `journal/holders-noise.md` has the proof, and what lost.
 """
 
+import functools
 import math
 
 from msgspec.structs import replace
@@ -36,6 +37,22 @@ _LOSSES = 6.0, 6.0
 _EVEN = (WHOLE_FACTOR,) * DEVICE_CLASSES
 
 
+@functools.lru_cache(64)
+def _floors_on_the_way(padded: int, values: int, rounds: int, gap: int, decay: float) -> float:
+    """The length that keeps the stated rho true after each round, with every turn on a strand of its own."""
+    most = shift = squares = 0.0
+    floored_draws = 0
+    for place in range(rounds):
+        shift = shift * decay + (place % gap == 0)
+        squares += shift**2
+        floored_draws += place // gap + 1
+        due = accounting.flooring(padded, floored_draws, decay) - accounting.flooring(
+            values, place + 1, decay
+        )
+        most = max(most, due / math.sqrt(squares))
+    return most
+
+
 def schedule(period: Period, layout: Layout) -> Schedule:
     """Updates are a little shorter than the period's, so that the account is the same as without masks.
 
@@ -46,6 +63,7 @@ def schedule(period: Period, layout: Layout) -> Schedule:
     paid, one = (accounting.flooring(values, rounds, decay) for values in (period.values, padded))
     chains = one * math.sqrt(math.ceil(rounds / period.gap))
     floors = max(one - paid, (chains - paid) / accounting.sensitivity(rounds, period.gap, decay))
+    floors = max(floors, _floors_on_the_way(padded, period.values, rounds, period.gap, decay))
     length = max(0, (period.norm << period.shift) - math.ceil(floors))
     score_grain = accounting.score_gain(period, noised_scores.BOUND)
     return Schedule(
@@ -76,17 +94,18 @@ def bits(plan: Schedule, layers: int, most_phones: float, usual_phones: float) -
 
 def under(terms: Terms, budget: BudgetTerms, phones: float) -> Terms:
     """Without the clips, weights and norms that rounds with no budget learn from phones."""
-    portions = tuple(
-        Portion(_EVEN, grain=grain(budget.schedule, layer.values, terms.bits, phones))
-        for layer in terms.layers
-    )
+    grains = [grain(budget.schedule, layer.values, terms.bits, phones) for layer in terms.layers]
+    makers = {
+        maker: tuple(Portion(_EVEN, one.phones, grain=its) for one, its in zip(own, grains, strict=True))
+        for maker, own in terms.makers.items()
+    }
     return replace(
         terms,
         budget=budget,
         most_phones=MOST_PHONES,
         most_examples=1,
         layers=tuple(LayerTerms(layer.values, 1) for layer in terms.layers),
-        makers=dict.fromkeys(terms.makers, portions),
+        makers=makers,
     )
 
 

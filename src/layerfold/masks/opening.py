@@ -21,7 +21,7 @@ _SPOILED = 1.25
 """Over the deviation that a budget's grain allows for. Garbage has 2.9, as has all that a wrong key opens."""
 
 Fate = Literal["opened", "too_long", "no_key", "lost"] | Flaw
-_SHUT: tuple[Fate, ...] = ("no_key", "too_long")
+SHUT: tuple[Fate, ...] = ("no_key", "too_long")
 
 
 class Shares(NamedTuple):
@@ -152,14 +152,14 @@ class Opener:
                 weight, phones = weight + sum(bucket.weights), phones + bucket.size
                 rounding += worth**2 * arithmetic.cut_variance(bucket.size, self._frame.bits)
         _require_settled(
-            self._shares, (one.bucket for one in judged if one.fate in _SHUT or not one.is_borne_out)
+            self._shares, (one.bucket for one in judged if one.fate in SHUT or not one.is_borne_out)
         )
         return Opened(self._frame.restore(total) if phones else None, weight, phones, judged, rounding)
 
     def open_noised(
         self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]
     ) -> tuple[Floats, list[Judged]]:
-        """As `open` under a budget, for all makers. The total is in deviations of one maker's noise."""
+        """As `open` under a budget, for any makers. The total is in deviations of one draw of noise."""
         total, judged = np.zeros_like(self._plain), []
         for bucket in buckets:
             portion = self._round.terms.makers[bucket.maker][self._index]
@@ -167,7 +167,7 @@ class Opener:
             if one.fate == "opened":
                 self._plain *= np.float32(portion.grain / noise.DEVIATION)
                 total += self._plain
-        _require_settled(self._shares, (one.bucket for one in judged if one.fate in _SHUT))
+        _require_settled(self._shares, (one.bucket for one in judged if one.fate in SHUT))
         return self._frame.restore(total), judged
 
     def _step_worth(self, bucket: Bucket, norms: figures.Norms) -> float:

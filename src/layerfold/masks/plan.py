@@ -3,6 +3,7 @@
 Aggregators fold before they know the plan, so a bucket is made of whole *cells*: sums that were kept apart.
 """
 
+import heapq
 import itertools
 import operator
 from collections import defaultdict
@@ -68,6 +69,8 @@ class Bucket(NamedTuple):
     """Of its phones, without its maker's noise."""
     flaw: Flaw | None
     """With one it is counted, and no holder is asked for it."""
+    strand: int = 0
+    """Under a budget: which of its maker's draws of noise it has."""
 
     @property
     def maker(self) -> str:
@@ -123,15 +126,17 @@ def digest_of_slots(digests: dict[int, bytes]) -> bytes:
 class Plan:
     """Give it every counted cell, also those whose sums are lost: after a vote, no other plan opens."""
 
-    def __init__(self, round: Round, cells: Iterable[Cell], noises: Mapping[str, bytes] = {}) -> None:
-        """`noises` has the mark of each maker's, under a budget."""
+    def __init__(
+        self, round: Round, cells: Iterable[Cell], noises: Mapping[str, Sequence[bytes]] = {}
+    ) -> None:
+        """Under a budget, `noises` has the marks of each maker's draws, by strand."""
         groups: dict[tuple[int, str, bool, int], list[Cell]] = defaultdict(list)
         groups.update({key: [] for key in itertools.product(round.noised_slots, noises, [False], [0])})
         for cell in cells:
             groups[*cell.crowd, cell.side].append(cell)
         self.buckets: dict[int, list[Bucket]] = {}
         for (slot, maker, _, side), own in sorted(groups.items()):
-            made = _buckets(round.terms, slot, maker, own, None if side else noises.get(maker))
+            made = _buckets(round.terms, slot, maker, own, () if side else noises.get(maker, ()))
             made = [one._replace(flaw="no_key") for one in made] if side == SET_ASIDE else made
             self.buckets.setdefault(slot, []).extend(made)
         self.digests = {slot: digest_of_rolls(slot, self.rolls(slot)) for slot in self.buckets}
@@ -142,7 +147,7 @@ class Plan:
         return [bucket.roll for bucket in self.buckets[slot] if not bucket.flaw]
 
 
-def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: bytes | None) -> list[Bucket]:
+def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noises: Sequence[bytes]) -> list[Bucket]:
     phones = [member.phone for cell in cells for member in cell.members]
     if len(set(phones)) < len(phones) or len({cell.name for cell in cells}) < len(cells):
         raise LayerfoldError(f"a phone or a cell of {maker} is listed twice for slot {slot}")
@@ -161,10 +166,17 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: byte
         roll = Roll(maker, own, b"".join(map(_MARK, members)))
         return Bucket(roll, names, tuple(_without_noise(own, weights)), flaw_of(terms, slot, own, weights))
 
-    if noise:
-        whole = joined(members_of, holder := Member(NOISE, noise, 0))
-        # Without its phones the noise is still opened, as it takes back the last round's.
-        return [joined(members_of)._replace(flaw=whole.flaw), joined((), holder)] if whole.flaw else [whole]
+    if noises:
+        draws = [Member(NOISE, mark, 0) for mark in (noises[:1] if slot < 0 else noises)]
+        dealt = _dealt(cells, len(draws), terms.least_phones)
+        found = []
+        for strand, draw in enumerate(draws):
+            names = [cell.name for cell in dealt[strand]] if strand < len(dealt) else []
+            whole = joined(names, draw)._replace(strand=strand)
+            # Without its phones the noise is still opened, as it takes back the last round's.
+            alone = joined((), draw)._replace(strand=strand)
+            found += [joined(names)._replace(flaw=whole.flaw), alone] if whole.flaw else [whole]
+        return found
     if slot < 0 and terms.is_even:
         return [joined([cell.name]) for cell in cells if cell.members]
     room = len(phones) if slot < 0 or terms.budget else cell_phones(terms, maker, slot)
@@ -185,6 +197,22 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noise: byte
 
 def _by_size(bucket: Bucket) -> tuple[int, tuple[str, ...]]:
     return bucket.size, bucket.cells
+
+
+def _dealt(cells: list[Cell], most_buckets: int, least_phones: int) -> list[list[Cell]]:
+    """Into as many buckets as leave none too small. None passes their mean by as much as the largest cell."""
+    cells = sorted(cells, key=lambda cell: (-len(cell.members), cell.name))
+    phones = sum(len(cell.members) for cell in cells)
+    for count in range(min(most_buckets, len(cells), phones // least_phones), 1, -1):
+        bins: list[list[Cell]] = [[] for _ in range(count)]
+        sizes = [(0, at) for at in range(count)]
+        for cell in cells:
+            size, emptiest = sizes[0]
+            bins[emptiest].append(cell)
+            heapq.heapreplace(sizes, (size + len(cell.members), emptiest))
+        if sizes[0][0] >= least_phones:
+            return bins
+    return [cells]
 
 
 def _packed(cells: list[Cell], room: int) -> list[list[Cell]]:

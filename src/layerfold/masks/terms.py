@@ -60,7 +60,7 @@ class Portion(Struct, frozen=True, omit_defaults=True):
     factors: Annotated[tuple[_Factor, ...], Meta(min_length=DEVICE_CLASSES, max_length=DEVICE_CLASSES)]
     """Of the weight, by device class. Servers apply a bucket's mean weight, and phones none."""
     phones: Annotated[int, Meta(ge=0)] = 0
-    """Only in format 1: how many a cell has room for."""
+    """How many a cell has room for, if not as many as can be. Only aggregators read it."""
     usual_norm: Annotated[float, Meta(ge=0)] = 0.0
     """For gradient importance, in place of the invitation's."""
     grain: Annotated[int, Meta(ge=1, le=2**40)] = 1

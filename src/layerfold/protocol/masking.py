@@ -8,6 +8,8 @@ MOST_HOLDERS, MOST_IDENTITIES = 15, 4
 LEAST_PHONES = 10
 MOST_PHONES = 1462
 """The largest bucket that 16 bits suit."""
+MOST_STRANDS = 128
+"""Under a budget, a holder makes at most so many draws of noise for a round, each on its own *strand*."""
 TERMS_FORMAT = 2
 LEAST_RATE = 1e-8
 """Of `recipe.rate`. Far under it, most of a delta's values would be read as zeros."""
@@ -65,6 +67,10 @@ class Opening(Struct, frozen=True):
     makers: dict[str, Pooled] = {}
     dropped: tuple[Dropped, ...] = ()
     damping: float = 1.0
+    spoiled: tuple[str, ...] = ()
+    """The makers with a bucket that holders were asked for, and that did not open."""
+    strands: dict[str, tuple[int, ...]] = {}
+    """Under a budget, by maker: those whose noise is in the layer's total."""
 
     @property
     def phones(self) -> int:

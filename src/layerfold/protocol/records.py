@@ -54,8 +54,8 @@ COMMIT = "work/commit/"  # + round/incarnation/sequence: receipt_table.Table, in
 COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add up to in each layer
 SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
 LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
-NOISE = "work/noise/"  # + maker: what its holder gave, in a masked round under a budget
-OF_HOLDER = "noise/"  # + maker: stands for a commit under ENVELOPES, and lists the blobs of that noise
+NOISE = "work/noise/"  # + maker, and /strand after the first: a draw of its holder's noise
+OF_HOLDER = "noise/"  # + the same: stands for a commit under ENVELOPES, and lists the blobs of that noise
 ENVELOPES = "work/envelopes/"  # + incarnation/sequence: the name of a masked commit's envelopes, in a list
 DROPPED_KEYS = "work/dropped-keys"  # list[vouching.Signer], whose cells a masked round's plan sets aside
 VOTES = "work/votes"  # list[committee.Vote], which let a masked round's plan be opened
@@ -443,8 +443,6 @@ class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Bodies that had arrived in time were lost. A closing round then takes uploads, on every aggregator."""
     commit_s: float = 0.0
     """How long a commit is expected to take, which is at least as long as any body here has waited."""
-    is_storing_noise: bool = False
-    """The leader keeps the round open until it has stored the noise that a key holder has given."""
 
     # How a close shares out its work.
     stores_bytes_per_s: int = 0

@@ -39,7 +39,6 @@ class Known(Struct, frozen=True, kw_only=True):
     """The time since the round reached its goal or its deadline."""
     invited: int
     """By the whole cluster. It matters only to a round that has `view.overdue`."""
-    is_storing_noise: bool
     awaits_orphans: bool
     """A lost aggregator may have had bodies whose phones are sending them again: `uploads/orphans.py`."""
     flushing: Flushing | None = None
@@ -54,7 +53,6 @@ class Known(Struct, frozen=True, kw_only=True):
             now_s=now_s,
             due_for_s=book.due_for_s(now_s),
             invited=invited,
-            is_storing_noise=said.is_storing_noise,
             awaits_orphans=said.awaits_resends,
         )
 
@@ -121,7 +119,7 @@ def next_action(state: State, known: Known) -> Action:
 def _of_an_open_round(state: State, known: Known) -> Wait | NoteReady | Move:
     view, book = state
     is_near = rules.is_nearly_due(book, known.now_s)
-    if reason := rules.hold(view, book, known.due_for_s, known.is_storing_noise):
+    if reason := rules.hold(view, book, known.due_for_s):
         return Wait(reason, is_near)
     if view.overdue and not view.is_ended and 0 < book.counted < known.invited:
         # A phone that compares must be no later for the close than one that does not.

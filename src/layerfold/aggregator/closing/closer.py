@@ -116,7 +116,6 @@ class Closer:
             now_s=now_s(),
             due_for_s=due_for_s,
             invited=self._invited(state) if view.overdue else 0,
-            is_storing_noise=book.scheme.is_busy,
             awaits_orphans=awaits_orphans,
             flushing=flushing,
         )

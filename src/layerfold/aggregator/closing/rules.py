@@ -6,7 +6,7 @@ from typing import Literal
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
 
-Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened", "noise"]
+Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
@@ -18,7 +18,7 @@ MOST_SHARED_REPLAYS = 2
 """Each takes a model's worth of memory and of sending from every reducer. More are replayed one each."""
 
 
-def hold(view: View, book: Book, due_for_s: float | None, is_storing_noise: bool = False) -> Hold | None:
+def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
     """What keeps an open round from closing. `due_for_s` is the time since its goal or deadline."""
     starved = len(book.shortfalls())
     if view.is_ended:
@@ -43,7 +43,7 @@ def hold(view: View, book: Book, due_for_s: float | None, is_storing_noise: bool
         return "reopened"  # Those beats are of the last close, and would cut the next one short.
     if book.wanted_phones() and due_for_s < book.settings.quorum_wait_s:
         return "quorum"
-    return "noise" if is_storing_noise else None
+    return None
 
 
 def must_reopen(view: View, book: Book) -> bool:

@@ -41,6 +41,8 @@ class Drawn(Struct, frozen=True):
     """Its holders are asked there, even once they are removed."""
     used_keys: list[Key] = []
     """Those of earlier terms that are still in use."""
+    draws: dict[str, int] = {}
+    """Under a budget: how many draws of noise each split maker's holder must give. The others give one."""
 
 
 def cluster_of(view: View) -> str:
@@ -134,7 +136,9 @@ def draw_up(
     masks: MaskSettings,
     holders: tuple[Offer, ...],
     maker_keys: dict[str, dict[str, str]],
+    cell_phones: Mapping[str, int],
 ) -> Drawn:
+    """`cell_phones` has the room in each split maker's cells."""
     try:
         check_maskable(start.settings)
     except LayerfoldError as error:
@@ -148,7 +152,11 @@ def draw_up(
 
     def portions(maker: str) -> tuple[Portion, ...]:
         return tuple(
-            Portion(tuple(round(WHOLE_FACTOR * one) for one in policy.factors(maker, at)), usual_norm=usual)
+            Portion(
+                tuple(round(WHOLE_FACTOR * one) for one in policy.factors(maker, at)),
+                cell_phones.get(maker, 0),
+                usual,
+            )
             for at, usual in enumerate(policy.usual_norms(maker) or [0.0] * len(layers))
         )
 

@@ -20,7 +20,7 @@ class Quorums:
         self._phones.update((slot, maker, one.uses_kit) for (slot, maker, _), one in members if slot >= 0)
         found = [0] * len(terms.layers)
         for (layer, _, _), phones in self._phones.items():
-            is_too_large = terms.budget and phones >= terms.most_phones  # There they make one bucket.
+            is_too_large = terms.budget and phones >= terms.most_phones  # There they may make one bucket.
             found[layer] += 0 if phones < terms.least_phones or is_too_large else phones
         return found
 

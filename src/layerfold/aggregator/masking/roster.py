@@ -32,6 +32,11 @@ class Roster(NamedTuple):
     """The plan if holders have dropped some of those."""
 
 
+def name_of_draw(maker: str, strand: int) -> str:
+    """The end of the ledger's keys for that draw of noise."""
+    return f"{maker}/{strand}" if strand else maker
+
+
 def mark_of(head: Head, key: int) -> bytes:
     """For a receipt: the envelope's mark, and then its report's bits, its key's place and a bit for a kit."""
     return head.mark + bytes([head.report | key << _SLOT_BITS | _KIT * head.uses_kit])
@@ -77,17 +82,17 @@ def _sided(round: Round, cells: Sequence[Cell], dropped: Collection[Signer]) -> 
         if (cell.maker, cell.side) not in dropped:
             phones[cell.crowd][cell.side] += len(cell.members)
     for cell in cells:
-        has_one_bucket = cell.slot < 0 or round.terms.budget
+        joins_keys = cell.slot < 0 or round.terms.budget
         if (cell.maker, cell.side) in dropped:
             yield cell._replace(side=SET_ASIDE)
-        elif has_one_bucket or min(phones[cell.crowd].values()) < round.terms.least_phones:
+        elif joins_keys or min(phones[cell.crowd].values()) < round.terms.least_phones:
             yield cell._replace(side=0)
         else:
             yield cell
 
 
-def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}) -> Roster:
-    """`noises` has the mark of each maker's, under a budget."""
+def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, Sequence[bytes]] = {}) -> Roster:
+    """Under a budget, `noises` has the marks of each maker's draws, by strand."""
     cells = defaultdict[tuple[tuple[int, str, int], int], list[Member]](list)
     places = dict[bytes, tuple[int, int]]()
     for place, (_, _, table) in enumerate(commits):
@@ -95,7 +100,8 @@ def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}
         flags = table.marks[MARK_BYTES::_STRIDE]
         for cell, member in members(round, table):
             cells[cell, (flags[places[member.mark][1]] >> _SLOT_BITS) % MOST_KEYS].append(member)
-    places |= {mark: (place, 0) for place, mark in enumerate(noises.values(), len(commits))}
+    draws = {name_of_draw(maker, at): mark for maker, own in noises.items() for at, mark in enumerate(own)}
+    places |= {mark: (place, 0) for place, mark in enumerate(draws.values(), len(commits))}
     listed = [Cell(slot, maker, str(cell), own, key) for ((slot, maker, cell), key), own in cells.items()]
 
     def without(dropped: Collection[Signer]) -> Plan:
@@ -105,5 +111,5 @@ def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, bytes] = {}
     counts = Counter(maker for maker, _ in signers)
     mixed = {signer for signer in signers if counts[signer[0]] > 1}
     keys = [f"{commit.owner}/{commit.sequence}" for commit in commits]
-    keys += [records.OF_HOLDER + maker for maker in noises]
+    keys += [records.OF_HOLDER + name for name in draws]
     return Roster(without(()), keys, places, _held(commits, round.terms.bits), mixed, without)

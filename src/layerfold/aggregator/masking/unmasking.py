@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -11,7 +11,7 @@ import numpy as np
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.learning.policy import Policy
 from layerfold.masks import arithmetic, rounding
-from layerfold.masks.opening import Judged, Opened, Opener, Shares, Shut
+from layerfold.masks.opening import SHUT, Judged, Opened, Opener, Shares, Shut
 from layerfold.masks.plan import Bucket
 from layerfold.masks.terms import Round
 from layerfold.migrations.old_buckets import OldOpener
@@ -43,6 +43,12 @@ def dropped(judged: Iterable[Judged]) -> tuple[Dropped, ...]:
         )
         for key, own in sorted(groups.items())
     )
+
+
+def _spoiled(judged: Iterable[Judged]) -> tuple[str, ...]:
+    """The makers of the buckets that a phone may have spoiled, by its codes or by its shares."""
+    failed = (one.bucket for one in judged if one.fate in SHUT)
+    return tuple(sorted({bucket.maker for bucket in failed if bucket.weights and not bucket.flaw}))
 
 
 def _norm(opened: Opened, clip: float) -> float:
@@ -94,7 +100,7 @@ def unmask(
         pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight, recent)
     if shut:
         raise Shut(shares, shut)
-    opening = Opening(pooled, dropped(judged))
+    opening = Opening(pooled, dropped(judged), spoiled=_spoiled(judged))
     if not weight:
         return Unmasked(opening, None, "")
     mean /= np.float32(weight)
@@ -104,31 +110,55 @@ def unmask(
     return Unmasked(opening, mean, names.digest(cells.codes(applied)))
 
 
-def unmask_noised(
-    round: Round,
-    layer: int,
-    frame: arithmetic.Frame,
-    buckets: Sequence[Bucket],
-    cells: CellTotals,
-    noises: Mapping[str, names.Bytes | None],
-    shares: Shares,
-) -> Unmasked:
-    """Under a budget. For the mean it gives the total, in deviations of all makers' noise together."""
+class NoisedLayer:
+    """One layer under a budget. Its buckets come a few at a time, so that few draws are in memory at once."""
 
-    def total_of(bucket: Bucket) -> names.Bytes | None:
-        noise, own = noises[bucket.maker], cells_of(bucket)
-        if noise is None or cells.phones(own) != len(bucket.weights):
-            return None
-        total = bytearray(noise)
-        if own:
-            arithmetic.fold(total, cells.codes(own), frame.bits)
-        return total
+    def __init__(
+        self, round: Round, layer: int, frame: arithmetic.Frame, cells: CellTotals, shares: Shares
+    ) -> None:
+        self._opener = Opener(round, layer, frame, shares)
+        self._bits = frame.bits
+        self._cells = cells
+        self._shares = shares
+        self._total = np.zeros(frame.values, np.float32)
+        self._judged: list[Judged] = []
+        self._shut: set[bytes] = set()
 
-    total, judged = Opener(round, layer, frame, shares).open_noised(buckets, total_of)
-    applied = [one.bucket for one in judged if one.fate == "opened"]
-    pooled = {one.maker: Pooled(len(one.weights), 0.0, 0) for one in applied if one.weights}
-    opening = Opening(pooled, dropped(judged))
-    if not pooled:
-        return Unmasked(opening, None, "")
-    total /= np.float32(math.sqrt(len(applied)))
-    return Unmasked(opening, total, names.digest(cells.codes(itertools.chain(*map(cells_of, applied)))))
+    def add(self, buckets: Sequence[Bucket], noises: Sequence[names.Bytes | None]) -> None:
+        """`noises` has the codes of each bucket's draw, or None if they are lost."""
+        by_mark = {bucket.mark: noise for bucket, noise in zip(buckets, noises, strict=True)}
+
+        def total_of(bucket: Bucket) -> names.Bytes | None:
+            noise, own = by_mark[bucket.mark], cells_of(bucket)
+            if noise is None or self._cells.phones(own) != len(bucket.weights):
+                return None
+            total = bytearray(noise)
+            if own:
+                arithmetic.fold(total, self._cells.codes(own), self._bits)
+            return total
+
+        try:
+            total, judged = self._opener.open_noised(buckets, total_of)
+        except Shut as error:  # All together, so that the holders are asked again only once.
+            self._shut |= error.marks
+            return
+        self._total += total
+        self._judged += judged
+
+    def unmasked(self) -> Unmasked:
+        """For the mean it gives the total, in deviations of all its draws together."""
+        if self._shut:
+            raise Shut(self._shares, self._shut)
+        applied = [one.bucket for one in self._judged if one.fate == "opened"]
+        pooled, strands = dict[str, Pooled](), dict[str, tuple[int, ...]]()
+        for maker in dict.fromkeys(one.maker for one in applied):
+            own = [one for one in applied if one.maker == maker]
+            strands[maker] = tuple(one.strand for one in own)
+            if phones := sum(len(one.weights) for one in own):
+                pooled[maker] = Pooled(phones, 0.0, 0)
+        opening = Opening(pooled, dropped(self._judged), spoiled=_spoiled(self._judged), strands=strands)
+        if not pooled:
+            return Unmasked(opening, None, "")
+        self._total /= np.float32(math.sqrt(len(applied)))
+        codes = self._cells.codes(itertools.chain(*map(cells_of, applied)))
+        return Unmasked(opening, self._total, names.digest(codes))

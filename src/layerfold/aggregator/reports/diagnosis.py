@@ -166,8 +166,6 @@ def _words_for(wait: actions.Wait, view: View, book: Book, invited: int, now_s: 
             return f"Waiting up to {settings.quorum_wait_s:g} s for layers below quorum: {listed(short)}."
         case "reopened":
             return "The round has opened again, and closes once every aggregator has noticed."
-        case "noise":
-            return "Waiting for a key holder's noise to be stored, before the round closes."
         case "comparisons":
             return (
                 f"Waiting up to {math.ceil(wait.left_s)} s more for phones that were invited after the "

@@ -22,7 +22,8 @@ from layerfold.aggregator.state.scheme import Compute, Guest, LayerSum, Released
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
 from layerfold.holder.client import Holders, listed
-from layerfold.learning import optimiser, rests
+from layerfold.holder.messages import Greeting
+from layerfold.learning import optimiser, rests, splits
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.policy import LATE_DISCOUNT
@@ -32,7 +33,7 @@ from layerfold.learning.sums import SumPart
 from layerfold.masks import arithmetic, body, lengths, opening, terms
 from layerfold.masks.committee import Offer
 from layerfold.masks.figures import Scores
-from layerfold.protocol import names, records
+from layerfold.protocol import names, records, wording
 from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings, Opening
 from layerfold.protocol.messages import CheckIn, CountedLayer, Invitation, LayerOutcome, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -58,6 +59,7 @@ class _Terms:
             (maker, key) for maker, own in self.maker_keys.items() for key in own
         ]
         self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
+        self.draws = drawn.draws
 
 
 class Services(NamedTuple):
@@ -74,6 +76,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._start, self._masks, self._view, self._services = start, masks, view, services
         self._makers = max(1, len(view.config.makers))
         self._rests = rests.in_force(self.learning.rests, self.base.version, masks.least_phones)
+        self._splits = splits.in_force(self.learning.splits)
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
@@ -115,7 +118,8 @@ class MaskedScheme(Scheme[CellTotals]):
         offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles, time.time())
         used = drawing.still_used(view.config, greetings, last.used_keys if last else ())
         keys = drawing.usable_keys(view.config, greetings, used)
-        drawn = replace(await self._draw_up(view, offers, keys), seats=view.config.holders, used_keys=used)
+        drawn = self._draw_up(view, offers, keys, greetings.values())
+        drawn = replace(drawn, seats=view.config.holders, used_keys=used)
         made = _Terms(drawn)
         await self._require_kept(made.round, greetings.keys())
         await self._services.ledger.write(transactions.terms(view, made.name, msgspec.msgpack.encode(drawn)))
@@ -128,10 +132,22 @@ class MaskedScheme(Scheme[CellTotals]):
             awaited = listed(round.positions.keys() - kept, holders.troubles)
             raise Awaiting(f"{needed} key holders must promise to keep the round's keys. {awaited}")
 
-    async def _draw_up(
-        self, view: View, offers: tuple[Offer, ...], keys: dict[str, dict[str, str]]
+    def _draw_up(
+        self,
+        view: View,
+        offers: tuple[Offer, ...],
+        keys: dict[str, dict[str, str]],
+        greetings: Collection[Greeting],
     ) -> drawing.Drawn:
-        return drawing.draw_up(view, self._start, self.policy, self._masks, offers, keys)
+        return drawing.draw_up(view, self._start, self.policy, self._masks, offers, keys, self._cell_phones())
+
+    def _cell_phones(self) -> dict[str, int]:
+        """The room in each split maker's cells. Without a budget, a full cell is a bucket."""
+        usual = lengths.fitted(self._masks)[1] - self._masks.least_phones
+        return {
+            maker: min(usual, max(self._masks.least_phones, one.bucket_phones))
+            for maker, one in self._splits.items()
+        }
 
     async def catch_up(self, view: View) -> None:
         if not view.has_terms:
@@ -177,17 +193,24 @@ class MaskedScheme(Scheme[CellTotals]):
             "keys or raised `least_phones`": [one for one in keys if one[1] in self.shut_keys],
             "its terms do not have them": [one for one in keys if one[1] not in drawn.get(one[0], ())],
         }
-        return [
-            f"Phones of the keys {', '.join(f'{key} of {maker}' for maker, key in own[:9])} "
+        told = [
+            f"Phones of the keys {wording.listed([f'{key} of {maker}' for maker, key in own])} "
             f"sit out this round, as {why}."
             for why, own in whys.items()
             if own
-        ] + [
-            f"Phones of {maker} sit out until round {self.number + self.rounds_out(maker)}, since fewer than "
-            f"{self._masks.least_phones} came to its last rounds, and could not fill a bucket."
-            for maker in sorted(self._view.config.makers)
-            if self.rounds_out(maker)
         ]
+        for maker in sorted(self._view.config.makers):
+            if rounds_out := self.rounds_out(maker):
+                told.append(
+                    f"Phones of {maker} sit out until round {self.number + rounds_out}, since fewer than "
+                    f"{self._masks.least_phones} came to its last rounds, and could not fill a bucket."
+                )
+            if split := self._splits.get(maker):
+                told.append(
+                    f"A bucket of {maker} was spoiled, perhaps by a hostile phone. Its buckets are smaller "
+                    f"until round {self.number + split.rounds_left}, or later if that happens again."
+                )
+        return told
 
     def rounds_out(self, maker: str) -> int:
         """A round that cannot close without it takes its phones, or it might never be let back."""
@@ -312,7 +335,7 @@ class MaskedScheme(Scheme[CellTotals]):
     async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
         if self._keys is None and sealed.counts.phones:
             round = self._terms.round
-            self._cohort = await compute(lambda: Cohort.of(sealed.receipts.whole(), len(self.layers)))
+            self._cohort = await compute(lambda: Cohort.of(sealed.receipts.whole(), len(self.base.layers)))
             made = await compute(lambda: self._roster(sealed.receipts.commits))
             self._keys = Keys(round, made, *self._services)
         if keys := self._keys_to_open():
@@ -421,7 +444,19 @@ class MaskedScheme(Scheme[CellTotals]):
             return self.policy.advance(lessons.pooled(self._cohort, self.policy, openings), {})
 
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
-        return super().learnt(self._with_rests(state), results)
+        return super().learnt(self._with_splits(self._with_rests(state), results, splits.PARTS), results)
+
+    def _with_splits(self, state: LearningState, results: Mapping[int, Reduced], parts: int) -> LearningState:
+        seen = splits.Seen(
+            {maker for result in results.values() if result.opening for maker in result.opening.spoiled},
+            dict(
+                zip(self._cohort.makers, self._cohort.by_maker_and_layer().astype(int).tolist(), strict=True)
+            ),
+            len(self._cohort.maker) / self.settings.goal,
+            has_waited=not self._view.is_ended,
+        )
+        found = splits.after(self.learning.splits, seen, parts, self._masks.least_phones, self.gap)
+        return replace(state, splits=found)
 
     def _with_rests(self, state: LearningState) -> LearningState:
         phones = Counter(self._cohort.makers[at] for at in self._cohort.maker.tolist())

@@ -12,7 +12,7 @@ from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.masking import drawing, roster, unmasking
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.keys import Keys
-from layerfold.aggregator.masking.noises import Noises
+from layerfold.aggregator.masking.noises import Noises, applied_after
 from layerfold.aggregator.schemes.budgeted import BudgetedScheme
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
 from layerfold.aggregator.schemes.turn_files import TurnFiles
@@ -21,14 +21,16 @@ from layerfold.aggregator.state.digest import Final
 from layerfold.aggregator.state.scheme import Compute, Guest, Released, Scheme, Sealed, Start
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost
+from layerfold.holder.messages import Greeting
+from layerfold.learning import splits
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.state import LearningState
 from layerfold.masks import noise, opening, terms
 from layerfold.masks.committee import Offer
-from layerfold.privacy import noised_scores
+from layerfold.privacy import noised_scores, worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import names
-from layerfold.protocol.masking import MaskSettings, Opening
+from layerfold.protocol.masking import MOST_STRANDS, MaskSettings, Opening
 from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Count, Reduced
@@ -41,6 +43,11 @@ from layerfold.support.tasks import each
 _LATE_S = 10.0
 _OVER_GOAL = 1.25
 """One maker may fill a round alone, and a close counts some phones past the goal."""
+_CELLS_A_BUCKET = 4
+"""Of a split maker. A bucket is then at most a quarter larger than its maker's usual one."""
+_MOST_NOISE_FILES = 4096
+"""Of one maker in one round. The ledger lists one for each draw and layer."""
+_DRAWS_AT_ONCE = 16
 
 
 class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
@@ -63,7 +70,8 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
                 masks.bits, noise.bits(self._schedule, len(round.layers), self._bucket_phones, usual_phones)
             )
         self._spend(round, files)
-        self._noises, self._is_withheld = Noises(self.number, *services), False
+        self._noises = Noises(self.number, self.learning.noised, *services)
+        self._is_withheld = False
         self._score_sums: dict[str, tuple[list[int], int]] | None = None
         """By maker, with how many phones they are of."""
         self._drawn_at_s = math.inf
@@ -74,16 +82,34 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     def is_prepared(self) -> bool:
         return self.is_spent or super().is_prepared
 
-    async def _draw_up(
-        self, view: View, offers: tuple[Offer, ...], keys: dict[str, dict[str, str]]
+    def _draw_up(
+        self,
+        view: View,
+        offers: tuple[Offer, ...],
+        keys: dict[str, dict[str, str]],
+        greetings: Collection[Greeting],
     ) -> drawing.Drawn:
         seated = {maker: own for maker, own in keys.items() if maker in view.config.holders}
         if keys and not seated:
             raise Awaiting("with a budget each maker needs a key holder of its own name, and none has one")
-        drawn, budget = await super()._draw_up(view, offers, seated), self.round.budget
+        drawn, budget = super()._draw_up(view, offers, seated, greetings), self.round.budget
         plain = replace(terms.Round(drawn.terms).terms, bits=self._due_bits)
         stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place)
-        return replace(drawn, terms=msgspec.json.encode(noise.under(plain, stated, self._bucket_phones)))
+        most = min(
+            MOST_STRANDS, _MOST_NOISE_FILES // len(self.layers), *(one.most_strands for one in greetings)
+        )
+        return replace(
+            drawn,
+            terms=msgspec.json.encode(noise.under(plain, stated, self._bucket_phones)),
+            draws={maker: min(one.buckets, most) for maker, one in self._splits.items()},
+        )
+
+    def _cell_phones(self) -> dict[str, int]:
+        return {
+            maker: max(self._masks.least_phones, one.bucket_phones // _CELLS_A_BUCKET)
+            for maker, one in self._splits.items()
+            if one.buckets > 1
+        }
 
     async def catch_up(self, view: View) -> None:
         await super().catch_up(view)
@@ -94,11 +120,11 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     def lead(self, view: View) -> None:
         super().lead(view)
         if self._drawn and view.has_terms and not view.is_ended:
-            self._noises.gather(view, self._drawn.round)
-        self.is_busy = self._noises.is_storing
+            self._noises.gather(view, self._drawn.round, self._drawn.draws)
 
     def awaits(self, holder: str) -> bool:
-        return bool(self._drawn and holder in self._drawn.maker_keys and holder not in self._noises.stored)
+        drawn = self._drawn
+        return bool(drawn and holder in drawn.maker_keys and self._noises.lacks(holder, drawn.draws))
 
     def end(self, leads: bool) -> None:
         self._noises.end()
@@ -111,7 +137,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         whys = {
             "no key holder has their name": config.makers.keys() - config.holders.keys(),
             "their key holders are not pinned by the others, or have not given this round's noise": (
-                self._terms.maker_keys.keys() - self._noises.stored.keys() if is_late else set()
+                set(filter(self.awaits, self._terms.maker_keys)) if is_late else set()
             ),
         }
         return super().warnings() + [
@@ -123,7 +149,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     # Invite, check and fold
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
-        return caller.maker in self._noises.stored and super().can_invite(caller, request)
+        return not self.awaits(caller.maker) and super().can_invite(caller, request)
 
     def closed_layers(self, maker: str) -> Collection[int]:
         return ()
@@ -142,7 +168,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     # Release
 
     def _roster(self, commits: Sequence[Commit]) -> roster.Roster:
-        marks = {maker: one.mark for maker, one in self._noises.stored.items()}
+        marks = {maker: [one.mark for one in own] for maker, own in self._noises.stored.items()}
         return roster.of(self._terms.round, commits, marks)
 
     async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
@@ -160,16 +186,17 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         round, buckets, is_ended = self._terms.round, keys.plan.buckets[layer], self._view.is_ended
         if not is_ended and any(total.phones(unmasking.cells_of(one)) != len(one.weights) for one in buckets):
             raise Lost(f"a sum of layer {layer} does not hold the phones that its receipts name")
-        makers = list(self._noises.stored)
-        codes = await each(makers, lambda maker: self._noises.codes(maker, layer, is_ended))
 
-        def unmask(shares: opening.Shares) -> unmasking.Unmasked:
-            frame, noises = round.frame(self.base.layout, layer, b""), dict(zip(makers, codes, strict=True))
-            return unmasking.unmask_noised(round, layer, frame, buckets, total, noises, shares)
+        async def unmask(shares: opening.Shares) -> unmasking.Unmasked:
+            frame = await compute(partial(round.frame, self.base.layout, layer))
+            opened = unmasking.NoisedLayer(round, layer, frame, total, shares)
+            for at in range(0, len(buckets), _DRAWS_AT_ONCE):
+                some = buckets[at : at + _DRAWS_AT_ONCE]
+                codes = await each(some, lambda one: self._noises.codes(one, layer, is_ended))
+                await compute(partial(opened.add, some, codes))
+            return await compute(opened.unmasked)
 
-        found, noised, total_hash = await keys.open(
-            layer, is_ended, lambda got: compute(partial(unmask, got))
-        )
+        found, noised, total_hash = await keys.open(layer, is_ended, unmask)
         is_enough = found.phones >= self.quorum(self._view.round.least_phones)
         return Released(replace(blank, total_hash=total_hash, opening=found), noised if is_enough else None)
 
@@ -203,7 +230,19 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         return {maker: of(maker, *found) for maker, found in (self._score_sums or {}).items()}
 
     def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
-        return Scheme.learnt(self, self._with_rests(advanced), results)
+        stepped = {layer: one.opening for layer, one in results.items() if one.opening and one.pace}
+        noised = applied_after(self.learning.noised, self._noises.stored, self.number, stepped)
+        state = replace(advanced, noised=noised)
+        return Scheme.learnt(
+            self, self._with_splits(self._with_rests(state), results, self._parts()), results
+        )
+
+    def _parts(self) -> int:
+        """How many draws the round could bear, were every maker split. A trial may waste its budget."""
+        if not (self.least_phones and self.round.period):
+            return splits.PARTS
+        affordable = (len(self._cohort.maker) / worth.least_phones(self.round.period)) ** 2
+        return max(1, min(splits.PARTS, int(affordable)))
 
     def outcome(
         self, final: Final | None, layer: int, honoured: Count, result: Reduced | None, quorum: int

@@ -142,8 +142,6 @@ class Scheme(ABC, Generic[TotalT]):
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
         self.most_of_a_maker: int | None = None
         """Its sums have room for no more phones, whatever `max_maker_share` allows."""
-        self.is_busy = False
-        """The leader is storing something that a close should not cut off. It lasts seconds at most."""
         self.shut_keys: tuple[str, ...] = ()
         """The ids of the makers' keys whose phones it cannot take now, by the leader's beat."""
         self.found_shut: tuple[str, ...] | None = None

@@ -38,6 +38,8 @@ _MAX_READERS = 16
 _POPULATION = 600
 """Small, so that a phone often comes back within a round."""
 _BILINGUAL, _TRESPASSERS = 0.2, 0.1
+_HOSTILE = 0.02
+"""Of the largest maker's masked bodies, in a third of the seeds. Its buckets are then split."""
 _TOKEN_S = 365 * 86_400
 """Longer than any jump of a server's clock."""
 
@@ -52,6 +54,7 @@ class Load:
         self._population = Population(_POPULATION, seed, len(layout.layers))
         self._uploads: list[Upload] = []
         self._masker = Memo(partial(Masker.fetch, wire), 4)
+        self._hostility = random.Random(f"hostile/{seed}") if seed % 3 == 2 else None
         self._files: set[str] = set()
         self.longest_gap_s = 0.0
         """From one update's first receipt to the next one's. Set when the load stops."""
@@ -166,6 +169,9 @@ class Load:
         others = [load for load in self.running if load is not self]
         return rng.choice(others) if others and rng.random() < _TRESPASSERS else None
 
+    def _is_hostile(self, maker: str) -> bool:
+        return bool(self._hostility and maker == self._keys[0][0] and self._hostility.random() < _HOSTILE)
+
     async def _as_its_own(self, turn: Coroutine[None, None, None]) -> None:
         """A turn ends when its model's load stops, whichever crowd its phone came with."""
         self._turns.add(task := asyncio.create_task(turn))
@@ -192,7 +198,7 @@ class Load:
                 while not any(map(np.any, (deltas := make_deltas(*given, values)[0]).values())):
                     if invitation.private_layers:  # Otherwise zeros are left out, and a body needs a layer.
                         break
-                body, hidden = masker.mask(key, maker, name, deltas, rng)
+                body, hidden = masker.mask(key, maker, name, deltas, rng, self._is_hostile(maker))
                 return body, wire.recorder.keep(msgspec.msgpack.encode(hidden))
             while digest(body := make_body(*given)) in self._files:
                 pass

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.errors import Unavailable
 from layerfold.masks import body, envelope, vouchers
-from layerfold.masks.arithmetic import Frame
+from layerfold.masks.arithmetic import MODULUS, Frame
 from layerfold.masks.terms import SCORES, TOKENS, Round
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.weights import Floats
@@ -42,6 +42,7 @@ class Masker(NamedTuple):
         phone: str,
         deltas: Mapping[int, Floats],
         rng: random.Random,
+        is_hostile: bool = False,
     ) -> tuple[bytes, Secrets]:
         """`key` is the maker's."""
         round, own = self.round, Ed25519PrivateKey.generate()
@@ -54,10 +55,13 @@ class Masker(NamedTuple):
             frame, seed = self.frames[at], rng.randbytes(32)
             if not (made := body.of_delta(round, maker, at, frame, delta, len(deltas))):
                 continue
-            contents[at] = made._replace(seed=seed)
             assert made.plain is not None
+            if is_hostile:
+                made.plain[:] = np.random.default_rng(list(seed)).integers(MODULUS, size=len(made.plain))
+            contents[at] = made._replace(seed=seed)
             codes, alone = memoryview(bytearray(round.code_bytes(at))), np.empty(len(made.plain), np.float32)
             frame.unmask(alone, codes, secret := frame.mask(codes, made.plain, seed))
             secrets[at] = secret.tobytes(), alone.tobytes(), float(np.linalg.norm(delta.astype(np.float64)))
         data = body.encode(round, sender, contents)
-        return data, Secrets(round.digest.hex(), envelope.Head(round, data).mark, sender.examples, secrets)
+        mark = envelope.Head(round, data).mark
+        return data, Secrets(round.digest.hex(), mark, sender.examples, secrets, is_hostile)

@@ -185,10 +185,9 @@ class Wrapper:
 
         def draw(draws: Draws, round: Any, *more: Any) -> Any:
             made = real_draw(draws, round, *more)
-            self._note(
-                "drawn",
-                Drawn(draws._maker, round.digest.hex(), made.mark, made._secret, made._before, made.place),
-            )
+            parents = {layer: one.secret for layer, one in made.parents.items()}
+            own = made.mark, made.source.secret, parents, made.source.place
+            self._note("drawn", Drawn(draws._maker, round.digest.hex(), *own))
             return made
 
         patch.multiple(Holder, vote=vote, release=release).start()

@@ -92,7 +92,7 @@ def _ask_for_a_second_plan(is_on: Switch, mark: Mark) -> None:
             return found
         if is_on(ASK_TWICE) is not None or is_on(SECOND_PLAN):
             marks = dict(zip(bucket.roll.phones, split_marks(bucket.roll.marks), strict=True))
-            noises = {bucket.maker: marks.pop(NOISE)} if NOISE in marks else {}
+            noises = {bucket.maker: [marks.pop(NOISE)]} if NOISE in marks else {}
             members = list(map(Member, marks, marks.values(), bucket.weights))
             second = copy.copy(self)
             second.plan = Plan(round, [Cell(slot, bucket.maker, "", members[1:])], noises)

@@ -55,6 +55,8 @@ class Secrets(Struct, frozen=True):
     examples: int
     layers: dict[int, tuple[bytes, bytes, float]]
     """Its key in int32, in float32 what its codes open to under that, and its delta's norm."""
+    is_hostile: bool = False
+    """Its codes are garbage, so each of its buckets must be dropped."""
 
 
 class Given(Struct, frozen=True):
@@ -70,13 +72,14 @@ class Given(Struct, frozen=True):
 
 
 class Drawn(Struct, frozen=True):
-    """A holder's noise for one set of terms, noted in the same way."""
+    """One draw of a holder's noise, noted in the same way."""
 
     holder: str
     terms: str
     mark: bytes
     secret: bytes
-    before: bytes | None
+    parents: dict[int, bytes]
+    """By layer, the secret of the draw that it takes back."""
     place: int = 0
 
 

@@ -2,8 +2,8 @@
 
 import json
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -34,6 +34,7 @@ class _Sent(NamedTuple):
     alone: Doubles
     """What its codes open to under its own key."""
     norm: float
+    is_hostile: bool
 
 
 class Buckets:
@@ -81,11 +82,15 @@ class Buckets:
 
     def with_keys(self, receipts: Sequence[Receipt], layer: int) -> int:
         """The phones of a round whose buckets holders opened."""
-        if not receipts:
-            return 0
-        secrets = self._history.record.read(self._history.updates[receipts[0].digest].secrets)
-        given = self._given[msgspec.msgpack.decode(secrets, type=Secrets).terms, layer]
+        given = self._given[self._digest_of(receipts), layer]
         return sum(len(answers[0].phones) for answers in given.values())
+
+    def _digest_of(self, receipts: Sequence[Receipt]) -> str:
+        """Of their round's terms."""
+        if not receipts:
+            return ""
+        secrets = self._history.record.read(self._history.updates[receipts[0].digest].secrets)
+        return msgspec.msgpack.decode(secrets, type=Secrets).terms
 
     def violations(
         self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
@@ -114,7 +119,7 @@ class Buckets:
                     np.frombuffer(key, np.int32),
                     np.frombuffer(alone, np.float32).astype(np.float64),
                 )
-                sent[one.layer][secrets.mark] = _Sent(receipt.maker, one, *numbers, norm)
+                sent[one.layer][secrets.mark] = _Sent(receipt.maker, one, *numbers, norm, secrets.is_hostile)
         for index, outcome in enumerate(after.round.layers):
             name, phones = f"layer {index} of version {after.version}", sent[index]
             if (outcome.phones, outcome.weight) != (
@@ -146,7 +151,7 @@ class Buckets:
             return
         length = (15 / 32 * 2 ** terms["bits"] / terms["most_phones"] - 1) / 5 * math.sqrt(_PADDED)
         layer, step, parts = after.layout.layers[index], _MODULUS / 2 ** terms["bits"], []
-        for bucket in filter(None, (_members(marks, sent) for marks in given)):
+        for bucket in filter(None, (_members(marks, sent) for marks in _sound(given, sent))):
             worth = sum(min(one.norm, outcome.clip) for one in bucket) / len(bucket) ** 2 / length / step
             parts.append(
                 means.Part(
@@ -186,6 +191,17 @@ def _members(marks: bytes, sent: Mapping[bytes, _Sent]) -> list[_Sent]:
     return [sent[mark] for mark in _each(marks) if mark in sent]
 
 
+def _sound(buckets: Iterable[bytes], sent: Mapping[bytes, _Sent]) -> list[bytes]:
+    """The marks of those with no hostile phone."""
+    return [marks for marks in buckets if not any(one.is_hostile for one in _members(marks, sent))]
+
+
+def _spoiled(buckets: Collection[bytes], sent: Mapping[bytes, _Sent]) -> Counter[str]:
+    """By maker, the phones in the other buckets."""
+    sound = set(_sound(buckets, sent))
+    return Counter(one.maker for marks in buckets if marks not in sound for one in _members(marks, sent))
+
+
 def _opened(bucket: Sequence[_Sent]) -> Doubles:
     return np.asarray((sum(one.alone for one in bucket) + _MODULUS // 2) % _MODULUS - _MODULUS // 2)
 
@@ -202,7 +218,11 @@ def _misjudged(
         shares = {seats.index(one.holder) + 1: one.share for one in answers}
         if 2 * len(shares) > len(seats) and not _is_key(shares, sum(one.key for one in bucket)):
             yield "has a bucket whose shares do not give the sum of its phones' keys"
-        if any((one.maker, one.counted.cell) in fates for one in bucket):
+        own_fates = {fates.get((one.maker, one.counted.cell)) for one in bucket}
+        if any(one.is_hostile for one in bucket):
+            if own_fates != {"too_long"}:
+                yield f"did not drop a bucket of {bucket[0].maker} that has garbage"
+        elif any(own_fates):
             yield f"dropped a bucket of {bucket[0].maker} that holders opened, though its phones are honest"
     for one in outcome.dropped or ():
         sizes = [
@@ -210,7 +230,9 @@ def _misjudged(
             for cell in one.cells
         ]
         own = sum(each.maker == one.maker for each in sent.values())
-        if sum(sizes) != one.phones or one.why != "too_small" or own >= terms["least_phones"]:
+        is_small = one.why == "too_small" and own < terms["least_phones"]
+        is_spoiled = one.why == "too_long" and one.phones == _spoiled(given, sent)[one.maker]
+        if sum(sizes) != one.phones or not (is_small or is_spoiled):
             yield f"misstates {one}"
 
 

@@ -1,4 +1,4 @@
-"""Masked rounds under a budget: each step has every maker's noise once, and no draw is taken back twice."""
+"""Masked rounds under a budget: each bucket has one draw of noise, and no two draws of one place are kin."""
 
 import copy
 import functools
@@ -22,11 +22,13 @@ from layerfold.sim.chaos.checker.buckets import (
     _opened,
     _packed,
     _Sent,
+    _sound,
+    _spoiled,
     _unrotated,
 )
 from layerfold.sim.chaos.checker.history import History, Violation
 from layerfold.sim.chaos.checker.privacy import VARIANCE, Privacy
-from layerfold.sim.chaos.record import Given
+from layerfold.sim.chaos.record import Drawn, Given
 
 _NOISE = "noise:"
 
@@ -40,12 +42,17 @@ class NoisedBuckets(Buckets):
     def __init__(self, history: History) -> None:
         super().__init__(history)
         self._draws = {one.mark: one for one in history.record.draws()}
+        self._by_secret = {one.secret: one for one in self._draws.values()}
         self._judged: set[int] = set()
+        self._judged_terms: set[str] = set()
+        self._in_weights: set[tuple[bytes, int]] = set()
+        """The secret and the layer of each draw that one of those rounds stepped by."""
 
     def violations(
         self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
     ) -> Iterator[Violation]:
         self._judged.add(after.version)
+        self._judged_terms.add(self._digest_of(receipts))
         return super().violations(before, after, receipts)
 
     def _is_too_small(self, roll: Given, least: int) -> bool:
@@ -53,19 +60,32 @@ class NoisedBuckets(Buckets):
 
     def leaks(self) -> Iterator[Violation]:
         yield from super().leaks()
-        taken = Counter(one.before for one in self._draws.values() if one.before)
-        if max(taken.values(), default=0) > 1:
-            yield Violation("privacy", "a holder took one draw of its noise back twice")
-        places = {one.secret: one.place for one in self._draws.values()}
-        if any(places.get(one.before, -1) >= one.place for one in self._draws.values() if one.before):
-            yield Violation("privacy", "a holder took back a draw that is not of an earlier place")
-        if len({one.secret for one in self._draws.values()}) < len(self._draws):
+        if len(self._by_secret) < len(self._draws):
             yield Violation("privacy", "two envelopes have the same noise")
+        pairs = [
+            (one, self._by_secret.get(its)) for one in self._draws.values() for its in one.parents.values()
+        ]
+        if any(parent and parent.place >= one.place for one, parent in pairs):
+            yield Violation("privacy", "a holder took back a draw that is not of an earlier place")
+        else:
+            kin = Counter(
+                (layer, self._first_of(one, layer), one.place)
+                for one in self._draws.values()
+                for layer in one.parents
+            )
+            if max(kin.values(), default=0) > 1:
+                yield Violation("privacy", "a holder took one draw of its noise back twice at one place")
         for (digest, slot), buckets in self._given.items():
             for marks, (roll, *_) in buckets.items():
                 own = [self._draws[mark] for mark in _each(marks) if mark in self._draws]
                 if [(one.holder, one.terms) for one in own] != [(roll.maker, digest)]:
                     yield Violation("privacy", f"slot {slot} of {digest} opened without {roll.maker}'s noise")
+
+    def _first_of(self, draw: Drawn, layer: int) -> bytes:
+        """The secret of its earliest ancestor on that layer."""
+        while (secret := draw.parents.get(layer)) in self._by_secret:
+            draw = self._by_secret[secret]
+        return secret or draw.secret
 
     def _unopened(
         self, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
@@ -74,26 +94,42 @@ class NoisedBuckets(Buckets):
         outcome, least = after.round.layers[index], self._terms(digest)["least_phones"]
         counts = Counter(one.maker for one in sent.values())
         small = [(maker, "too_small", phones) for maker, phones in sorted(counts.items()) if phones < least]
-        kept = len(sent) - sum(phones for *_, phones in small)
+        spoiled = _spoiled(self._given[digest, index], sent)
+        due = sorted(small + [(maker, "too_long", phones) for maker, phones in spoiled.items()])
+        kept = len(sent) - sum(phones for *_, phones in due)
         stated = [(one.maker, one.why, one.phones) for one in outcome.dropped or ()]
-        if len(sent) >= after.round.quorum and (outcome.opened, stated) != (kept, small):
-            yield f"opened {outcome.opened} and dropped {stated}, and only {small} had a flaw"
+        if len(sent) >= after.round.quorum and (outcome.opened, stated) != (kept, due):
+            yield f"opened {outcome.opened} and dropped {stated}, and only {due} had a flaw or garbage"
 
     def _decay(self, budget: Mapping[str, Any], secret: bytes) -> float:
-        earlier, left = next(one for one in self._draws.values() if one.secret == secret), 1024
+        earlier, left = self._by_secret[secret], 1024
         for _ in range(earlier.place, budget["place"]):
             left = left * budget["schedule"]["decay"] // 1024
         return left / 1024
+
+    def _note_applied(self, buckets: Sequence[bytes], index: int) -> Iterator[str]:
+        for draw in filter(None, map(self._draws.get, _each(b"".join(buckets)))):
+            self._in_weights.add((draw.secret, index))
+            parent = self._by_secret.get(draw.parents.get(index, b""))
+            if (
+                parent
+                and parent.terms in self._judged_terms
+                and (parent.secret, index) not in self._in_weights
+            ):
+                yield f"takes back a draw of {draw.holder} that never reached the weights"
 
     def _layer(
         self, before: Manifest, after: Manifest, index: int, sent: Mapping[bytes, _Sent], digest: str
     ) -> Iterator[str]:
         assert after.round and self._history.privacy
         yield from self._unopened(after, index, sent, digest)
-        terms, outcome, given = self._terms(digest), after.round.layers[index], self._given[digest, index]
+        terms, outcome = self._terms(digest), after.round.layers[index]
+        given = _sound(self._given[digest, index], sent)
         kept = [one for marks in given for one in _members(marks, sent)]
         if outcome.total_hash != blake3(_packed(sum(one.codes for one in kept), terms["bits"])).hexdigest():
             yield "is not the sum of the codes in its opened buckets"
+        if outcome.applied:
+            yield from self._note_applied(given, index)
         if not outcome.applied or terms["budget"]["schedule"]["first_version"] not in self._judged:
             return  # In the second case its momentum dates from before the record.
         grain = next(iter(terms["makers"].values()))[index]["grain"]
@@ -102,11 +138,8 @@ class NoisedBuckets(Buckets):
         for marks in given:
             bucket = float(grain) * _opened(_members(marks, sent))
             for draw in filter(None, map(self._draws.get, _each(marks))):
-                taken = (
-                    self._decay(terms["budget"], draw.before) * _drawn(draw.before, index)
-                    if draw.before
-                    else 0
-                )
+                parent = draw.parents.get(index)
+                taken = self._decay(terms["budget"], parent) * _drawn(parent, index) if parent else 0
                 bucket = bucket + _drawn(draw.secret, index) - taken
             wraps = np.rint(bucket / (grain * _MODULUS) + edges)
             if (wraps.any(axis=0) & (np.abs(bucket) < 4.5 * bucket.std())).any():

@@ -1,0 +1,90 @@
+"""Under masks, a maker whose bucket was spoiled is *split*: its phones go into smaller buckets for a while.
+
+Nobody can tell which phone spoiled a bucket, so only the bucket's size bounds the harm. Smaller buckets cost
+sums, and under a budget noise, so other makers keep theirs. `journal/several-draws.md` has the figures.
+"""
+
+import math
+from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+PARTS = 125
+"""A split maker's usual bucket is one such part of a layer's phones, so that its largest is under 1%."""
+QUIET_ROUNDS = 144
+"""A split lasts so many rounds after the phone that caused it could first have come back. A usual day."""
+_MOST_DOUBLINGS, _REMEMBERED_HOLDS = 3, 4
+_LEAST_SHARE_OF_GOAL = 0.25
+"""Buckets that were sized by a thinner round would be too many for a full one."""
+
+
+class Split(Struct, frozen=True):
+    buckets: int
+    """On each layer. Under a budget, each needs a draw of noise."""
+    bucket_phones: int
+    hold_rounds: int
+    """The maker is joined again after so many rounds in which none of its buckets was spoiled."""
+    quiet_rounds: int = 0
+
+    @property
+    def rounds_left(self) -> int:
+        return max(0, self.hold_rounds - self.quiet_rounds)
+
+
+class Seen(NamedTuple):
+    """What a masked round showed."""
+
+    spoiled: Collection[str]
+    """The makers with a bucket that holders were asked for, and that did not open."""
+    by_maker: Mapping[str, Sequence[int]]
+    """Phones, by layer."""
+    share_of_goal: float
+    has_waited: bool
+    """A round that was ended says less about the next one's phones."""
+
+
+def in_force(splits: Mapping[str, Split]) -> dict[str, Split]:
+    return {maker: one for maker, one in splits.items() if one.rounds_left}
+
+
+def _sizes(seen: Seen, maker: str, parts: int, least_phones: int) -> tuple[int, int]:
+    totals = list(map(sum, zip(*seen.by_maker.values(), strict=True)))
+    layers = [(own, total) for own, total in zip(seen.by_maker[maker], totals, strict=True) if own]
+    buckets = max(min(math.ceil(parts * own / total), own // least_phones) for own, total in layers)
+    layer_phones = sum(total for _, total in layers) / len(layers)
+    layer_phones *= max(1, _LEAST_SHARE_OF_GOAL / seen.share_of_goal)
+    return max(1, buckets), max(least_phones, int(layer_phones / parts))
+
+
+def _hold_rounds(before: Split | None, gap: int) -> int:
+    """Each time that a phone waits for the split to end, it must wait twice as long."""
+    first = gap + QUIET_ROUNDS
+    if not before:
+        return first
+    return before.hold_rounds if before.rounds_left else min(2 * before.hold_rounds, first << _MOST_DOUBLINGS)
+
+
+def after(
+    splits: Mapping[str, Split], seen: Seen, parts: int, least_phones: int, gap: int
+) -> dict[str, Split]:
+    """`parts` is at most `PARTS`, and a phone counts once in `gap` rounds."""
+    found = {maker: replace(one, quiet_rounds=one.quiet_rounds + 1) for maker, one in splits.items()}
+    for maker in seen.by_maker.keys() & {*seen.spoiled, *in_force(splits)}:
+        before = splits.get(maker)
+        buckets, bucket_phones = _sizes(seen, maker, parts, least_phones)
+        if before and before.rounds_left:
+            if not seen.has_waited:
+                buckets, bucket_phones = before.buckets, before.bucket_phones
+            elif (
+                buckets <= before.buckets <= 1.5 * buckets
+            ):  # A draw that comes and goes leaves noise behind.
+                buckets = before.buckets
+        quiet_rounds = 0 if maker in seen.spoiled else found[maker].quiet_rounds
+        found[maker] = Split(buckets, bucket_phones, _hold_rounds(before, gap), quiet_rounds)
+    return {
+        maker: one
+        for maker, one in sorted(found.items())
+        if one.quiet_rounds < _REMEMBERED_HOLDS * one.hold_rounds
+    }
