@@ -11,7 +11,7 @@ maker's bucket, so noise that it added afterwards would hide nothing from it. Th
 2. Each maker's holder draws `z`, a discrete Gaussian of variance σ² = 2^63. It masks `round((z - floor(λ z_before)) / G)` exactly as a phone masks an update, and splits the key among all holders.
 3. The leader stores that like a commit, and only then invites the maker's phones.
 4. A phone scales its layers so that its integers, each times G, have a norm of at most L. It sends no norm and no number of examples. Its scores are the row that servers would have made of them.
-5. A maker has one bucket on each layer. No holder releases a share for phones without their own maker's noise.
+5. A maker has one bucket on each layer, [until one is spoiled](several-draws.md), which extends steps 1 to 6 of the proof. No holder releases a share for phones without their own maker's noise.
 6. The step sees the sum of the buckets over the root of their number. The plan, turns, account and step are those of any private round (`schemes/budgeted.py`).
 
 ## The claim

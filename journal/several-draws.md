@@ -1,6 +1,6 @@
 # A maker whose bucket was spoiled gets several draws of noise
 
-This entry extends [the holders' noise](holders-noise.md), and uses its notation and the numbers of its steps. It has had no outside review.
+This entry extends [the holders' noise](holders-noise.md), and uses its notation and the numbers of its steps. A model that did not write it [tried to break it](#attempts-to-break-it). It has had no outside review.
 
 ## The problem
 
@@ -75,7 +75,7 @@ Its children are drawn only after that plan is certified, by D3: a parent that i
 So the line of step 5 holds as it is written, and that line is what apps of 0.6.0 compute. The scores have one sum for each turn, with fresh noise, as before.
 
 **6'. The cluster's account.** The schedule's length already pays for the floors of one chain for each turn, so the ρ that is stated at a period's end holds.
-Step 6 argued the figure for the first t rounds from there being one draw at each place, which is no longer so. Turn j now brings floors in at most `t - j gap` places of its own. What the schedule sets aside covers that for every t in every budget that we tried, with about 30% or more to spare. A test checks it on many budgets; it is not proved for all.
+Step 6 argued the figure for the first t rounds from there being one draw at each place, which is no longer so. Turn j now brings floors in at most `t - j gap` places of its own. `masks/noise.py` works out what that costs for every t, and shortens updates if the schedule has set less aside. In the eight budgets that we tried, enough was set aside already, so no running period's length changes.
 
 ### What an operator gains by faking spoilage
 
@@ -93,3 +93,62 @@ It can make the model noisier, or drop updates, as it always could. A holder can
 
 A split maker's cells are smaller, down to `least_phones`. Holders and apps have always allowed buckets of that size, so a dishonest operator gains nothing.
 A hostile phone can now make an honest operator open sums of ten of its maker's phones in place of 64. That is the size that masks promise.
+
+## Attempts to break it
+
+A model that did not write the argument redid steps 3' to 5' before the code was merged, and found no break. It named the attacks below, each of which would work if the code differed from the rules. They are now tests in `tests/privacy/test_several_draws.py`, against the holder's own code.
+
+| Attack | What stops it |
+|---|---|
+| Let a draw be followed, and only then prove it void, so that its parent comes free twice. Or void it twice, or void terms whose draw was made afresh. | A draw that is followed is forgotten, so a late certificate finds nothing. A random walk of 3,000 hostile requests finds no two kin at one place. |
+| Open two buckets that each have both of two draws, one listed as a phone. Their difference has no noise. | R4: an envelope is filed under the name that its voucher gives, also when it is taken on five holders' word. |
+| Change a byte of a noise envelope, so that one draw has two marks. | The head is signed, and the signature is not part of the mark. |
+| Rest a stated ρ on step 6', which the first draft only checked on samples. | The schedule now pays for it. |
+| Not about secrecy: a holder of 0.6.0 refuses a list with two draws of one maker, which would strand receipts. | Holders state in their greeting how many draws they open, and nobody is split while one that answers says one. |
+
+One more came up in building it. A holder that gave the same envelope for two strands would have every holder refuse the slot, for all makers. The leader now refuses to store it, and only that maker's phones sit out.
+
+## When to split, and how far
+
+A split maker gets one draw for each 125th of the round that it had in the last one, so 30 for a share of 24%. Its cells hold a quarter of a bucket. The plan puts each cell into the emptiest bucket, so none passes the mean by a whole cell, and 0.8% becomes at most 1%.
+A small round gets fewer: only so many that it would still meet [the least goal](useless-budgets.md) if every maker were split. At ε = 8 that is 3 draws for this maker at 1,600 phones, 23 at 5,000, and all 30 from 5,900.
+
+A first split lasts 32 rounds. If a bucket is spoiled again, during it or later, the split lasts 144 rounds longer than a phone must rest, counted from the last spoiled bucket. It doubles, up to three times, whenever a phone waits for its end.
+
+`python -m journal.experiments.several_draws` runs that policy over a period of 750 rounds, with 200,000 phones a round at ε = 3.69, and follows each draw's part in the weights exactly. The hostile phones are the largest maker's, except in the last row.
+Each cell has the share of all updates that were lost, and then the noise for the signal at the period's end, over that of a period with no attack. It is computed, with a constant rate: nothing was trained.
+
+| Hostile phones | One draw, as in 0.6.0 | Split when spoiled, without D3 | **Split when spoiled** | That, with a long first split | Always split |
+|---|---|---|---|---|---|
+| None | 0%, 1.00 | 0%, 1.00 | **0%, 1.00** | 0%, 1.00 | 0%, 3.76 |
+| One, once | 0.03%, 1.05 | 0.03%, 1.34 | **0.03%, 1.32** | 0.03%, 1.76 | 0.00%, 3.76 |
+| One, at each of its three turns | 0.10%, 1.15 | 0.07%, 2.17 | **0.07%, 2.10** | 0.03%, 2.19 | 0.00%, 3.76 |
+| One in every round | 24%, 1.24 | 0.83%, 9.09 | **0.83%, 2.24** | 0.83%, 2.24 | 0.80%, 3.80 |
+| One whenever its maker is whole | 24%, 1.24 | 0.10%, 2.73 | **0.10%, 2.68** | 0.06%, 2.45 | never whole |
+| One phone in 100,000, of any maker | 25%, 13.7 | 1.6%, 13.2 | **1.6%, 4.39** | 1.6%, 4.39 | 1.5%, 3.90 |
+
+At this size the masks' rounding is still larger than the noise. With it, the chosen column reads 1.00, 1.06, 1.27, 1.26, 1.38 and 1.93, and the last is 1.71 with no attack. At 5,000 phones and ε = 8, one in every round costs 1.07% and 2.01, against 24% and 1.24 before, and 1.04% and 3.33 always split.
+
+Through the simulated cluster, with real masks and holders, three rounds of 2,000 phones each had one hostile phone among a maker's 480. They lost 480, 16 and 16 updates.
+
+**Why this one.** Most periods have no attack, and there a fixed split costs 3.8 times the noise for nothing. Under a steady attack on one maker the chosen design loses as little, with 0.6 of the noise. The fixed split wins only if most makers are attacked all the time, and then by a tenth.
+What it alone gives is a bound on *every* round. The chosen design loses the maker's whole part in a round that finds it whole.
+
+**What it costs.** For the signal alone, splitting is a loss: a lone phone can double the noise in the weights, where before it could take 0.1% of the updates. We put acknowledged updates first, and a maker that is always dropped is not trained for at all.
+A draw for four layers of 1,875,000 values at 16 bits took a holder 0.54 core-s and is 15 MB, in one run on a loaded machine. So a maker with 30 waits about 16 s longer for its first invitation, and storage takes 450 MB more a round. With all 24 layers it is 4.0 s and 90 MB a draw.
+After eight sets of terms with 128 strands each, a holder counted 22 MB of envelopes for four layers and 128 MB for 24. It forgets the oldest beyond 256 MB or 4,096 draws, and makes one piece of noise at a time.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Give each of k buckets a k-th of the noise | Each sum is opened by itself, so each needs the whole. |
+| Open every cell first under a much larger noise, only to test it, and then the sound ones together with one draw | It would lose as little and add no noise, at under 1% of the budget by a rough estimate. But it takes a second plan, puts each key in two sums, and spends what apps of 0.6.0 do not count. It needs a review of the lattice first. |
+| Large noises that cancel across a maker's buckets | The total has little more than one draw until a bucket is dropped, and then has that bucket's large one. It changes the account, and the range of the codes. |
+| Pick a phone's bucket by a hash of its name | Every aggregator would keep, and store at each commit, a sum for every bucket. |
+
+## What I got wrong
+
+- **I took the cost of splitting to be the extra draws.** It was the broken chains: 9.09 against 2.24 in the table. One draw for each maker had the same fault, whenever different makers were hit in turn.
+- **I first wanted the holder to add a spoiled bucket's noise again.** Written out, that is the same as taking back the draw before it, which is D3 and needs no new kind of sum.
+- **The first split was as long as the second.** A single accident, such as holders dropping a key, then cost 1.76 times the noise.

@@ -16,6 +16,7 @@ A [checksum](masks-one-length.md) stops a body that was damaged by accident. A p
 
 So the harm is one bucket for each layer that the phone sends, and no design that opens only sums can make that fewer than ten phones.
 Buckets are larger than that because every aggregator keeps and stores each one apart. `masks.most_phones=30` brings the usual bucket from 64 phones to 20, for about three times as many sums.
+So only [a maker whose bucket was spoiled](several-draws.md) gets the smallest ones, with a budget or without.
 
 ## Holders that lie
 

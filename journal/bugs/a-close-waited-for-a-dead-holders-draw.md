@@ -10,4 +10,4 @@
 
 **Test.** `test_a_close_does_not_wait_out_a_holder_that_died_as_it_drew` in `tests/simulation/test_noised.py`.
 
-**Cost.** A holder that is cut off for a few seconds just after it drew can now leave that draw out, as one that was away for ten did.
+**Cost.** A holder that is cut off for a few seconds just after it drew can now leave that draw out, as one that was away for ten did. [A later fix](a-draw-that-was-never-added-was-taken-back.md) ended that, and removed the wait.

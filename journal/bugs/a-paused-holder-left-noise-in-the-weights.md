@@ -10,6 +10,6 @@
 
 **Test.** `test_a_holder_that_missed_rounds_takes_back_as_much_as_those_rounds_would_have_left`, and the two tests on a missed close and a slow draw in `tests/simulation/test_noised.py`. On real servers the weights then held 1.2 draws.
 
-**Cost.** One more greeting for each holder and round. An aggregator that has restarted lacks those votes, and a holder that is frozen between its greeting and the seal still leaves a draw.
+**Cost.** One more greeting for each holder and round. An aggregator that has restarted lacks those votes, and a holder that is frozen between its greeting and the seal still leaves a draw. [A later fix](a-draw-that-was-never-added-was-taken-back.md) ended the second, and removed the close's wait.
 
 **Tries and wrong guesses.** With only the first cause mended, the unit test passed and real servers still had 3.4 draws.

@@ -59,7 +59,7 @@ class Noised(Private):
                 self.draws[maker].of(round, [self.parties.identities["h0"]]),
                 self.makers[kinds] == maker,
             )
-            draw.has_plan, draw.took_back = True, None
+            draw.has_plan, draw.followed = True, None
             self.luck = lambda *_, own=own: luck[own]
             trained = super().uploads(number, kinds[own], tokens[own])
             for index, frame in frames.items():

@@ -68,24 +68,24 @@ def rounds_split(state):
         state = after(state, seen())
 
 
-def test_a_split_outlasts_the_phones_rest_and_doubles_each_time_that_a_phone_waits_for_its_end():
+def test_a_second_split_outlasts_the_phones_rest_and_later_ones_double():
     state, holds = {}, []
-    for _ in range(5):
+    for _ in range(6):
         rounds, state = rounds_split(after(state, seen("m0")))
         holds.append(rounds)
-    assert holds == [394, 788, 1576, 3152, 3152] and list(state) == ["m0"]
+    assert holds == [32, 394, 788, 1576, 3152, 3152] and list(state) == ["m0"]
     for _ in range(3 * 3152):
         state = after(state, seen())
     assert not state
 
 
-def test_a_bucket_that_is_spoiled_during_a_split_starts_its_time_again():
+def test_a_bucket_that_is_spoiled_during_a_split_makes_it_long_and_starts_its_time_again():
     state = after(after(after({}, seen("m0")), seen()), seen("m0"))
-    assert rounds_split(state)[0] == 394
+    assert rounds_split(state)[0] == rounds_split(after(after(state, seen()), seen("m0")))[0] == 394
 
 
 def test_a_thin_or_ended_round_does_not_make_a_full_one_keep_thousands_of_cells():
-    full = after({}, seen("m0"))
+    full = after(after({}, seen("m0")), seen("m0"))
     assert after(full, seen("m0", phones=500, has_waited=False)) == full
     assert after({}, seen("m0", phones=500))["m0"].bucket_phones == full["m0"].bucket_phones // 4
 

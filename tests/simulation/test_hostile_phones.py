@@ -93,8 +93,8 @@ async def test_each_draw_takes_back_the_last_of_its_strand_that_reached_the_weig
 
 
 @noised_world.simulated
-async def test_a_maker_is_joined_again_once_the_phone_could_have_come_back_and_did_not(world):
-    with mock.patch.object(splits, "QUIET_ROUNDS", 0):
+async def test_a_maker_is_joined_again_after_rounds_in_which_no_bucket_was_spoiled(world):
+    with mock.patch.object(splits, "FIRST_ROUNDS", 3):
         await start(world)
         await played(world, garbage)
         for _ in range(4):

@@ -13,9 +13,12 @@ from msgspec.structs import replace
 
 PARTS = 125
 """A split maker's usual bucket is one such part of a layer's phones, so that its largest is under 1%."""
+FIRST_ROUNDS = 32
+"""A first split is short, since its cause may be an accident, and a long one costs noise."""
 QUIET_ROUNDS = 144
-"""A split lasts so many rounds after the phone that caused it could first have come back. A usual day."""
-_MOST_DOUBLINGS, _REMEMBERED_HOLDS = 3, 4
+"""A second split lasts so many rounds after its phone could first have come back. That is a usual day."""
+_MOST_DOUBLINGS = 3
+_REMEMBERED_HOLDS = 4
 _LEAST_SHARE_OF_GOAL = 0.25
 """Buckets that were sized by a thinner round would be too many for a full one."""
 
@@ -58,18 +61,19 @@ def _sizes(seen: Seen, maker: str, parts: int, least_phones: int) -> tuple[int, 
     return max(1, buckets), max(least_phones, int(layer_phones / parts))
 
 
-def _hold_rounds(before: Split | None, gap: int) -> int:
-    """Each time that a phone waits for the split to end, it must wait twice as long."""
-    first = gap + QUIET_ROUNDS
+def _hold_rounds(before: Split | None, second: int) -> int:
+    """Each time that a phone waits for a long split to end, it must wait twice as long."""
     if not before:
-        return first
-    return before.hold_rounds if before.rounds_left else min(2 * before.hold_rounds, first << _MOST_DOUBLINGS)
+        return FIRST_ROUNDS
+    longer = before.hold_rounds if before.rounds_left else 2 * before.hold_rounds
+    return min(max(second, longer), second << _MOST_DOUBLINGS)
 
 
 def after(
     splits: Mapping[str, Split], seen: Seen, parts: int, least_phones: int, gap: int
 ) -> dict[str, Split]:
     """`parts` is at most `PARTS`, and a phone counts once in `gap` rounds."""
+    second = gap + QUIET_ROUNDS
     found = {maker: replace(one, quiet_rounds=one.quiet_rounds + 1) for maker, one in splits.items()}
     for maker in seen.by_maker.keys() & {*seen.spoiled, *in_force(splits)}:
         before = splits.get(maker)
@@ -81,10 +85,12 @@ def after(
                 buckets <= before.buckets <= 1.5 * buckets
             ):  # A draw that comes and goes leaves noise behind.
                 buckets = before.buckets
-        quiet_rounds = 0 if maker in seen.spoiled else found[maker].quiet_rounds
-        found[maker] = Split(buckets, bucket_phones, _hold_rounds(before, gap), quiet_rounds)
+        if maker in seen.spoiled:
+            found[maker] = Split(buckets, bucket_phones, _hold_rounds(before, second))
+        else:
+            found[maker] = replace(found[maker], buckets=buckets, bucket_phones=bucket_phones)
     return {
         maker: one
         for maker, one in sorted(found.items())
-        if one.quiet_rounds < _REMEMBERED_HOLDS * one.hold_rounds
+        if one.quiet_rounds < _REMEMBERED_HOLDS * max(second, one.hold_rounds)
     }
