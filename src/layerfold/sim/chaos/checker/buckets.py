@@ -20,6 +20,7 @@ from layerfold.sim.chaos.record import Given, Mean, Secrets
 _MODULUS, _FIELD, _MARK_BYTES, _PADDED = 8_380_417, 2**61 - 1, 16, 4096
 """No layer of the tiny model is longer than that."""
 _KEY_BITS = 10
+_NOISE = "noise:"
 
 Doubles = NDArray[np.float64]
 
@@ -60,13 +61,13 @@ class Buckets:
         least, opened = self._history.start.settings["masks"]["least_phones"], set[tuple[int, bytes]]()
         for (digest, slot), buckets in self._given.items():
             name, rolls = f"slot {slot} under the terms {digest}", [each[0] for each in buckets.values()]
-            phones = [(roll.maker, phone) for roll in rolls for phone in roll.phones]
-            marks = {(slot, mark) for roll in rolls for mark in _each(roll.marks)}
-            if len(set(phones)) < len(phones) or not opened.isdisjoint(marks):
-                yield Violation("privacy", f"{name} has a phone in two opened buckets")
+            phones = [(roll.maker, phone) for roll in rolls for phone in roll.phones if phone != _NOISE]
+            marks = [(slot, mark) for roll in rolls for mark in _each(roll.marks)]
+            if len(set(phones)) < len(phones) or len(set(marks) - opened) < len(marks):
+                yield Violation("privacy", f"{name} has a phone in two opened buckets, or a draw of noise")
             if any(self._is_too_small(roll, least) for roll in rolls):
                 yield Violation("privacy", f"{name} opened too small a bucket")
-            opened |= marks
+            opened.update(marks)
 
     def _is_too_small(self, roll: Given, least: int) -> bool:
         return len(roll.phones) < least

@@ -14,6 +14,7 @@ from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.sim.chaos.checker import arithmetic, noise
 from layerfold.sim.chaos.checker.buckets import (
     _MODULUS,
+    _NOISE,
     _PADDED,
     Buckets,
     Doubles,
@@ -29,8 +30,6 @@ from layerfold.sim.chaos.checker.buckets import (
 from layerfold.sim.chaos.checker.history import History, Violation
 from layerfold.sim.chaos.checker.privacy import VARIANCE, Privacy
 from layerfold.sim.chaos.record import Drawn, Given
-
-_NOISE = "noise:"
 
 
 @functools.lru_cache(256)
