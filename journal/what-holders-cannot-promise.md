@@ -29,7 +29,7 @@ Four liars can still have a bucket dropped while two others are down. Their answ
 Take one holder down and two restarted, and suppose that the eight could pass a plan. Now let an earlier plan have passed with four colluders and three honest votes. One of those three is cut off, and the other two were restarted from yesterday's disks.
 Every honest holder that can be heard has the same memory and the same disk in both histories. So a second plan passes though an honest voter remembers the first, and [the promise](masks-one-plan.md) is broken. With three down, the same holds with no old disk at all.
 
-The wait is therefore the price of hiding updates from four holders. It loses nothing, and `status` names the holders that it needs.
+The wait is therefore the price of hiding updates from four holders. It loses nothing, and `status` names the holders that it needs. [A holder that is told to stop now waits](bugs/a-routine-restart-stalled-a-masked-round.md), so only crashes lead there.
 When all three honest voters do lose their disks, no protocol can tell that history from one without a first plan.
 
 ## A maker whose holder is down sits out a private round

@@ -44,10 +44,16 @@ Holders must know which phones have a score, or one phone's could be opened amon
 A model that checked a record of clients' requests found 60 scores on the curve of a maker with 69 counted phones. The first 60 had compared two versions, and the other nine were too few for a bucket.
 
 - **One sum of all 69 base scores** was the first design. The operator compares the base with a version whose loss it knows, subtracts, and has the nine's sum, or one phone's. That leak is why kinds are apart.
-- **Ask every phone to compare** in such a round. Each then downloads two more versions, which `compare` promises to ask of only a few.
+- **Ask every phone to compare** in such a round. Each then downloads two more versions. [This is now done](bugs/a-masked-comparison-left-scores-out.md) for a maker whose other phones might not fill a bucket.
 - **Spare a maker's first ten phones** from comparing. A maker with 20 to 29 would then lose its vote, which matters more than nine scores on a curve.
 
-None was built. The point states how many phones it has, and the updates are applied.
+That leaves kinds that the servers did not ask for: phones with no whole word to score, phones that could not finish a comparison, and a maker with far more or fewer phones than lately.
+
+- **Pool the rare kind with a common one,** with zeros for the parts that it lacks. That is the first design again: the parts that only the common kind has give that kind's sum, and the rest is the few.
+- **Pool only the part that all have, and drop the others.** Nine phones' base scores would cost sixty phones' comparison. A phone also commits to all its parts together, so one part cannot be checked alone.
+- **Carry the reports over to the next round.** They score another version, under other terms and keys. Their sum with the next round's would be the mean of neither version.
+
+So those stay out. The point states how many phones it has, and the updates are applied.
 
 ## What holders learn
 

@@ -18,7 +18,7 @@ from layerfold.sim.phones.population import MAKER_SHARES
 LAYOUT, VALUES, MAKERS = shapes.layout("tallow"), 1_875_000, range(len(MAKER_SHARES))
 FIRST_ROUNDS = splits.FIRST_ROUNDS
 DESIGNS = ("one draw", 0), ("adaptive", 0), ("adaptive", 1), ("long", 1), ("fixed", 1)
-"""Each with whether a holder passes over a spoiled draw. With "long", a first split is as long as a second."""
+"""Each with whether a holder passes over a spoiled draw. "long" has a first split as long as a second."""
 
 
 def attacks(period, goal):
@@ -81,7 +81,8 @@ def main():
                 noises = [math.sqrt(variance + more) / signal for more in (0, cut * rounded)]
                 calm = calm or noises
                 print(
-                    f"{name:32} {design:9} {'passes over' * passes_over:11} lost {sum(losses) / len(losses):6.2%}"
+                    f"{name:32} {design:9} {'passes over' * passes_over:11}"
+                    f" lost {sum(losses) / len(losses):6.2%}"
                     f" {sorted(losses)[len(losses) // 2]:6.2%} {max(losses):6.2%}; noise for the signal"
                     f" {noises[0] / calm[0]:5.2f}, with rounding {noises[1] / calm[1]:5.2f}"
                 )

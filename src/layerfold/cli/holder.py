@@ -13,7 +13,7 @@ def holder(
     config_path: Annotated[Path, typer.Option("--config", "-c", help="A TOML settings file.")],
     settings: Annotated[list[str] | None, typer.Option("--set", help="NAME=VALUE for any setting.")] = None,
 ) -> None:
-    """Run one maker's key holder until SIGTERM."""
+    """Run one maker's key holder until SIGTERM. If a restart would stall a round, it first waits for that."""
     from layerfold.holder.server import serve
     from layerfold.holder.settings import HolderSettings
 

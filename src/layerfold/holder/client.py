@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
 
 from layerfold.errors import LayerfoldError, Unavailable
@@ -87,6 +87,8 @@ class Holders:
         """Of the last round under a budget. A holder needs it to take that round's noise back."""
         self.last_offers: dict[str, committee.Offer] = beside.last_offers if beside else {}
         """Of any model. One keeps the seat of a holder that is down."""
+        self.last_greetings: dict[str, messages.Greeting] = beside.last_greetings if beside else {}
+        """For `status`: those of the holders that were ready when any model last greeted them."""
 
     def seat(self, seats: Mapping[str, Seat], of_the_round: Mapping[str, Seat] | None = None) -> None:
         """A holder that has lost its seat is asked until the round that it has shares of is published."""
@@ -157,6 +159,8 @@ class Holders:
             else:
                 continue
             del found[name]
+        self.last_greetings.clear()
+        self.last_greetings.update(found)
         return found
 
     def tell(self, round: Round, envelope: Bytes, to_all: bool = False) -> None:
@@ -165,11 +169,19 @@ class Holders:
         for name in self._links.keys() & (round.positions if to_all else first_asked(round)):
             self._links[name].tell(round, head.mark, head.part(envelope, round.positions[name]))
 
-    async def keep(self, round: Round, names: Iterable[str], enough: float = math.inf) -> set[str]:
-        """Asks those holders to keep the round's box key until it is finished. Returns those that will."""
-        request = messages.Request(terms_digest=round.digest, terms=round.data)
+    async def keep(
+        self, round: Round, names: Iterable[str], enough: float = math.inf, held: Collection[str] = ()
+    ) -> set[str]:
+        """Asks those holders to keep the round's box key until it is finished. Returns those that will.
+
+        The ones in `held` are also asked not to stop, and the others are let go.
+        """
+
+        def request(name: str) -> messages.Request:
+            return messages.Request(terms_digest=round.digest, terms=round.data, is_held=name in held)
+
         links = self._seated(round)
-        calls = {name: links[name].call("keep", request, type(None)) for name in names if name in links}
+        calls = {name: links[name].call("keep", request(name), type(None)) for name in names if name in links}
         kept, _ = await _gather(calls, _HEARING_S, lambda got: _GRACE_S if len(got) >= enough else _HEARING_S)
         return set(kept)
 

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.errors import LayerfoldError
 from layerfold.holder import messages, metrics
 from layerfold.holder.disk import BoxKey, Disk
+from layerfold.holder.holds import Holds
 from layerfold.holder.noise import Draws
 from layerfold.holder.settings import HolderSettings
 from layerfold.holder.shelf import Shelf, Shelves, require_apart
@@ -67,6 +68,8 @@ class Holder:
         self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
         self._draws, self._noise_thread = Draws(self._name), Pool(1, "noise")
         self._queues = WeakValueDictionary[bytes, asyncio.Lock]()
+        self.holds = Holds()
+        self.is_stopping = False
         self._key_made_s = -float("inf")
         self._keys = self._disk.keys()
         self._tend()
@@ -105,6 +108,7 @@ class Holder:
             TERMS_FORMAT,
             tuple(map(_public_hex, self._keys)),
             most_strands=MOST_STRANDS,
+            is_stopping=self.is_stopping,
         )
 
     def _accept(self, round: Round) -> None:
@@ -141,12 +145,13 @@ class Holder:
     async def keep(self, request: messages.Request) -> None:
         """The round may give receipts from now on, so its box key must last until it is finished."""
 
-        def work() -> None:
+        def work() -> Round:
             if key := self._key_for(round := self._read(request)):
                 number = min(round.terms.round, _LARGEST_INTEGER)
                 self._disk.note_open(repr(round.model), number, round.digest, key.number)
+            return round
 
-        await _on(self._disk_thread, work)
+        self.holds.note(await _on(self._disk_thread, work), request.is_held)
 
     async def _in_turn(self, request: messages.Request, work: Callable[[], T]) -> T:
         """Rounds take turns at the shares' thread, so a small close does not queue behind a large one."""
@@ -252,6 +257,7 @@ class Holder:
         await _on(self._disk_thread, lambda: self._disk.note_finished(request.terms_digest))
         if request.closed:
             await _on(self._noise_thread, lambda: self._close_draw(request))
+        self.holds.release(request.terms_digest)
 
 
 async def _on(thread: Pool, work: Callable[[], T]) -> T:

@@ -30,6 +30,8 @@ class Greeting(Struct, frozen=True):
     certificate_expires_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None
     most_strands: Annotated[int, Meta(ge=1)] = 1
     """How many draws of one maker's noise it makes, and opens, in one round."""
+    is_stopping: bool = False
+    """The holder will stop as soon as no round holds it, so new terms must not count on it."""
 
 
 class Certificate(Struct, frozen=True):
@@ -52,6 +54,8 @@ class Request(Struct, frozen=True, kw_only=True):
     """With `noise`: which of the round's draws."""
     applied: dict[int, int] | None = None
     """With `noise`, by layer: the last round whose draw on that strand reached the weights, if known."""
+    is_held: bool = False
+    """With `keep`: a restart could stall the round, so the holder should not stop until it is let go."""
 
 
 class Hear(Request, frozen=True, kw_only=True):

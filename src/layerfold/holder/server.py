@@ -203,15 +203,22 @@ async def _follow(holder: Holder, read: Callable[[], Trust]) -> None:
             raise LayerfoldError(f"a change to `{fixed[0]}` needs a restart")
 
 
+async def _until_free(holder: Holder, stop: asyncio.Event, hurried: asyncio.Event) -> None:
+    await stop.wait()
+    holder.is_stopping = True
+    await holder.holds.wait(holder.trust.settings.stop_wait_s, hurried)
+
+
 async def serve(read_settings: Callable[[], HolderSettings], folder: Path) -> None:
-    """Until SIGTERM. `folder` is where `identity_keys` start from."""
+    """Until SIGTERM, and then until no open round needs it. `folder` is where `identity_keys` start from."""
 
     def read() -> Trust:
         return Trust.load(read_settings(), folder)
 
     trust, stop, supervisor = read(), asyncio.Event(), Supervisor(fatal=(Replaced,))
     host, port, context = _address(trust.settings)
-    serving.handle_signals(stop.set)
+    hurried = asyncio.Event()
+    serving.handle_signals(lambda: (hurried if stop.is_set() else stop).set())
     async with contextlib.AsyncExitStack() as stack:
         holder = stack.enter_context(contextlib.closing(Holder(trust)))
         runner = web.AppRunner(
@@ -233,7 +240,7 @@ async def serve(read_settings: Callable[[], HolderSettings], folder: Path) -> No
         strangers = functools.partial(_close_on_strangers, runner.server)
         jobs = [
             asyncio.ensure_future(supervisor.keep("Closing on strangers", strangers)),
-            asyncio.ensure_future(stop.wait()),
+            asyncio.ensure_future(_until_free(holder, stop, hurried)),
             asyncio.ensure_future(supervisor.keep("The disk", lambda: _tend(holder), is_vital=True)),
             asyncio.ensure_future(supervisor.keep("Reading the settings", lambda: _follow(holder, read))),
         ]

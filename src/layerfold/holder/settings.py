@@ -48,6 +48,9 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """Older box keys are deleted, unless a round that is still open has them in its terms."""
     open_round_keys: Annotated[int, Meta(ge=0, le=1000)] = 90
     """Such a round's key lasts this many more changes. After that the round can no longer be opened."""
+    stop_wait_s: Annotated[float, Meta(ge=0, le=86_400)] = 900
+    """How long the holder goes on after SIGTERM, if a restart would stall an open round. A second signal
+    stops it at once."""
 
     def with_pins_in_hex(self, folder: Path) -> "HolderSettings":
         holders, makers = _in_hex("holders", self.holders, folder), _in_hex("makers", self.makers, folder)

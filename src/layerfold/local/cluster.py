@@ -336,8 +336,12 @@ class LocalCluster:
 
     async def _stop(self) -> None:
         # Aggregators need storage to drain.
-        for nodes in (self.aggregators, self.storage + self.ledger_nodes + self.holders):
-            await asyncio.gather(*(node.stop(grace_s=20) for node in nodes))
+        await asyncio.gather(*(node.stop(grace_s=20) for node in self.aggregators))
+        for holder in self.holders:
+            holder.interrupt()
+        await asyncio.gather(
+            *(node.stop(grace_s=20) for node in self.storage + self.ledger_nodes + self.holders)
+        )
 
 
 def _choose_plan(

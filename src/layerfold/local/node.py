@@ -81,6 +81,11 @@ class Node:
         if self._process:
             await self._process.kill()
 
+    def interrupt(self) -> None:
+        """SIGINT, without a wait. With a `stop` after it, a key holder waits for no round."""
+        if self._process:
+            self._process.signal(signal.SIGINT)
+
     def pause(self) -> None:
         self._started().signal(signal.SIGSTOP)
 

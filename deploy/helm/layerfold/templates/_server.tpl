@@ -43,7 +43,8 @@ spec:
         layerfold/release: {{ quote .top.Chart.AppVersion }}
     spec:
       {{- include "layerfold.pod" . | nindent 6 }}
-      terminationGracePeriodSeconds: 90
+      {{- /* A holder waits up to its `stop_wait_s` if a restart would stall an open round. */}}
+      terminationGracePeriodSeconds: {{ ternary 930 90 (eq .role "holder") }}
       {{- if ne .role "holder" }}
       topologySpreadConstraints:
         - topologyKey: {{ quote $values.sites.label }}

@@ -305,7 +305,10 @@ class Desk:
         """Each maker's first phones are asked, since they have the most time for two more downloads."""
         view, book = state
         asked = view.comparison
-        if asked is None or self._admission.invited_of(maker, view, book, now_s()) > asked.phones:
+        if asked is None:
+            return None
+        most = book.scheme.most_comparers(maker, asked.phones)
+        if self._admission.invited_of(maker, view, book, now_s()) > most:
             return None
         given = asked.for_phones()
         if given.precision == "int8" and request.masks is UNSET:

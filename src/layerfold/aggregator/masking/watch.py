@@ -1,6 +1,7 @@
 """While a masked round is open, the leader looks every few seconds whether its holders could still open it.
 
-Its beat then names the makers' keys whose phones no aggregator may invite or count.
+Its beat then names the makers' keys whose phones no aggregator may invite or count. The leader also tells
+the holders whether they may restart.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import time
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from layerfold.aggregator.masking import drawing
+from layerfold.aggregator.masking import drawing, restarts
 from layerfold.aggregator.state.view import View
 from layerfold.holder.client import Holders
 from layerfold.holder.messages import Greeting
@@ -31,7 +32,7 @@ class Finding(NamedTuple):
     is_void: bool = False
     """Every update would be dropped, or apps refuse the terms. An empty round ends at once."""
     is_behind: bool = False
-    """New terms would take another key. An empty round ends when no phone can be at work for it."""
+    """New terms would take another key, or pass with fewer holders. An empty round ends once it is idle."""
 
 
 def judge(
@@ -70,6 +71,9 @@ class Watch:
         """The last of each holder. One that had lost its key does not get it back by falling silent."""
         self._promised: dict[str, str] = {}
         """By holder, the life in which it promised to keep its box key. A restart may be from an old disk."""
+        self._held: set[str] = set()
+        """The holders that may have been told not to stop."""
+        self._was_idle = False
         self._looking: asyncio.Task[None] | None = None
         self._looked_s = -math.inf
 
@@ -82,12 +86,26 @@ class Watch:
         try:
             greetings = await holders.greetings(self._round.terms.cluster)
             self._greetings |= greetings
-            self.finding = judge(self._round, self._keys, view.config, self._greetings, time.time())
-            lives = {name: greeting.offer.life for name, greeting in greetings.items()}
-            unasked = [name for name, life in lives.items() if self._promised.get(name) != life]
-            self._promised |= {name: lives[name] for name in await holders.keep(self._round, unasked)}
+            finding = judge(self._round, self._keys, view.config, self._greetings, time.time())
+            margin = restarts.margin(self._round, greetings)
+            # A paused round with no receipt holds nobody, and gives way to new terms if it then has to.
+            is_idle = view.config.paused and not view.sequences
+            self._was_idle |= is_idle
+            would_wait = bool(margin.away) and margin.spare < 0
+            gives_way = self._was_idle and would_wait and len(greetings) >= self._round.thresholds.votes
+            self.finding = finding._replace(is_behind=finding.is_behind or gives_way)
+            held = set() if is_idle else restarts.to_hold(margin, greetings, self._held)
+            await self._tell(holders, greetings, held)
         except Exception:
             logger.exception("watch_failed")
+
+    async def _tell(self, holders: Holders, greetings: Mapping[str, Greeting], held: set[str]) -> None:
+        lives = {name: greeting.offer.life for name, greeting in greetings.items()}
+        self._held |= held
+        due = [name for name, life in lives.items() if name in self._held or self._promised.get(name) != life]
+        told = await holders.keep(self._round, due, held=held)
+        self._promised |= {name: lives[name] for name in told}
+        self._held -= told - held
 
     def end(self) -> None:
         if self._looking:

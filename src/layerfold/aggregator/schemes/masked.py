@@ -10,7 +10,16 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.closing import revert
 from layerfold.aggregator.closing.failures import Awaiting, unless_passed
-from layerfold.aggregator.masking import cells, checks, drawing, lessons, roster, unmasking
+from layerfold.aggregator.masking import (
+    cells,
+    checks,
+    comparers,
+    drawing,
+    lessons,
+    restarts,
+    roster,
+    unmasking,
+)
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.quorum import Quorums
@@ -111,11 +120,15 @@ class MaskedScheme(Scheme[CellTotals]):
     async def prepare(self, view: View) -> bool:
         holders, last = self._services.holders, await self._last_terms()
         greetings = await holders.greetings(drawing.cluster_of(view), self._masks.least_phones)
+        stopping = {name: "it is stopping" for name, one in greetings.items() if one.is_stopping}
+        greetings = {name: one for name, one in greetings.items() if name not in stopping}
         earlier = sorted(
             (*(last.round.terms.holders if last else ()), *holders.last_offers.values()),
             key=lambda one: one.date_s,
         )
-        offers = drawing.offers(view.config.holders, greetings, earlier, holders.troubles, time.time())
+        offers = drawing.offers(
+            view.config.holders, greetings, earlier, holders.troubles | stopping, time.time()
+        )
         used = drawing.still_used(view.config, greetings, last.used_keys if last else ())
         keys = drawing.usable_keys(view.config, greetings, used)
         drawn = self._draw_up(view, offers, keys, greetings.values())
@@ -210,6 +223,9 @@ class MaskedScheme(Scheme[CellTotals]):
                     f"A bucket of {maker} was spoiled, perhaps by a hostile phone. Its buckets are smaller "
                     f"until round {self.number + split.rounds_left}, or later if that happens again."
                 )
+        if self._drawn and self._view.round.phase != "sealed":
+            margin = restarts.margin(self._drawn.round, self._services.holders.last_greetings)
+            told += restarts.warning(margin, self.number)
         return told
 
     def rounds_out(self, maker: str) -> int:
@@ -240,6 +256,10 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def kit(self, view: View) -> Kit | None:
         return self._drawn.kit if self._drawn and self._drawn.round.terms.format > 1 else super().kit(view)
+
+    def most_comparers(self, maker: str, asked: int) -> int:
+        expected = comparers.expected_phones(self.learning, maker, self.settings.goal, self._makers)
+        return comparers.most_asked(asked, expected, self._masks.least_phones)
 
     def public_file(self, name: str) -> bytes:
         return (

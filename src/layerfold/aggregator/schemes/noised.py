@@ -154,6 +154,10 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     def closed_layers(self, maker: str) -> Collection[int]:
         return ()
 
+    def most_comparers(self, maker: str, asked: int) -> int:
+        """Under a budget, every phone sends the same kind of report."""
+        return asked
+
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         return replace(super().invite(draft, guest), terms=self._terms.name)
 

@@ -215,6 +215,10 @@ class Scheme(ABC, Generic[TotalT]):
     def kit(self, view: View) -> Kit | None:
         return view.config.kit
 
+    def most_comparers(self, maker: str, asked: int) -> int:
+        """How many of that maker's phones are asked to compare two versions, if the operator said so many."""
+        return asked
+
     def public_file(self, name: str) -> bytes:
         """One that invitations name, and that is not in storage."""
         raise Missing(f"round {self.number} has no such file")

@@ -38,8 +38,8 @@ _MAX_READERS = 16
 _POPULATION = 600
 """Small, so that a phone often comes back within a round."""
 _BILINGUAL, _TRESPASSERS = 0.2, 0.1
-_HOSTILE = 0.02
-"""Of the largest maker's masked bodies, in a third of the seeds. Its buckets are then split."""
+_HOSTILE = 0.04
+"""Of the largest maker's masked bodies, in about a third of the seeds. Its buckets are then split."""
 _TOKEN_S = 365 * 86_400
 """Longer than any jump of a server's clock."""
 
@@ -54,7 +54,8 @@ class Load:
         self._population = Population(_POPULATION, seed, len(layout.layers))
         self._uploads: list[Upload] = []
         self._masker = Memo(partial(Masker.fetch, wire), 4)
-        self._hostility = random.Random(f"hostile/{seed}") if seed % 3 == 2 else None
+        has_hostile_phones = seed % 3 == 2 or seed % 24 == 13  # The second have rounds of 400 phones.
+        self._hostility = random.Random(f"hostile/{seed}") if has_hostile_phones else None
         self._files: set[str] = set()
         self.longest_gap_s = 0.0
         """From one update's first receipt to the next one's. Set when the load stops."""

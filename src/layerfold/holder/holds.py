@@ -1,0 +1,56 @@
+"""The open rounds whose leaders have asked this holder not to stop, since a restart would stall them."""
+
+import asyncio
+import contextlib
+import logging
+
+from layerfold.masks.terms import Model, Round
+from layerfold.support import logs
+from layerfold.support.clock import now_s
+
+logger = logging.getLogger(__name__)
+
+_LEASE_S = 120.0
+"""A leader repeats its request while the round is open. This outlasts the round's close."""
+_MOST_ROUNDS = 1024
+_LOOK_EVERY_S = 0.2
+
+
+class Holds:
+    """Call it on the event loop. A hold affects only when the process ends."""
+
+    def __init__(self) -> None:
+        self._rounds: dict[bytes, tuple[Model, int, float]] = {}
+        """By the terms' hash: the model, the round's number, and when the hold lapses."""
+
+    def note(self, round: Round, is_held: bool) -> None:
+        self.release(round.digest)
+        if is_held:
+            self._rounds[round.digest] = round.model, round.terms.round, now_s() + _LEASE_S
+        if len(self._rounds) > _MOST_ROUNDS:
+            del self._rounds[next(iter(self._rounds))]
+
+    def release(self, terms: bytes) -> None:
+        self._rounds.pop(terms, None)
+
+    @property
+    def rounds(self) -> list[str]:
+        """In words."""
+        return [
+            f"round {number} of {name}"
+            for (_, name, _), number, until_s in self._rounds.values()
+            if now_s() < until_s
+        ]
+
+    async def wait(self, most_s: float, hurried: asyncio.Event) -> None:
+        """Until no round holds this holder, `hurried` is set, or that time is over."""
+        if self.rounds and not hurried.is_set():
+            why = "another holder is away, so a restart could stall these. Signal again to stop at once"
+            logs.event(logger, "stop_delayed", logging.WARNING, rounds=self.rounds, most_s=most_s, why=why)
+        until_s = now_s() + most_s
+        while self.rounds and now_s() < until_s and not hurried.is_set():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(hurried.wait(), _LOOK_EVERY_S)
+        if self.rounds:
+            why = "these may now wait until every holder answers. No update is lost"
+            logs.event(logger, "stopped_unsafely", logging.WARNING, rounds=self.rounds, why=why)

@@ -1,0 +1,99 @@
+"""While a key holder is away, the others wait to restart, so that a routine restart stalls no round."""
+
+import asyncio
+
+import pytest
+
+from layerfold.aggregator.reports.status import Reporter
+from tests.kit.masked_scenes import fates, fill, stop
+from tests.kit.masked_world import simulated
+
+
+async def restart(holder):
+    """As its service manager would, after SIGTERM."""
+    holder.core.is_stopping = True
+    await holder.core.holds.wait(900, asyncio.Event())
+    holder.is_up = False
+    await asyncio.sleep(2)
+    holder.start()
+
+
+async def warnings(world):
+    server = world.servers[-1]
+    status = await server.process.start(Reporter(server.core).status(await server.core.tracker.fresh(), 0))
+    return " ".join(status.warnings)
+
+
+async def half_full(world, *away):
+    await world.start(holders=9, goal=8, deadline_s=600)
+    await fill(world)
+    stop(world, *away)
+    await asyncio.sleep(10)
+
+
+@pytest.mark.parametrize("away", [["h8"], ["h7", "h8"]])
+@pytest.mark.parametrize("gap_s", [0, 1, 30])
+@simulated
+async def test_all_the_others_restart_and_every_round_closes_while_one_or_two_are_away(world, away, gap_s):
+    await half_full(world, *away)
+    restarts = []
+    for name in sorted(world.holders.keys() - away):
+        restarts.append(asyncio.ensure_future(restart(world.holders[name])))
+        await asyncio.sleep(gap_s)
+    await asyncio.sleep(200)
+    assert sum(one.done() for one in restarts) == 2 - len(away)
+    await fill(world, name="q")
+    assert fates(await world.published(1)) == (True, 8, [])
+    await asyncio.wait_for(asyncio.gather(*restarts), 30)
+    await fill(world, 8)
+    assert fates(await world.published(2)) == (True, 8, [])
+
+
+@simulated
+async def test_no_restart_waits_while_every_holder_answers_or_once_the_last_one_is_back(world):
+    await half_full(world)
+    assert not any(one.core.holds.rounds for one in world.holders.values())
+    stop(world, "h7", "h8")
+    await asyncio.sleep(10)
+    waiting = asyncio.ensure_future(restart(world.holders["h0"]))
+    await asyncio.sleep(60)
+    assert not waiting.done()
+    world.holders["h7"].start()
+    world.holders["h8"].start()
+    await asyncio.wait_for(waiting, 15)
+    await fill(world, name="q")
+    assert fates(await world.published(1)) == (True, 8, [])
+
+
+@simulated
+async def test_a_holder_stops_in_the_end_if_no_leader_speaks_to_it(world):
+    await half_full(world, "h7", "h8")
+    for server in world.servers:
+        server.pause()
+    await asyncio.wait_for(restart(world.holders["h0"]), 130)
+    for server in world.servers:
+        server.resume()
+
+
+@simulated
+async def test_status_says_how_many_holders_may_restart(world):
+    await half_full(world)
+    assert "may restart" not in await warnings(world)
+    stop(world, "h8")
+    assert "h8 away, at most 1 more may restart before round 1" in await warnings(world)
+    world.holders["h0"].start()
+    assert "h8 away, no other may restart" in await warnings(world)
+
+
+@simulated
+async def test_a_paused_round_with_no_receipt_holds_nobody_and_makes_way_for_new_terms(world):
+    await world.start(holders=9, deadline_s=600)
+    world.configure(paused=True)
+    stop(world, "h8")
+    await asyncio.sleep(30)
+    await asyncio.wait_for(asyncio.gather(*(restart(world.holders[name]) for name in ("h0", "h1"))), 5)
+    await asyncio.sleep(30)
+    world.configure(paused=False)
+    await world.published(1)
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
