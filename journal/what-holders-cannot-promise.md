@@ -43,6 +43,9 @@ The other makers' rounds go on, and their limit of seats is lifted if they need 
 | The noise that five rivals add anyway | A draw can be in only one bucket, so six makers would share one, and one phone could spoil it for all. |
 | Its own holder, for rounds to come | A draw is bound to its terms, and may follow only [a round that has a plan](holders-noise.md#rounds-out-of-order). |
 
+The second row was worked out further once a holder could make [several draws](several-draws.md), and was again not built. Five draws have 2.2 times the deviation, so at 5,000 phones about 1% of that bucket's values would wrap. The maker would need a coarser grain, which the terms fix before anyone knows that the round will be stuck.
+The five draws also stay in the weights once the holder is back, which adds 13% to a period's noise. And a round that needs one maker is near its least goal, which 13 draws raise by a fifth. So the stand-ins would mostly spend budget for good on a round that the guard calls useless, where waiting loses nothing.
+
 ## Ten storms
 
 `experiments/masked_storm/storm.py --seconds 150 --varied --wait-s 30` ran seeds 8101 to 8110 on `e08428e2`, with faults of up to a minute and with holders' and makers' keys replaced under load. They gave 32,286 receipts and no violation.
