@@ -19,6 +19,7 @@ from layerfold.masks.terms import Round
 from layerfold.protocol.masking import TERMS_FORMAT, Seat
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.wording import shortened
 from layerfold.support import logs, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
@@ -155,7 +156,7 @@ class Holders:
             elif least_phones and greeting.least_phones > least_phones:
                 links[name].note(f"it needs masks.least_phones to be {greeting.least_phones} at least")
             elif greeting.trouble:
-                links[name].note(greeting.trouble[:300])
+                links[name].note(shortened(greeting.trouble[:1000], 300))
             else:
                 continue
             del found[name]

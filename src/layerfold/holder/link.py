@@ -21,6 +21,7 @@ from layerfold.masks.envelope import Head, split_marks
 from layerfold.masks.terms import Round
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Problem, Reason, Refusal
+from layerfold.protocol.wording import shortened
 from layerfold.support import logs, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
@@ -121,7 +122,9 @@ class Link:
             self.unanswered_since_s = math.inf
         except (aiohttp.ClientError, OSError, ValueError, RecursionError, msgspec.DecodeError) as error:
             problem = Problem("unavailable", describe(error) or type(error).__name__, False, None)
-        refusal = Refusal(_REASONS.get(problem.reason, Reason.UNAVAILABLE), problem.message[:300])
+        refusal = Refusal(
+            _REASONS.get(problem.reason, Reason.UNAVAILABLE), shortened(problem.message[:1000], 300)
+        )
         if refusal.reason is not Reason.NOT_FOUND:
             self.note(str(refusal))
         raise refusal
@@ -163,7 +166,7 @@ class Link:
         request = messages.Hear(terms_digest=round.digest, parts=parts)
         heard = await self.ask(round, "hear", request, messages.Heard)
         if refused := heard.refused:
-            why = next(iter(refused.values()))[:300]
+            why = shortened(next(iter(refused.values()))[:1000], 300)
             logs.event(
                 logger, "envelopes_refused", logging.WARNING, holder=self.name, count=len(refused), why=why
             )
