@@ -86,6 +86,17 @@ class Buckets:
         given = self._given[self._digest_of(receipts), layer]
         return sum(len(answers[0].phones) for answers in given.values())
 
+    def with_garbage(self, receipts: Sequence[Receipt]) -> Counter[int]:
+        """By slot, the phones of a round that shared a bucket with a hostile one."""
+        files = (self._history.record.read(self._history.updates[one.digest].secrets) for one in receipts)
+        every = (msgspec.msgpack.decode(file, type=Secrets) for file in files)
+        hostile, found = {one.mark: one for one in every if one.is_hostile}, Counter[int]()
+        for digest, slot in {(one.terms, slot) for one in hostile.values() for slot in one.layers}:
+            for marks, (roll, *_) in self._given[digest, slot].items():
+                if not hostile.keys().isdisjoint(_each(marks)):
+                    found[slot] += len(set(roll.phones) - {_NOISE})
+        return found
+
     def _digest_of(self, receipts: Sequence[Receipt]) -> str:
         """Of their round's terms."""
         if not receipts:

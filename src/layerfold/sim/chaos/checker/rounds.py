@@ -86,8 +86,9 @@ class Audit:
             yield Violation("durable", f"{name} gave up updates, and only a minority of disks was lost")
         due = [total.phones for total in totals]
         if self._buckets:
+            spoiled = self._buckets.with_garbage(receipts)  # That shows only once the round is sealed.
             due = [
-                min(layer.opened or 0, self._buckets.with_keys(receipts, at))
+                min((layer.opened or 0) + spoiled[at], self._buckets.with_keys(receipts, at))
                 for at, layer in enumerate(outcome.layers)
             ]
         if not outcome.ended and max(due) < self._settings["quorum"]:
