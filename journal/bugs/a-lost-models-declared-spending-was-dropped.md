@@ -6,9 +6,9 @@
 
 **Cause.** A declaration that no version states yet is a blob of its own, and only `export` read it. Five other places left it out: `init --from` and `adopt` of a lost model, the cluster's account of a lost model, a backup's `lost` folder, the rescue of a model that is not lost, and the account of a model whose manifest is gone.
 
-**Fix.** `coming_back.Shown`, the only thing that makes a config from the disks, cannot be built without the declared amount. It returns a whole config in place of the settings alone. A rescue asks every node that it relies on for the declarations, and so does a copy. Nodes do not mend a lost model's declarations, so the rescue also notes the amount in that model's config in the ledger.
+**Fix.** `coming_back.Shown`, the only thing that makes a config from the disks, cannot be built without the declared amount. It returns a whole config in place of the settings alone. A rescue asks every node that it relies on for the declarations, and so does a copy. The rescue also notes the amount in the lost model's config in the ledger, and nodes mend the declaration from that. The first fix lacked this last step, and a model that tried to break it lost the declaration by replacing each disk in turn.
 
-**Test.** The last three in `tests/operator/test_broken_models.py`.
+**Test.** The tests of declared spending in `tests/operator/test_broken_models.py`.
 
 **Cost.** One more question to each node, for each model. A copy of a lost model now needs most storage nodes to answer.
 

@@ -59,3 +59,14 @@ def test_holders_for_practice_keep_their_data_apart_under_the_data_dir(folder, t
     )
     assert one != other and one.parent == other.parent == tmp_path / "data"
     assert real == Path("/var/lib/layerfold-holder")
+
+
+@pytest.mark.parametrize("where", ["name", "holders", "makers"])
+def test_a_bad_seat_name_is_shown_with_the_rule_in_words(where):
+    values = {"name": "acme", "data_dir": "d", "identity_keys": ["k"], "holders": {}, "makers": {}}
+    values[where] = "Acme Corp" if where == "name" else {"bolt": ["k"], "Acme Corp": ["k"]}
+    with pytest.raises(
+        LayerfoldError, match=rf"a name of 1 to 64 ASCII .*{where}`, got 'Acme Corp'$"
+    ) as raised:
+        config.convert(values, HolderSettings, "holder.toml")
+    assert "regex" not in str(raised.value)

@@ -157,11 +157,11 @@ async def test_an_empty_folder_is_filled_and_keeps_its_mode(tmp_path, monkeypatc
     if case == "current":
         monkeypatch.chdir(out)
         out = Path()
-    if left := {"new file system": "lost+found", "killed before": ".export-abc"}.get(case):
+    if left := {"new file system": "lost+found", "killed before": ".layerfold-draft-abc.folder"}.get(case):
         (out / left).mkdir()
     checkpoint = opened(write(tmp_path, gru=nn.GRU(4, 4)))
     await exported(checkpoint, out)
-    assert {path.name for path in out.iterdir()} - {left} == {"model.safetensors"}
+    assert {path.name for path in out.iterdir()} - {"lost+found"} == {"model.safetensors"}
     assert out.stat().st_mode & 0o777 == 0o700
     with pytest.raises(LayerfoldError, match="not an empty folder"):
         await exported(checkpoint, out)

@@ -9,12 +9,13 @@ from layerfold.operator.backup import Backup
 from layerfold.privacy import accounting
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.privacy import DEFAULT_DELTA
-from layerfold.storage import connect, scopes
+from layerfold.storage import connect, salvage, scopes
 from layerfold.storage.interfaces import Transaction
 from tests.kit.coming_back import BUDGET, config_of, lose_frozen_weights, pair, restored
 from tests.kit.operating import upload
 from tests.kit.rescues import forgotten, rescue
 from tests.kit.several import overview, play, private
+from tests.storage.rig import until
 
 __all__ = ["pair", "restored"]
 RHO_OF_6 = accounting.rho_of(6, DEFAULT_DELTA)
@@ -132,6 +133,14 @@ async def test_whatever_is_made_of_a_lost_model_has_its_declared_spending(cli, p
     await cli.text("export", "saved", "--disk=safe/lost", "--name=fr")
     await cli.text("init", "saved", "--name=exported", "--set=quorum=2")
     assert await spent_by(pair, "exported") >= 8.99
+
+
+async def test_a_node_mends_a_lost_models_declaration(pair, lost_model):
+    await (node := pair.storage[0]).kill()
+    lose(pair, "*/*-declared*")
+    await node.start()
+    await until(lambda: any(node.data_dir.glob("blobs/*/*-declared*")))
+    assert await salvage.declared_rho(salvage.Directories([node.data_dir], lost_model)) > RHO_OF_6
 
 
 async def test_a_model_with_no_manifest_still_counts_with_its_declared_spending(cli, pair):

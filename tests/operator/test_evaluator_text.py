@@ -182,3 +182,12 @@ async def test_a_prompt_tuning_adapter_is_scored_and_trained_on_the_texts_own_pl
     wanted = torch.nn.functional.cross_entropy(module(ids).logits[0, 3:-1], ids[0, 1:]).item()
     scored = await evaluated(tmp_path / "prompt", layers=("prompt_embeddings",))
     assert [scored.overall.loss, next_token_loss(module)(ids).item()] == pytest.approx([wanted] * 2)
+
+
+async def test_a_text_may_spell_an_added_token_that_the_model_has_no_row_for(tmp_path):
+    module = saved(tmp_path / "model", "llama", vocab_size=24)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path / "model")
+    tokenizer.add_special_tokens({"additional_special_tokens": ["<image>"]})
+    tokenizer.save_pretrained(tmp_path / "model")
+    found = await evaluated(tmp_path / "model", [*WORDS[:9], "<image>", *WORDS[9:]])
+    assert found.overall.loss == mean_loss(module, [WORDS])

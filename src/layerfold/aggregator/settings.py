@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from layerfold.protocol import model_ids
 from layerfold.protocol.names import CDN_SUFFIX
 from layerfold.support.heap import machine_bytes
+from layerfold.support.patterns import described
 from layerfold.support.tls import Identity, is_loopback
 
 OWN_FILES = "/v1/files/"
@@ -38,16 +39,18 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     listen: str = "127.0.0.1:7300"
     """The address for phones and operators. `[::]:PORT` is every address, IPv4 and IPv6, and `0.0.0.0:PORT`
     is IPv4 only."""
-    peer_address: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
+    peer_address: Annotated[str, described(_HOST_AND_PORT, "HOST:PORT")] = ""
     """`HOST:PORT` at which other aggregators fetch its sums. `certs` writes it. Change it behind a NAT. The
     default is its address toward storage, and 1,000 above the port of `listen`."""
     scratch_dir: str | None = None
     """For slow and cut uploads. The default is the system's temporary folder."""
-    files_url: Annotated[str, Meta(pattern=r"^(https?://[^/?#\s]|/)[^?#\s]*$")] = OWN_FILES
+    files_url: Annotated[
+        str, described(r"^(https?://[^/?#\s]|/)[^?#\s]*$", "a URL or a path, with no ? or #")
+    ] = OWN_FILES
     """Where phones download from: a CDN's address, or this server's. Phones fall back to the aggregators only
     for a manifest. Behind a CDN each round sends a few phones first, and the first round after a start grows
     from a ninth of the goal. So name any cache here, or the first round that overloads it is spoiled."""
-    sealed_url: Annotated[str, Meta(pattern=r"^$|^https?://[^/?#\s][^?#\s]*$")] = ""
+    sealed_url: Annotated[str, described(r"^$|^https?://[^/?#\s][^?#\s]*$", "a URL with no ? or #")] = ""
     """Where phones first try for [sealed files](docs/operations.md#sealed-files): a CDN, or `plain_listen`.
     Only the latest two versions and those released or compared are sealed, which takes as much memory again
     as the files that are served. After any failure a phone goes to `files_url`, as phones of 0.4.0 always
@@ -55,7 +58,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     cdn_file_mb: Positive = 450
     """The largest file that the CDN caches. Phones fetch larger ones in parts, though apps of 0.4.0 split no
     single layer or frozen file."""
-    plain_listen: Annotated[str, Meta(pattern=_HOST_AND_PORT)] = ""
+    plain_listen: Annotated[str, described(_HOST_AND_PORT, "HOST:PORT")] = ""
     """HOST:PORT that serves those files without TLS, and nothing else. That takes most of the cost out of
     downloads, a round's largest part. It is off because Android and iOS refuse cleartext unless the app makes
     an exception. Turn it on once the makers' apps do, if there is no CDN (journal/sealed-downloads.md)."""

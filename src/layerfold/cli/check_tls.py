@@ -3,14 +3,13 @@
 import os
 import socket
 import ssl
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import TYPE_CHECKING
 
 import typer
 
 from layerfold.errors import LayerfoldError, describe
+from layerfold.support import drafts
 
 if TYPE_CHECKING:
     from layerfold.support.tls import Identity
@@ -46,8 +45,8 @@ def check_tls() -> None:
         from layerfold.support.wire import openssl
         from layerfold.trust.authority import Authority
 
-        with tempfile.TemporaryDirectory() as folder:
-            identity = Authority.open_or_create(Path(folder)).issue("check", ["localhost"])
+        with drafts.folder() as folder:
+            identity = Authority.open_or_create(folder).issue("check", ["localhost"])
             if not _carries(identity, "localhost") or _carries(identity, "another.invalid"):
                 raise LayerfoldError("it refuses a sound certificate, or takes one for another host")
     except Exception as error:  # A pair of packages that do not match can fail in any way.

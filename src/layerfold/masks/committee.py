@@ -12,8 +12,9 @@ from nacl.signing import VerifyKey
 
 from layerfold.protocol import tokens
 from layerfold.protocol.masking import MOST_IDENTITIES, Hex32
+from layerfold.support.patterns import described
 
-Name = Annotated[str, Meta(pattern=rf"^{tokens.NAME.pattern}\Z")]
+Name = Annotated[str, described(rf"^{tokens.NAME.pattern}\Z", f"a name of {tokens.NAME_IN_WORDS}")]
 Signatures = Annotated[
     tuple[Annotated[str, Meta(pattern=r"^[0-9a-f]{128}\Z")], ...], Meta(max_length=MOST_IDENTITIES)
 ]

@@ -1,17 +1,16 @@
 """Loads a model's tokenizer, and hashes the ids that it gives. See journal/tokenizers-by-ids.md."""
 
 import json
-import tempfile
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
-from pathlib import Path
 from typing import Any
 
 from layerfold.errors import LayerfoldError
 from layerfold.models import assets
 from layerfold.protocol import names
 from layerfold.protocol.messages import Tokenizer
+from layerfold.support import drafts
 
 _FEWEST_TOKENS = 2
 """Without its files, a tokenizer is built with its special tokens, and at most a space."""
@@ -60,10 +59,10 @@ def identify(files: Mapping[str, bytes]) -> Tokenizer | None:
     if not own or b'"AutoTokenizer"' in files.get(_SETTINGS[0], b""):
         return None
     try:
-        with tempfile.TemporaryDirectory() as scratch:
+        with drafts.folder() as scratch:
             for path in {*own, assets.CONFIG} & files.keys():
-                assets.write(Path(scratch), path, files[path])
-            return Tokenizer(_hash_of_ids(load(scratch)), tuple(own))
+                assets.write(scratch, path, files[path])
+            return Tokenizer(_hash_of_ids(load(str(scratch))), tuple(own))
     except Exception:  # transformers is optional, and each class of tokenizer fails in its own way.
         return None
 

@@ -2,7 +2,6 @@
 
 import logging
 import re
-import tempfile
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
@@ -20,6 +19,7 @@ from layerfold.models import assets, token_ids, whole
 from layerfold.models.layers import block_of
 from layerfold.operator.evaluator_scores import HeldOut
 from layerfold.protocol.operator import Evaluation
+from layerfold.support import drafts
 
 log = logging.getLogger(__name__)
 
@@ -38,13 +38,16 @@ class TextScorer:
         self._check_causal()
         length = min(_LONGEST_WINDOW, context_length(self._module) or _LONGEST_WINDOW)
         rows = self._module.get_input_embeddings().weight.shape[0]
+        # Such as Gemma 3's mark for an image, which a text can spell. An ordinary token must have a row.
+        added = [one for one in tokenizer.get_added_vocab().values() if one >= rows]
+        unreadable = torch.tensor(added, dtype=torch.int64)
         batches, spelling = {}, {}
         for maker, paths in files.items():
             text = Text(paths, tokenizer)
-            runs, spelling[maker] = (
-                text.windows(length + 1),
-                text.spelling,
-            )  # The model never reads a run's last token.
+            spelling[maker] = text.spelling
+            windows = text.windows(length + 1)  # The model never reads a run's last token.
+            known = (run[~torch.isin(run, unreadable)] for run in windows)
+            runs = [run for run in known if len(run) > 1]
             if not runs:
                 cause = " that the vocabulary has" if text.spelling.dropped_per_token else ""
                 raise LayerfoldError(f"{paths[0]} has too little text{cause} to score")
@@ -104,11 +107,11 @@ def build(model: Model, needs_tokenizer: bool = True) -> tuple[Any, Any]:
         import transformers
 
         transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
-        with tempfile.TemporaryDirectory() as scratch:
+        with drafts.folder() as scratch:
             for name, data in model.assets.items():
-                assets.write(Path(scratch), name, data)
+                assets.write(scratch, name, data)
             make = _adapted if assets.ADAPTER_CONFIG in model.assets else _whole
-            module, source, revision = make(model, scratch)
+            module, source, revision = make(model, str(scratch))
             try:
                 return module.eval(), token_ids.load(source, revision)
             except Exception as error:  # Without its files, each class of tokenizer fails in its own way.

@@ -5,7 +5,6 @@ import json
 import math
 import os
 import shutil
-import tempfile
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -26,7 +25,7 @@ from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.weights import decode_tensors, identities
-from layerfold.support import files
+from layerfold.support import drafts, files
 from layerfold.support.tasks import each
 
 Fetch = Callable[[str], Awaitable[Bytes]]
@@ -35,7 +34,6 @@ Precision = Literal["exact", "original", "int8"]
 """`int8` gives, in float32, the weights that phones decode from a release in 8 bits."""
 
 SHARD_BYTES = 1 << 29
-_DRAFT = ".export-"
 _TYPE_KEYS = ("dtype", "torch_dtype")
 
 
@@ -92,9 +90,9 @@ async def export(
 
 
 def _check_empty(directory: Path) -> None:
-    """A new file system has a `lost+found`, and an export that was killed may have left its draft."""
+    """A new file system has a `lost+found`, and another export may have its draft there."""
     inside = [path.name for path in directory.iterdir()] if directory.is_dir() else None
-    if inside is None or any(name != "lost+found" and not name.startswith(_DRAFT) for name in inside):
+    if inside is None or any(name != "lost+found" and not drafts.is_draft(name) for name in inside):
         raise LayerfoldError(f"{directory} exists and is not an empty folder")
 
 
@@ -106,13 +104,14 @@ def _draft_of(directory: Path) -> Iterator[Path]:
     """
     place, is_filled = directory.resolve(), False
     if exists := place.exists():
+        drafts.clear(place)
         _check_empty(directory)
         owners = place.stat().st_uid, place.stat().st_gid
         is_ours = owners == (os.geteuid(), os.getegid()) and os.access(place.parent, os.W_OK)
         is_filled = not is_ours or place.is_mount() or place.samefile(".") or any(place.iterdir())
     files.make_directory(home := place if is_filled else place.parent)
-    with tempfile.TemporaryDirectory(prefix=_DRAFT, dir=home) as scratch:
-        files.make_directory(draft := Path(scratch, "model"))
+    with drafts.folder(home) as scratch:
+        files.make_directory(draft := scratch / "model")
         if exists and not is_filled:
             shutil.copystat(place, draft)
         yield draft

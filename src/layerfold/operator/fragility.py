@@ -5,10 +5,8 @@ rounding errors. Its weights do not show that, but any tokens do (journal/fragil
 """
 
 import dataclasses
-import tempfile
 from collections.abc import Mapping
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,6 +15,7 @@ from layerfold.models import Checkpoint, assets
 from layerfold.models.sources import config_of
 from layerfold.protocol import codes
 from layerfold.protocol.layout import Layout, TensorSpec
+from layerfold.support import drafts
 
 _MEASURED_VALUES = range(10_000_000, 1_000_000_001)
 """In the blocks. Measuring takes 4 bytes for each, and for each other value that it loads."""
@@ -54,9 +53,9 @@ def harms_nats(checkpoint: Checkpoint) -> dict[str, float]:
 
     from layerfold.operator.evaluator_text import whole_model
 
-    with tempfile.TemporaryDirectory() as scratch:
-        assets.write(Path(scratch), assets.CONFIG, checkpoint.assets[assets.CONFIG])
-        module = whole_model(checkpoint.tensors, scratch, _MOST_TOKENS).eval().requires_grad_(False)
+    with drafts.folder() as scratch:
+        assets.write(scratch, assets.CONFIG, checkpoint.assets[assets.CONFIG])
+        module = whole_model(checkpoint.tensors, str(scratch), _MOST_TOKENS).eval().requires_grad_(False)
     # transformers renames tensors as it loads them, so they are recognised by their first values.
     loaded = {
         (tuple(each.shape), each.flatten()[:64].numpy().tobytes()): each for each in module.parameters()

@@ -2,8 +2,6 @@
 
 import dataclasses
 import re
-import tempfile
-from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -11,6 +9,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.models import Checkpoint, assets
 from layerfold.models.sources import config_of
+from layerfold.support import drafts
 
 
 def checked(checkpoint: Checkpoint, may_freeze: bool) -> tuple[Checkpoint, list[str]]:
@@ -47,8 +46,8 @@ def _empty_module(checkpoint: Checkpoint) -> Any:
     import torch
     import transformers
 
-    with tempfile.TemporaryDirectory() as scratch:
-        assets.write(Path(scratch), assets.CONFIG, checkpoint.assets[assets.CONFIG])
+    with drafts.folder() as scratch:
+        assets.write(scratch, assets.CONFIG, checkpoint.assets[assets.CONFIG])
         config: Any = transformers.AutoConfig.from_pretrained(scratch, trust_remote_code=False)
     kind = getattr(transformers, config.architectures[0])
     with torch.device("meta"):

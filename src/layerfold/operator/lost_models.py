@@ -53,7 +53,7 @@ async def given_up(
     shown = Shown.by(manifests, await salvage.declared_rho(source))
     before = seen.decoded(records.CONFIG, records.Config)
     config = shown.over(before or _NO_CONFIG)
-    # Nodes do not mend a lost model's declarations, so the ledger keeps what they say.
+    # Nodes mend a model's declaration from its config.
     noted = replace(before or _NO_CONFIG, declared_rho=config.declared_rho)
     note = transactions.recall(seen, {records.CONFIG: json.encode(noted)})
     if not (await relist(ledger, seen, entries) and await ledger.write(note)):

@@ -14,13 +14,15 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.protocol.masking import Seat
 from layerfold.support import config
+from layerfold.support.patterns import described
 from layerfold.support.tls import Identity, is_loopback
 from layerfold.trust.keys import load_key
 
 FILE_NAME = "operator.toml"
 LOCAL_DIRECTORY = Path(".layerfold")
 
-Urls = Annotated[list[Annotated[str, Meta(pattern=r"^https?://[^/\s]+/?$")]], Meta(min_length=1)]
+_Url = Annotated[str, described(r"^https?://[^/\s]+/?$", "https://HOST:PORT, with nothing after it")]
+Urls = Annotated[list[_Url], Meta(min_length=1)]
 
 
 class Servers(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

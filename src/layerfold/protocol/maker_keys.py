@@ -33,7 +33,7 @@ def with_maker_key(
     makers = config.makers
     _refuse_the_root([public], keyring)
     if not tokens.NAME.fullmatch(maker):
-        raise LayerfoldError(f"a maker's name must match {tokens.NAME.pattern}")
+        raise LayerfoldError(f"a maker's name must be {tokens.NAME_IN_WORDS}")
     # A slip of case would give one company a second share of every round, and a second vote.
     if maker not in makers and (twins := [known for known in makers if known.lower() == maker.lower()]):
         raise LayerfoldError(f"{maker} differs from the maker {twins[0]} only in case: write {twins[0]}")

@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from layerfold.support.patterns import described
+
 MOST_HOLDERS, MOST_IDENTITIES = 15, 4
 LEAST_PHONES = 10
 MOST_PHONES = 1462
@@ -14,7 +16,7 @@ TERMS_FORMAT = 2
 LEAST_RATE = 1e-8
 """Of `recipe.rate`. Far under it, most of a delta's values would be read as zeros."""
 
-Hex32 = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+Hex32 = Annotated[str, described(r"^[0-9a-f]{64}\Z", "64 hex digits in lower case")]
 
 
 class MaskSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -35,7 +37,9 @@ class MaskSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 class Seat(Struct, frozen=True, forbid_unknown_fields=True):
     """Where aggregators find a key holder, and the keys that it may sign with."""
 
-    url: Annotated[str, Meta(pattern=r"^https?://[^/\s@?#]{1,255}/?\Z")]
+    url: Annotated[
+        str, described(r"^https?://[^/\s@?#]{1,255}/?\Z", "https://HOST:PORT, with nothing after it")
+    ]
     keys: Annotated[tuple[Hex32, ...], Meta(min_length=1, max_length=MOST_IDENTITIES)]
 
 

@@ -21,6 +21,7 @@ Role = Literal["phone", "maker", "shipper", "operator", "viewer", "scorer"]
 MAKERS_ROLES = ("phone", "maker", "shipper")
 """A maker's key signs these. An operator's key signs the others."""
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+NAME_IN_WORDS = "1 to 64 ASCII letters, digits, dots, dashes or underscores, with a letter or digit first"
 PHONE_NAME = re.compile(r"[A-Za-z0-9._=-]{1,64}")
 LONGEST_LIFE_S = 3660 * 86_400
 CLOCK_SLACK_S = 300

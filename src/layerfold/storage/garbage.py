@@ -131,7 +131,7 @@ class _Declaring(msgspec.Struct):
 def standing_declaration(snapshot: Snapshot) -> dict[str, bytes]:
     """The one that each node makes from the ledger. Its number is 0, so that its name outlasts the round."""
     rho = 0.0
-    for key in (records.ROUND, records.CONFIG) if records.ROUND in snapshot.entries else ():
+    for key in (records.ROUND, records.CONFIG):
         record = snapshot.decoded(key, _Declaring) or _Declaring()
         rho = max(rho, record.declared_rho)
         if isinstance(budget := record.settings.privacy, Budget):

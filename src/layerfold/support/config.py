@@ -1,5 +1,6 @@
 """Reads settings from a TOML file and from flags, which win."""
 
+import ast
 import difflib
 import re
 import tomllib
@@ -11,7 +12,7 @@ import msgspec
 import msgspec.inspect
 
 from layerfold.errors import LayerfoldError
-from layerfold.support import numbers, paths
+from layerfold.support import numbers, paths, patterns
 
 T = TypeVar("T")
 Kinds = tuple[msgspec.inspect.Type, ...]
@@ -71,9 +72,20 @@ def convert(values: Mapping[str, Any], kind: type[T], source: str) -> T:
     try:
         return msgspec.convert(values, kind, strict=False)
     except msgspec.ValidationError as error:
+        said = patterns.in_words(str(error)) + _mismatch(str(error), values)
         raise LayerfoldError(
-            f"{source}: {error}{_suggestion(str(error), known)}{_choices(str(error), known)}"
+            f"{source}: {said}{_suggestion(str(error), known)}{_choices(str(error), known)}"
         ) from None
+
+
+def _mismatch(error: str, values: Mapping[str, Any]) -> str:
+    """The key or the text that does not match its pattern, which msgspec leaves out."""
+    wrong = re.search(r"matching regex (.+) - at (`key` in )?`\$\.(\w+)`$", error)
+    if not wrong or not isinstance(value := values.get(wrong[3]), dict if wrong[2] else str):
+        return ""
+    texts = [value] if isinstance(value, str) else list(value)
+    pattern = ast.literal_eval(wrong[1])
+    return "".join([f", got {text!a:.80}" for text in texts if not re.search(pattern, text)][:1])
 
 
 def _leaves(values: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:

@@ -4,10 +4,11 @@ import ctypes
 import errno
 import fcntl
 import os
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+from layerfold.support import drafts
 
 _MFD_CLOEXEC = 1
 
@@ -54,14 +55,12 @@ def write(
     Unless it is `synced`, a power cut can still leave the file short.
     """
     make_directory(path.parent)
-    with tempfile.TemporaryDirectory(dir=path.parent) as scratch:
-        draft = Path(scratch, path.name)
-        with draft.open("wb") as file:
-            file.writelines(data if isinstance(data, list) else [data])
-            draft.chmod(0o600 if secret else 0o644)
-            if synced:
-                file.flush()
-                os.fsync(file.fileno())
+    with drafts.file(path.parent) as (draft, file):
+        file.writelines(data if isinstance(data, list) else [data])
+        draft.chmod(0o600 if secret else 0o644)
+        file.flush()
+        if synced:
+            os.fsync(file.fileno())
         if secret:
             _rename_unless_taken(draft, path)
         else:

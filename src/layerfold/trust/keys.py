@@ -87,5 +87,5 @@ def trusted(key: Ed25519PrivateKey) -> dict[str, str]:
 
 def check_name(what: str, name: str) -> str:
     if not tokens.NAME.fullmatch(name):
-        raise LayerfoldError(f"{name!r} cannot be the name of {what}: it must match {tokens.NAME.pattern}")
+        raise LayerfoldError(f"{name!r} cannot be the name of {what}: write {tokens.NAME_IN_WORDS}")
     return name

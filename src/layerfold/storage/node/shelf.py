@@ -94,6 +94,8 @@ class Shelf:
 
         If sums are due, `sums` has its own, as listed before a `snapshot` that has `garbage.SUM_KEYS`.
         """
+        if sums is not None:
+            self._declared = garbage.standing_declaration(snapshot)
         if self._is_lost:
             shared = {key: entry for key, entry in snapshot.entries.items() if key in records.SHARED}
             snapshot = snapshot._replace(entries=shared)
@@ -127,7 +129,6 @@ class Shelf:
 
     async def _want_unlisted(self, snapshot: Snapshot) -> None:
         sides = await asyncio.to_thread(garbage.unlisted_sides, snapshot, self._held_manifest)
-        self._declared = garbage.standing_declaration(snapshot)
         files = self._stored([*garbage.unlisted_kit(snapshot), *sides, *self._declared])
         self._wanted -= self._unlisted - files
         self.catalogue.changed.update(map(garbage.number_in, self._unlisted - files))
