@@ -306,7 +306,8 @@ def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path)
 
     release.install("stop=aggregators")
     assert [one["spec"]["replicas"] for one in release.get("statefulsets").values()] == [0, 0, 1, 1, 1]
-    assert release.get("cronjobs")["layerfold-backup"]["spec"]["suspend"]
+    assert (backups := release.get("cronjobs")["layerfold-backup"]["spec"])["suspend"]
+    assert backups["jobTemplate"]["spec"]["template"]["spec"]["containers"][0]["args"][3:] == ["--keep=8"]
     release.install("stop=all")
     draining = release.pods(2)  # Those on a machine stay until its kubelet says that they have ended.
     assert "aggregator-1 still runs layerfold:1" in release.refusal("image=layerfold:2")

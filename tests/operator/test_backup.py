@@ -142,7 +142,7 @@ async def test_a_backup_that_rounds_keep_overtaking_saves_all_but_the_optimisers
 ):
     cluster = await start_cluster(replace(tiny_settings, learning=LearningSettings()))
     await train_round(cluster)
-    monkeypatch.setattr("layerfold.operator.backup._ATTEMPTS", 1)
+    monkeypatch.setattr("layerfold.operator.backup_model._ATTEMPTS", 1)
     asked = []
 
     class TooSlow:
@@ -152,7 +152,9 @@ async def test_a_backup_that_rounds_keep_overtaking_saves_all_but_the_optimisers
                 raise Missing(name)
             return await storage.blobs.get(name)
 
-    monkeypatch.setattr("layerfold.operator.backup.each", lambda items, work, at_once=1: each(items, work, 1))
+    monkeypatch.setattr(
+        "layerfold.operator.backup_model.each", lambda items, work, at_once=1: each(items, work, 1)
+    )
     async with connect(cluster.storage_urls) as storage:
         summary = await back_up(storage.ledger, TooSlow(), tmp_path / "safe")
     assert "-state." in next(name for name in asked if "-manifest." not in name)

@@ -64,6 +64,10 @@ service:
 backup:
   enabled: true
   schedule: "17 */6 * * *"
+  # These three are options of `layerfold backup`, and 0 leaves one out. Eight backups cover two days.
+  keep: 8
+  keepDays: 0
+  versions: 0
   # It holds the cluster's secret keys, and outlives `helm uninstall`. Copy it to another site.
   # To grow it, raise `size` here: this claim is Helm's own.
   disk: {size: 500Gi, class: ""}

@@ -32,28 +32,40 @@ def backup(
         int | None,
         typer.Option(min=1, help="Only the newest N, and those pinned or lately released, keep weights."),
     ] = None,
+    keep: Annotated[
+        int | None, typer.Option(min=1, metavar="N", help="Remove all backups but the newest N.")
+    ] = None,
+    keep_days: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="DAYS", help="Remove older backups. With --keep, either keeps one."),
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Copy the kept versions, receipts, settings and signing keys, while rounds run.
 
     It also takes the scores, the latest optimiser state and the makers' public keys, but not the open round.
-    A folder takes one cluster, and one `backup` at a time. Earlier backups in it still restore.
-    It deletes only receipts that the retention has ended, and never those that a restore left behind.
+    A folder takes one cluster, and one `backup` at a time.
+    Without --keep or --keep-days, earlier backups stay until the disk is full. The oldest then make room.
+    The others lose only receipts that the retention has ended, and never those that a restore left behind.
     If storage has lost a file, it saves the rest and fails.
     `restore` takes such a backup only by its file's name, and goes on from the newest whole weights.
     """
     from layerfold.operator.backup import back_up
+    from layerfold.operator.backup_keeping import Keep
     from layerfold.storage import connect
 
     async def work() -> "Summary":
         async with connect(settings.storage, settings.cluster_tls) as cluster:
-            return await back_up(cluster.ledger, cluster.blobs, folder, versions, cluster=cluster)
+            return await back_up(cluster.ledger, cluster.blobs, folder, versions, limits, cluster=cluster)
 
     settings = load(config)
+    limits = Keep(keep or 1, keep_days or 0) if keep or keep_days else None
     summary = asyncio.run(work())
     for name in summary.lost_kits:
         print(f"Warning: storage has lost a kit. Run `layerfold kit --name {name}`.", file=sys.stderr)
+    if summary.removed and not limits:
+        print("Warning: the disk was full, so the oldest backups made room.", file=sys.stderr)
     if summary.lacks_state:
         print(
             "Warning: rounds outran the copy, so it lacks the optimiser's state. Pause to get it.",
@@ -63,6 +75,11 @@ def backup(
         as_json,
         summary,
         f"Backed up {_describe(summary)}.",
+        *[f"Older backups removed: {summary.removed:,}."] * bool(summary.removed),
+        *(
+            f"Kept {name} too: no later backup has all of its models, spending, holds or replaced keys."
+            for name in summary.spared
+        ),
         *(
             f"NOT backed up: the lost model {name}, but for any whole weights, which `layerfold export OUT "
             f"--disk {shlex.quote(str(folder / 'lost'))} --name {name}` reads. "

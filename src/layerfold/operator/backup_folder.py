@@ -6,6 +6,8 @@
 | `backup-TIME.HASH` | One backup's index. It is written last, so one that was cut short is no backup. |
 | `expired/N` | Excuses the absence of round N's receipts, which the cluster's retention had ended. |
 | `restored/N` | A restore from here has used the number N. |
+| `models/SCOPE/` | Such a folder for each model beside the first. |
+| `lost/` | The newest weights of lost models, laid out as on a node's disk. |
 | `lock` | Held by the one writer. |
 """
 
@@ -32,7 +34,7 @@ from layerfold.protocol.scores import Judged
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 from layerfold.storage.garbage import number_in
-from layerfold.support import files
+from layerfold.support import drafts, files
 
 BACKUP_FORMAT = 2
 
@@ -103,6 +105,10 @@ class Summary(Struct, frozen=True):
     """The models whose kit storage had lost."""
     lost_models: tuple[str, ...] = ()
     """A rescue left them with no records, so a backup has only their newest whole weights."""
+    removed: int = 0
+    """How many older backups were removed from the folder."""
+    spared: tuple[str, ...] = ()
+    """The older ones that stay beyond the limits, since no later one has all that they have."""
 
 
 def summary(path: Path, index: Index, size_bytes: int) -> Summary:
@@ -134,13 +140,13 @@ class Listing(NamedTuple):
 
 class Folder:
     def __init__(self, path: Path) -> None:
-        self.path, self.files = path, path / "files"
+        self.path, self.files, self.lost = path, path / "files", path / "lost"
 
     def of_model(self, scope: str) -> "Folder":
         return Folder(self.path / "models" / scope)
 
     def scopes(self) -> list[str]:
-        return sorted(path.name for path in self.path.glob("models/*"))
+        return sorted(path.name for path in self.path.glob("models/*/"))
 
     def listing(self) -> Listing:
         found, damaged, dates = {}, {}, dict[int, float]()
@@ -172,8 +178,9 @@ class Folder:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 raise LayerfoldError(f"another backup is being written to {self.path}") from None
-            for draft in self.files.glob("tmp*"):  # of one that was killed
+            for draft in self.files.glob("tmp*"):  # of a killed backup of release 0.6.0
                 shutil.rmtree(draft)
+            drafts.clear(self.files)
             yield
 
     def write_index(self, index: Index) -> Path:
@@ -207,6 +214,11 @@ class Folder:
                 self.note("expired", version)
                 for name in receipts[version]:
                     (self.files / name).unlink()
+
+    def forget_expired(self, named: Iterable[str]) -> None:
+        """Remove the excuses for receipts that are not among the `named` files of any backup."""
+        for version in self.numbers_under("expired") - _by_version(named, "receipts").keys():
+            (self.path / "expired" / str(version)).unlink()
 
     def without_expired(self, index: Index) -> Index:
         """An excuse counts only for files that are gone, so a false one hides nothing."""

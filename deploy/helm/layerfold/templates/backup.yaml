@@ -28,7 +28,15 @@ spec:
           restartPolicy: Never
           containers:
             - {{- include "layerfold.container" $own | nindent 14 }}
-              args: [layerfold, backup, {{ $own.data }}/backups]
+              args:
+                - layerfold
+                - backup
+                - {{ $own.data }}/backups
+                {{- range $flag, $value := dict "keep" .Values.backup.keep "keep-days" .Values.backup.keepDays "versions" .Values.backup.versions }}
+                {{- if $value }}
+                - --{{ $flag }}={{ int $value }}
+                {{- end }}
+                {{- end }}
           volumes:
             - name: keys
               secret:
