@@ -194,7 +194,7 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
 
 
 @pytest.mark.parametrize(
-    ("release", "refused"), [("0.5.0", [True] * 4), ("0.6.0", [True, False, False, True])]
+    ("release", "refused"), [("0.5.0", [True] * 4), ("0.6.0", [True, True, False, True])]
 )
 async def test_an_earlier_release_refuses_what_this_one_stores(release, refused, start_cluster, tmp_path):
     """It would drop the fields that it does not know, such as declared spending."""

@@ -91,6 +91,8 @@ def swap_ids(saved):
     "change",
     [
         swap_ids,
+        lambda saved: saved["added_tokens"][0].update(lstrip=True),
+        lambda saved: saved["added_tokens"][0].update(single_word=True),
         lambda saved: saved["model"]["merges"].reverse(),
         lambda saved: saved["pre_tokenizer"].update(add_prefix_space=True),
         lambda saved: saved.update(normalizer={"type": "Lowercase"}),
@@ -105,6 +107,14 @@ def swap_ids(saved):
 )
 def test_whatever_changes_some_texts_ids_makes_it_another(own, change):
     assert token_ids.identify(edited(own, "tokenizer.json", change)).ids != token_ids.identify(own).ids
+
+
+def test_another_end_of_text_makes_it_another(tmp_path):
+    (core := trained()).add_special_tokens(["<|end|>"])
+    for end in "endoftext", "end":
+        wrapped = transformers.PreTrainedTokenizerFast(tokenizer_object=core, eos_token=f"<|{end}|>")
+        wrapped.save_pretrained(tmp_path / end)
+    assert len({token_ids.identify(files_in(tmp_path / end)).ids for end in ("endoftext", "end")}) == 2
 
 
 def test_a_models_own_code_is_never_run_and_transformers_is_optional(own, monkeypatch):

@@ -18,7 +18,7 @@ from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import endorse, with_new_keys
 from layerfold.operator.restore import fresh_number, restored_settings
 from layerfold.privacy.lost_rounds import Word, advice
-from layerfold.protocol import records, scored
+from layerfold.protocol import names, records, scored
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.numbering import after_jump
 from layerfold.protocol.operator import Evaluation
@@ -160,10 +160,12 @@ async def test_a_folder_has_one_writer_and_keeps_no_drafts(world, operator):
 async def test_a_file_whose_sync_failed_is_written_again(world, operator):
     """Linux reports such a failure once, and goes on showing the bytes from its cache."""
     failed, real = [], os.fsync
+    weights = {name for node in world.storage.nodes for name in node.disk if "-weights." in name}
 
     def fail_for_weights(descriptor):
-        if "-weights." in (path := os.readlink(f"/proc/self/fd/{descriptor}")):
-            failed.append(Path(path).name)
+        data = path.read_bytes() if (path := Path(f"/proc/self/fd/{descriptor}")).is_file() else b""
+        if its_names := [name for name in weights if names.matches(name, data)]:
+            failed.extend(its_names)
             raise OSError(errno.ENOSPC, "No space left on device")
         real(descriptor)
 

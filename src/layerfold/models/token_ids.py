@@ -73,11 +73,13 @@ def _hash_of_ids(tokenizer: Any) -> str:
         backend.model.dropout = None  # Apps switch sampling off too.
     vocabulary = sorted(tokenizer.get_vocab().items(), key=lambda pair: pair[::-1])
     pieces = [token.replace("▁", " ").replace("Ġ", " ").removeprefix("##") for token, _ in vocabulary]
+    added = sorted(tokenizer.get_added_vocab())
     found = (
         vocabulary,
+        tokenizer.eos_token_id,  # Apps end each text with it.
         _rules(json.loads(backend.to_str())) if backend else None,
         [_ids(tokenizer, text, is_marked=True) for text in (*_SAMPLES, *pieces[-_PIECES_A_TEXT:])],
-        [_ids(tokenizer, text, is_marked=False) for text in _trials(pieces)],
+        [_ids(tokenizer, text, is_marked=False) for text in _trials(pieces, added)],
     )
     return names.digest(json.dumps(found).encode())[:32]
 
@@ -89,9 +91,11 @@ def _ids(tokenizer: Any, text: str, is_marked: bool) -> list[int] | None:
         return None
 
 
-def _trials(pieces: Sequence[str]) -> Iterator[str]:
+def _trials(pieces: Sequence[str], added: Sequence[str]) -> Iterator[str]:
     """Every token and nearly every character, in the forms that a normaliser or a splitter may tell apart."""
     yield from _SAMPLES
+    for token in added:  # One may swallow the spaces beside it, or count only as a whole word.
+        yield f"a  {token}  b{token}c {token}\n{token}"
     for start in range(0, len(pieces), _PIECES_A_TEXT):
         some = pieces[start : start + _PIECES_A_TEXT]
         spaced = " ".join(some)

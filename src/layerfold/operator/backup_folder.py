@@ -36,7 +36,7 @@ from layerfold.protocol.shipping import Shipping
 from layerfold.storage.garbage import number_in
 from layerfold.support import drafts, files
 
-BACKUP_FORMAT = 2
+BACKUP_FORMAT = 3
 
 
 class Part(Struct, frozen=True):
