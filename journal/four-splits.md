@@ -73,3 +73,14 @@ Calls did not change: 0.21 and 0.74 for an upload, and 1.9 a second with no phon
 The last row would skip most windows' lists of early phones and winners, which are what keeps a greedy phone from a turn at each server. So it lost. In the chosen row, estimates such as the number of phones that are away reach the others up to 1.5 s later than before. That is the split's one change of behaviour.
 
 **We expected more.** Beats were not the ledger's main load. In these runs each poll reads the config (1.8 kB) and the round (1.0 kB) again though they have not changed, and a small cluster's digest repeats every invitation count (1.6 kB). Reading only what has changed is the larger gain, and is left for the work on a round's cost.
+
+## What the four cost
+
+`layerfold bench --lean --tls --phones 5000 --senders 200 --processes 8`, on an otherwise idle 32-core EPYC, in turns with 0.6.0. Every round verified. The new code also had that day's first bug fixes.
+
+| | Server core-seconds | Receipt p99, s | Close, s |
+|---|---|---|---|
+| 0.6.0 | 100.6 (the machine's first run), 75.6, 74.9, 76.8 | 4.9, 4.1, 4.7, 4.4 | 1.8, 1.8, 1.8, 1.9 |
+| After the splits | 76.6, 77.0, 76.2, 77.1 | 4.8, 4.7, 4.1, 3.9 | 1.7, 1.8, 1.9, 2.0 |
+
+The medians differ by under 1%, which is within the old code's range.
