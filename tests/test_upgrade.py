@@ -135,6 +135,12 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
                 assert (stated["weight"], stated["phones"], stated["applied"]) == (weight, count, True)
         return [receipt["round"] for receipt, _, _ in results]
 
+    async def is_refused(words, *arguments):
+        """By this release, beside the old one."""
+        command = [sys.executable, "-m", "layerfold", *arguments]
+        done = await asyncio.to_thread(subprocess.run, command, env=new_env, capture_output=True, text=True)
+        assert done.returncode and words in " ".join(done.stderr.split()), done.stderr
+
     storage, (first, second) = nodes("storage", operator.storage), nodes("aggregator", operator.aggregators)
     async with AsyncExitStack() as running:
         for node in (*storage, first, second):
@@ -145,13 +151,10 @@ async def test_an_upgrade_keeps_the_open_round_and_the_old_phones(old_env, tmp_p
         for phone in "abc":
             assert await train(phone) == [2]
 
-        await first.stop()
-        command = [sys.executable, "-m", "layerfold", "aggregator", "--config", first.config_path]
-        alone = await asyncio.to_thread(
-            subprocess.run, command, env=new_env, capture_output=True, timeout=120
-        )
-        assert alone.returncode and b"an earlier release still runs" in alone.stderr, alone.stderr
-        await first.start()
+        await asyncio.gather(first.stop(), second.stop())
+        await is_refused("still runs on the node", "aggregator", "--config", first.config_path)
+        await is_refused("finish the upgrade", "init", "--from=default:1", "--name=early", "--config", config)
+        await asyncio.gather(first.start(), second.start())
 
         in_flight = asyncio.create_task(train(*"de"))
         await first.kill()

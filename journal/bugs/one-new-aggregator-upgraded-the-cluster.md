@@ -8,6 +8,8 @@
 
 **Fix.** `aggregator/upgrading.py` first asks the nodes which format they read, and watches the members' beats for as long as one could be silent and alive. If a server of an earlier release is running, the new aggregator exits, names it, and changes nothing.
 
+A model testing the first half of that fix found another way: the new release's `init`, run against the old cluster, wrote a model in the new format, and every old node turned unready. So `init`, `restore` and `nodes declare-lost` now refuse too.
+
 **Test.** `tests/simulation/test_upgrading.py`, and `tests/test_upgrade.py` with the real releases 0.4.0 to 0.6.0.
 
 **Cost.** If the old aggregators were killed and not stopped, the first new one waits 2.5 s more, or up to 32 s for a model that was dozing. An old aggregator that is frozen throughout is fenced, as before, and exits when it wakes.

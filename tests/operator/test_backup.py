@@ -94,6 +94,9 @@ async def test_a_damaged_or_interrupted_restore_changes_nothing_and_can_be_repea
     assert not list(target.storage[0].data_dir.glob("blobs/v*/*"))
 
     class Full:
+        async def health(self):
+            return []
+
         def use(self, storage):
             pass
 

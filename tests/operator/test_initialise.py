@@ -42,6 +42,9 @@ class Storage:
             self.set(key, value)
         return self.revision
 
+    async def health(self):
+        return []
+
     def use(self, storage):
         pass
 

@@ -165,7 +165,8 @@ class Link:
 
     async def health(self):
         answers = (node.up and not self.refuses("health") for node in self._storage.nodes)
-        return [NodeHealth("", "", is_up, "", fault=None if is_up else "down") for is_up in answers]
+        well = NodeHealth("", "", True, "", newest_format=records.LEDGER_FORMAT)
+        return [well if is_up else NodeHealth("", "", False, "", fault="down") for is_up in answers]
 
     async def short_of_copies(self, listed, storage):
         def short():

@@ -118,10 +118,10 @@ class Presence:
                 await self.leave(why)
             raise Unavailable(why)
         # It would only take uploads that it cannot store, and hold up every close.
-        if not outage.reaches_most(await self._tracker.blobs.health()):
+        if not outage.reaches_most(nodes := await self._tracker.blobs.health()):
             raise Unavailable("it reaches the ledger, but not most of the storage nodes")
         if view.round.format < records.LEDGER_FORMAT:
-            await upgrading.raise_format(self._tracker.ledger, settings)
+            await upgrading.raise_format(self._tracker.ledger, nodes, settings)
             view = (await self._tracker.fresh()).view
         if settings.is_public:
             await self._make_public()

@@ -6,13 +6,14 @@ must not take it. The watch below goes by a clock, but only to spare servers: th
 
 import asyncio
 import logging
+from collections.abc import Sequence
 
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.view import round_in
-from layerfold.errors import Fatal, Unavailable
+from layerfold.errors import Unavailable
 from layerfold.protocol import records
-from layerfold.protocol.wording import listed
-from layerfold.storage import transactions
+from layerfold.protocol.operator import NodeHealth
+from layerfold.storage import node_releases, transactions
 from layerfold.storage.interfaces import Ledger, Snapshot, under
 from layerfold.support import logs
 from layerfold.support.clock import now_s
@@ -24,13 +25,6 @@ _REST_MARGIN = 1.25
 """A dozing aggregator's next beat may come a little after the time that it announced."""
 
 
-def _refusal(kind: str, names: list[str]) -> Fatal:
-    return Fatal(
-        f"nothing was changed: an earlier release still runs on the {kind} {listed(sorted(names))}, and "
-        "would stop if this aggregator joined. To upgrade, stop every server first, as the changelog says"
-    )
-
-
 def _heard_from(first: Snapshot, later: Snapshot) -> list[str]:
     """The names of the aggregators that have beaten between the two reads."""
     return [
@@ -40,15 +34,16 @@ def _heard_from(first: Snapshot, later: Snapshot) -> list[str]:
     ]
 
 
-async def raise_format(ledger: Ledger, settings: AggregatorSettings) -> None:
+async def raise_format(ledger: Ledger, nodes: Sequence[NodeHealth], settings: AggregatorSettings) -> None:
     """Return once the ledger has this release's format. Another new aggregator may be first to raise it."""
+    node_releases.require_this_one(nodes)
     first = seen = await ledger.read(*_KEYS)
     beats = first.decoded_under(records.BEAT, records.Beat).values()
     silences_s = (settings.fence_after_s + _REST_MARGIN * beat.rest_s for beat in beats)
     until_s = now_s() + max(silences_s, default=0.0)
     while (opened := round_in(seen)).format < records.LEDGER_FORMAT:
         if running := _heard_from(first, seen):
-            raise _refusal("aggregator", running)
+            raise node_releases.still_running("aggregator", running)
         if now_s() >= until_s:
             if not await ledger.write(transactions.upgrade(seen, opened)):
                 raise Unavailable("the ledger changed while its format was being raised")

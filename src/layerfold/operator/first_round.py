@@ -13,7 +13,7 @@ from layerfold.operator import early_makers
 from layerfold.privacy import across_models
 from layerfold.protocol import records
 from layerfold.protocol.messages import VersionRef
-from layerfold.storage import garbage, transactions
+from layerfold.storage import garbage, node_releases, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.trust.seal import new_salt
 
@@ -48,6 +48,7 @@ class FirstRound:
                     )
                 storage, config = _storage(snapshot), early_makers.added_to(self.config, snapshot)
                 blobs.use(storage)
+                node_releases.require_this_one(await blobs.health())
                 ref = await self.write_files(storage)
                 puts = first_records(config, self.secrets, ref, self.service_age_s, self.first_version)
                 await room.require(self.rooms, ledger, blobs, snapshot, puts)

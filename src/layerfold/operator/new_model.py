@@ -14,7 +14,7 @@ from layerfold.aggregator import room
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
 from layerfold.operator import coming_back, first_model, kits, models, tokenizers
-from layerfold.operator.catalogue import current_round
+from layerfold.operator.catalogue import round_to_configure
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.copies import Source
 from layerfold.operator.first_round import first_records
@@ -223,7 +223,7 @@ class _Adding:
         """None if something that it rested on has changed."""
         if self._scope is None:
             seen, _ = await models.read(self._ledger, records.CONFIG)
-            current_round(seen)
+            round_to_configure(seen)
             await _require_resumed(self._ledger)
             first = seen.required(records.CONFIG, records.Config)
             every_model.require_room(_shared_config(self._config, first), len(scopes.models(seen).scopes) + 2)

@@ -24,7 +24,16 @@ from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss, Settlement
 from layerfold.protocol.settings import check_reachable
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
-from layerfold.storage import Cluster, listing, membership, paging, salvage, scopes, transactions
+from layerfold.storage import (
+    Cluster,
+    listing,
+    membership,
+    node_releases,
+    paging,
+    salvage,
+    scopes,
+    transactions,
+)
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
 from layerfold.trust.keys import trusted
@@ -46,6 +55,7 @@ async def declare_lost(
 
     `above` is the highest number ever used, for when a clock has been wrong.
     """
+    node_releases.require_this_one(await cluster.blobs.health())
     await membership.declare_lost(cluster, lost)
     deadline_s = time.monotonic() + _PATIENCE_S
     while True:

@@ -23,7 +23,7 @@ from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Loss
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage import paging, scopes, transactions
+from layerfold.storage import node_releases, paging, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support.tasks import each
 from layerfold.trust.keys import trusted
@@ -133,6 +133,7 @@ async def restore(
     for each_one in (backup, *backup.models.values()):
         require_own_keys(trusted(operator_key), each_one.index.config.makers, each_one.index.secrets.keyring)
         fresh_number(each_one, time.time(), above)
+    node_releases.require_this_one(await blobs.health())
     await backup.verify()
     await _take_over(ledger, act := _name_of_act(backup, operator_key))
     # The first model was copied last, so its makers and holders are the newest.
