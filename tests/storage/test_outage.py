@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator.reports import diagnosis, server_warnings
+from layerfold.aggregator.reports import model_state, server_warnings
 from layerfold.errors import Unavailable
 from layerfold.protocol.operator import AggregatorHealth, NodeHealth
 from layerfold.protocol.records import StorageMap
@@ -49,7 +49,7 @@ def test_an_outage_is_named_with_what_helps(states, expected):
 def test_no_disk_is_given_up_on_one_aggregators_view_or_beside_a_stranger_or_a_ledger_that_answers():
     for states in itertools.product(["ready", "waiting", "down", "empty", "stranger", "disk"], repeat=3):
         said = [outage.cannot_store(nodes(*states)) or ""]
-        said += [diagnosis.no_ledger(nodes(*states))]
+        said += [outage.no_ledger_here(nodes(*states))]
         said += [outage.no_ledger(nodes(*states))] if "stranger" in states else []
         assert "declare-lost" not in " ".join(said), states
 
@@ -107,5 +107,5 @@ def test_the_wrong_clock_is_named_even_by_the_server_that_has_it():
 def test_a_stalled_scratch_disk_stops_rounds_only_if_no_aggregator_is_well():
     unwell, well = AggregatorHealth("a", "", True, 0, "it stalled"), AggregatorHealth("b", "", False, 0)
     assert server_warnings.warnings([unwell, well], [], []) == ["Aggregator a is not ready: it stalled."]
-    assert diagnosis.none_ready([unwell, well]) is None
-    assert "it stalled" in diagnosis.none_ready([unwell])
+    assert model_state._none_ready([unwell, well]) is None
+    assert "it stalled" in model_state._none_ready([unwell])
