@@ -13,5 +13,6 @@ While storage takes no writes, a paused model is called stalled too, since `resu
 
 **Cost.** `/v1/models` and `/v1/maker` now ask every node how it is, so a silent node delays them by 2 s, as it does `status`. Requests that arrive together share one look.
 While another aggregator's beat still shows no trouble, one that misses most nodes cannot know that it is not alone in that. Its page then names the nodes and says "training", until the others have noticed.
+In one run each, with two aggregators on default settings, the table, `status` and a maker all said "stalled" within 6 s of killing two nodes. With the nodes frozen, the first two did within 17 s, and the maker got 503 until it did at 23 s.
 
 **Not chosen.** The beats alone would need no call to the nodes. But the table would then lag the header by some seconds, and would be a second way to the same answer.

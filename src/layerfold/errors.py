@@ -19,7 +19,7 @@ class Unavailable(LayerfoldError):
 class Unanswered(Unavailable):
     """The ledger did not answer. The message names each node, so it is not for strangers."""
 
-    public = "the ledger did not answer. `layerfold status` says what helps"
+    public = "the ledger did not answer. The operator can see why with `layerfold status`"
 
 
 def public_words(error: Exception) -> str:
