@@ -1,5 +1,7 @@
 """A maker that pushes to and fro, in a direction of its own, leaves nothing in the trace."""
 
+from collections import Counter
+
 import msgspec
 import numpy as np
 import pytest
@@ -40,9 +42,35 @@ def test_a_probe_of_release_0_5_0_measures_no_reversal():
     stored = msgspec.to_builtins(crowd.server.state)
     del stored["paces"][0]["probe"]["recent_signs"]
     for maker in stored["makers"].values():
-        del maker["reversals"]
+        del maker["reversals"], maker["swings"]
     crowd.server.state = decode_state(msgspec.json.encode(stored))
     crowd.server.open()
     crowd.play(1, push=-1)
     pusher = crowd.server.state.makers["m0"]
     assert pusher.leans[0] < -0.1 and not any(pusher.reversals)
+
+
+def named_while_swinging(steepness, push=0.0):
+    """The model swings across a steep valley, in which the first maker's loss is so much steeper.
+
+    Returns how many rounds named each maker.
+    """
+    server, rng, found = Crowd().server, np.random.default_rng(0), Counter()
+    across = np.sign(rng.standard_normal(1024)) / 32
+    curvatures = 1000 * np.repeat([steepness, 1], [20, 160])[:, None]
+    for number in range(80):
+        weights = server.weights[0]
+        deltas = rng.standard_normal((180, 1024)) - curvatures * (weights @ across - 0.1) * across
+        deltas[:20] += (-1) ** number * push * PUSH
+        sent = deltas.astype(np.float32)
+        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(sent)])
+        found.update(named(server))
+    return found
+
+
+def test_an_honest_maker_that_pulls_back_harder_from_each_overshoot_is_not_named():
+    assert not named_while_swinging(steepness=1.8)
+
+
+def test_a_maker_that_pushes_to_and_fro_is_named_though_the_model_swings_anyway():
+    assert list(named_while_swinging(steepness=1, push=0.5)) == ["m0"]

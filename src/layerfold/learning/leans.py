@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from layerfold.learning import probe
 from layerfold.learning.cohort import Cohort, Integers, Reals, medians
@@ -40,6 +40,12 @@ HABITS_AFTER_ROUNDS, NEWCOMER_ROUNDS = 50, 500
 REVERSAL_MEMORY = 0.95
 FREE_REVERSALS = (0.01, 0.02)
 """Against the last mean, and against the momentum: `journal/bugs/a-push-to-and-fro-went-unnamed.md`."""
+USUAL_SWINGS = 2.0
+"""A maker may also lean against those by so many times the median maker's own swing.
+
+When a step overshoots, every honest maker pulls back, and one whose text is steeper there pulls back harder.
+Such makers reached 0.9: `journal/bugs/honest-makers-were-named-in-large-rounds.md`.
+"""
 _MOST_IN_FREE_HABITS = 3
 """So that a hard push is forgotten about 55 rounds after it ends."""
 _LONGEST, _LENGTH_STEPS = 16, 256
@@ -64,6 +70,8 @@ class Pushes:
     """By layer: what the mean is multiplied by, so that a new push is lost in the mean's own noise."""
     recent_leans: Reals
     """By maker: its mean lean along each kind of recent sample, and then the variances of those."""
+    recent_swings: Reals
+    """By maker and kind of recent sample: how far the median maker pushed against it, on the same layers."""
 
     @classmethod
     def of(
@@ -94,10 +102,12 @@ class Pushes:
             return means, present * limits * off, present * (limits * spread) ** 2 * squares / weights**2
 
         means, leans, variances = measured(steps * cohort.agreement)
-        _, recent, luck = measured(steps * cohort.recent_agreement)
+        recent_means, recent, luck = measured(steps * cohort.recent_agreement)
         kinds = np.array([meters[layer].recent_kind if layer in meters else None for layer in layers])
-        is_of = (kinds == kind for kind in range(probe.RECENT_KINDS))
+        is_of = [kinds == kind for kind in range(probe.RECENT_KINDS)]
         recent_leans = np.array([_over_layers(recent * each, luck * each) for each in is_of]).T
+        swings = present * limits * -_median(recent_means, present)
+        recent_swings = np.array([_over_layers(swings * each, luck * each)[0] for each in is_of]).T
 
         voters = present & (phones >= VOTING_PHONES)
         lowest, highest = (sign * _trimmed_least(sign * means, voters) for sign in (1, -1))
@@ -108,7 +118,7 @@ class Pushes:
         surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
         noise = SURPLUS_OVER_NOISE * np.sqrt(squares.sum(axis=0))
         damping = np.divide(noise, surplus, out=np.ones_like(noise), where=surplus > noise)
-        return cls(leans, variances, believed, damping, recent_leans)
+        return cls(leans, variances, believed, damping, recent_leans, recent_swings)
 
 
 def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:
@@ -154,24 +164,33 @@ def is_habitual(habits: Reals) -> NDArray[np.bool_]:
     return _stands_out(np.abs(habits[:, :2]), habits[:, 2:], FREE_HABITS)
 
 
-def reversals(old: Reals, recent_leans: Reals, is_settled: NDArray[np.bool_]) -> Reals:
+def swings(old: Reals, recent_swings: Reals) -> Reals:
+    """By maker: how far the median maker has lately pushed against the last mean and the momentum."""
+    return REVERSAL_MEMORY * old + (1 - REVERSAL_MEMORY) * recent_swings
+
+
+def reversals(old: Reals, recent_leans: Reals, swings: Reals, is_settled: NDArray[np.bool_]) -> Reals:
     """By maker: how far it has lately leant against the last mean and the momentum, and chance for each.
 
     Until it `is_settled`, an honest maker leans against the momentum too, if its loss is rising.
     """
     new = recent_leans * [[-1], [1]]
     new[~is_settled, :, 1] = 0
-    most = _MOST_IN_FREE_HABITS * np.array([*FREE_REVERSALS, np.inf, np.inf])
+    most = _MOST_IN_FREE_HABITS * np.hstack([_free_reversals(swings), np.full_like(swings, np.inf)])
     kept, added = (np.power(share, [1, 1, 2, 2]) for share in (REVERSAL_MEMORY, 1 - REVERSAL_MEMORY))
     return np.asarray(np.clip(kept * old + added * new.reshape(-1, 4), -most, most))
 
 
-def is_reversing(reversals: Reals) -> NDArray[np.bool_]:
+def is_reversing(reversals: Reals, swings: Reals) -> NDArray[np.bool_]:
     """By maker: whether it pushes to and fro. That cancels in the trace, and sets off the limit on swings."""
-    return _stands_out(reversals[:, :2], reversals[:, 2:], FREE_REVERSALS)
+    return _stands_out(reversals[:, :2], reversals[:, 2:], _free_reversals(swings))
 
 
-def _stands_out(sizes: Reals, variances: Reals, free: tuple[float, float]) -> NDArray[np.bool_]:
+def _free_reversals(swings: Reals) -> Reals:
+    return np.asarray(np.maximum(FREE_REVERSALS, USUAL_SWINGS * swings))
+
+
+def _stands_out(sizes: Reals, variances: Reals, free: ArrayLike) -> NDArray[np.bool_]:
     if len(sizes) < LEAST_MAKERS:
         return np.zeros(len(sizes), np.bool_)
     usual = np.maximum(np.median(np.abs(sizes), axis=0), np.sqrt(variances))

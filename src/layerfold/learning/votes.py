@@ -74,6 +74,8 @@ class Maker(Struct, frozen=True):
     """How many `examples` is the median of. 0 up to release 0.4.0."""
     reversals: tuple[float, float, float, float] = (0.0, 0.0, 0.0, 0.0)
     """See `leans.reversals`. These too only name it."""
+    swings: tuple[float, float] = (0.0, 0.0)
+    """See `leans.swings`. Its reversals are judged against these. Zeros up to release 0.6.0."""
 
 
 class Concern(Struct, frozen=True):
@@ -107,17 +109,25 @@ def observe(
     before = _leans(earlier)
     now, rows = np.zeros_like(before), [list(makers).index(name) for name in cohort.makers]
     recent = np.zeros((len(makers), *pushes.recent_leans.shape[1:]))
+    recent_swings = np.zeros((len(makers), *pushes.recent_swings.shape[1:]))
     if rows:
-        now[:, rows], recent[rows] = (pushes.leans, pushes.variances), pushes.recent_leans
+        now[:, rows] = pushes.leans, pushes.variances
+        recent[rows], recent_swings[rows] = pushes.recent_leans, pushes.recent_swings
     is_settled = np.array([number > leans.settled_after(each.first_round) for each in makers.values()], bool)
     habits = leans.habits(_habits(earlier), now[0], now[1], number, is_settled)
-    reversals = leans.reversals(_reversals(earlier), recent, is_settled)
-    found = (each.tolist() for each in (*leans.remembered(*before, *now), habits, reversals))
+    swings = leans.swings(_swings(earlier), recent_swings)
+    reversals = leans.reversals(_reversals(earlier), recent, swings, is_settled)
+    found = (each.tolist() for each in (*leans.remembered(*before, *now), habits, reversals, swings))
     return {
         name: replace(
-            makers[name], leans=lean, lean_variances=variance, habits=tuple(habit), reversals=tuple(reversal)
+            makers[name],
+            leans=lean,
+            lean_variances=variance,
+            habits=tuple(habit),
+            reversals=tuple(reversal),
+            swings=tuple(swing),
         )
-        for name, lean, variance, habit, reversal in sorted(zip(makers, *found, strict=True))
+        for name, lean, variance, habit, reversal, swing in sorted(zip(makers, *found, strict=True))
         if makers[name].reaching[-1] > FORGOTTEN_PHONES
     }
 
@@ -137,6 +147,10 @@ def _habits(makers: Mapping[str, Maker]) -> Reals:
 
 def _reversals(makers: Mapping[str, Maker]) -> Reals:
     return np.reshape([maker.reversals for maker in makers.values()], (-1, 4))
+
+
+def _swings(makers: Mapping[str, Maker]) -> Reals:
+    return np.reshape([maker.swings for maker in makers.values()], (-1, 2))
 
 
 def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
@@ -338,7 +352,7 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
     top = max(0, len(norms) - 2)
     usual_reach = reach(makers, len(norms))[top]
     steers = (_steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
-    steers |= leans.is_reversing(_reversals(makers))
+    steers |= leans.is_reversing(_reversals(makers), _swings(makers))
     for (name, maker), is_steering in zip(makers.items(), steers, strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():
             found.append(Concern(name, "outsized", tuple(layers)))
