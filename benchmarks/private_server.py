@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.server import Server
+from layerfold.learning import optimiser
 from layerfold.privacy import gaussian
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.messages import Manifest, Receipt
@@ -46,11 +47,14 @@ class PrivateServer(Server):
         def step(index: int):
             noise = private.noise(self._key, spent.noise_id, index) / math.sqrt(gaussian.VARIANCE)
             noised = self.totals[index] + noise.astype(np.float32)
-            self.weights[index][:], self.optimiser_states[index], self.rates[index], pace = private.step(
+            weights, self.optimiser_states[index], self.rates[index], pace = private.step(
                 index, self.weights[index], noised, self.optimiser_states[index]
             )
             self.totals[index].fill(0)
-            self.shipped[index], self.ages[index] = self.weights[index], 0
+            self.ages[index] = private.age
+            average = optimiser.averaged(self.shipped[index], weights, private.age)
+            self.weights[index][:] = weights
+            self.shipped[index] = self.weights[index] if average is None else average
             self.steps[index] += 1
             return index, pace
 

@@ -87,8 +87,10 @@ class Server:
                 rules[index],
             )
             age = optimiser.age_after(self.ages[index], pace)
-            self.ages[index] = age = age if self.has_feedback else self.steps[index] + 1
-            average = optimiser.averaged(self.settings.learning, self.shipped[index], weights, age - 1)
+            if not self.has_feedback and self.settings.learning.optimiser != "mean":
+                age = self.steps[index] + 1
+            self.ages[index] = age
+            average = optimiser.averaged(self.shipped[index], weights, age)
             self.weights[index][:] = weights
             self.shipped[index] = self.weights[index] if average is None else average
             self.steps[index] += 1

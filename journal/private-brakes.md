@@ -23,4 +23,18 @@ One run each at ε = 8, with the same phones, text and noise. The narrow model h
 
 Fading and holding would each have passed the expected failure at 1e-3, while another scale got worse. Fading is the best lead, and pythia's 16 phones may be unfair to it, since their sampling noise looks like a fading pull. It needs whole periods on a pre-trained model, which we did not run.
 
-The rebound at 1e-6 is the first step, which no brake can foresee. That at 0.1 comes in round 58, under the boost. `tests/known_issues/test_learning.py` shows those two and the search's.
+The rebound at 1e-6 is the first step, which no brake can foresee. That at 0.1 comes in round 58, under the boost.
+
+## The slope of the step itself
+
+The brake that we kept tests the total against the momentum, while the step is the momentum with its singular values cut. And feedback subtracts the noise of all of a layer's values, though the cut lets only part of that noise through.
+We guessed that these two errors caused the rebounds. [`private_slopes.py`](experiments/private_slopes.py) removes both, with the share of the noise that passes the cut worked out by Stein's lemma. One run each.
+
+| | Rebound at scales of 1e-6, 1e-5, 1e-4, 1e-3, 0.01 and 0.1 | Narrow: gain in 300 rounds |
+|---|---|---|
+| The product | 1.03, 0.07, 0.11, 0.13, 0.08, 0.20 | 0.466 |
+| Feedback with the right share of the noise | 1.03, 0.07, 0.14, 0.13, 0.09, 0.20 | |
+| A brake by the step's own slope, in place of the product's, in every round | 1.03, 0.25, 0.16, 0.15, 0.13, 0.17 | |
+| Both of those, and the product's brake | 1.03, 0.07, 0.09, 0.11, 0.07, 0.17 | 0.463 |
+
+The guess was wrong: little changed, and we kept none. What ended the harm was [to ship an average](bugs/private-releases-shipped-the-overshoot.md), and leave the rate alone.

@@ -164,19 +164,21 @@ def age_of(layer):
     return layer.get("age", layer["steps"])
 
 
-def check_age(where, layer, optimiser, before, after, searches, report):
+def check_age(where, layer, optimiser, before, after, searches, report, spent=None):
     """`searches` has each method's steps on the way to a file of weights, so a revert takes them along."""
     counts = searches.get(before["float32"]["name"], {})
     method = "adam" if (optimiser, layer["kind"]) == ("muon", "head") else optimiser
-    most = 0 if method in ("mean", "private") else max(age_of(before), 50) + 1
+    most = 0 if method == "mean" else max(age_of(before), 50) + 1
     counts = counts | {method: counts.get(method, 0) + 1}
     due = min(most, counts[method])
+    if method == "private":
+        due = 50 + min(2 * spent["rounds"], 4 * (spent["period"]["budget"]["rounds"] - spent["rounds"]))
     report.require(age_of(after) == due, "average", where, "has an age of", age_of(after), "and not", due)
     searches[after["float32"]["name"]] = counts
 
 
-def check_average(where, layer, before, after, is_averaged, files, report):
-    is_due = is_averaged and age_of(after) > 50
+def check_average(where, layer, before, after, files, report):
+    is_due = age_of(after) > 50
     if report.require(bool(after.get("average")) == is_due, "average", where, after) and is_due:
         kinds = before.get("average") or before["float32"], after["float32"], after["average"]
         old, weights, new = (formats.flat(arrays_of(layer, files[file["name"]])) for file in kinds)
@@ -201,7 +203,7 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
     """Returns the optimiser's next state. That is None once a private step has gone into it."""
     report.require(after["steps"] == before["steps"] + 1, "weights", where, "steps")
     optimiser = summary["optimiser"]
-    check_average(where, layer, before, after, mean is not None and optimiser != "mean", files, report)
+    check_average(where, layer, before, after, files, report)
     if mean is None or (state is None and optimiser != "mean"):
         report.seen["steps not recomputed"] += 1
         report.require(after["float32"] != before["float32"], "quorum", where, "did not change")
@@ -274,7 +276,9 @@ def check_versions(history, data, report):
             if has_quorum:
                 check_lean_files(where, layer, after, files, report)
                 optimiser = "private" if is_private(new) else summary["optimiser"]
-                check_age(where, layer, optimiser, before, after, searches, report)
+                # Release 0.6.0 kept no average in private rounds.
+                if not (is_private(new) and history.ops["old_logs"] and age_of(after) == 0):
+                    check_age(where, layer, optimiser, before, after, searches, report, new.get("privacy"))
                 states[index] = check_step(
                     where, layer, summary, stated, before, after, mean, states[index], files, report
                 )

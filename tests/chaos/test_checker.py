@@ -174,12 +174,12 @@ def test_late_steps_and_their_averages_are_explained_and_a_stale_average_is_not(
     for steps in range(60):
         mean, damping = rng.standard_normal(layer.size, np.float32), 0.1 if steps % 7 else 1.0
         new, state, *_ = product.step(settings, layer, old, mean, state, steps, Rule(0.1, damping=damping))
-        average = product.averaged(settings, shipped, new, steps)
+        average = product.averaged(shipped, new, steps + 1)
         assert checker.explains(old, new, mean, 0.1, damping)
-        assert is_average("muon", steps + 1, shipped, new, average) and (average is None) == (steps < 50)
-        assert not any(is_average("muon", steps + 1, shipped, new, wrong) for wrong in (shipped, new))
+        assert is_average(steps + 1, shipped, new, average) and (average is None) == (steps < 50)
+        assert not any(is_average(steps + 1, shipped, new, wrong) for wrong in (shipped, new))
         old, shipped = new, new if average is None else average
-    assert is_average("muon", 10**6, shipped, new, product.averaged(settings, shipped, new, 10**6 - 1))
+    assert is_average(10**6, shipped, new, product.averaged(shipped, new, 10**6))
 
 
 def test_it_imports_none_of_the_servers_logic():

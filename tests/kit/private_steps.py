@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from layerfold.learning import optimiser
 from layerfold.privacy import accounting, steps
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.privacy import Budget
@@ -23,12 +24,23 @@ def train(pull, places=range(200), is_faint=False, seed=0, restarts=(), on_rate=
     return weights, pace
 
 
-def rebound(scale):
-    """The most that a quadratic loss stands above its best so far, as a share of its start."""
-    best, losses = np.random.default_rng(1).normal(0, scale, LAYER.size).astype(np.float32), []
+def rebound(scale, is_shipped=False):
+    """The most that a quadratic loss stands above its best so far, as a share of its start.
+
+    That is the loss of the weights, or of the average that `is_shipped`.
+    """
+    best = np.random.default_rng(1).normal(0, scale, LAYER.size).astype(np.float32)
+    scored, losses = None, []
 
     def pull(weights):
-        losses.append(np.square(best - weights).sum())
+        nonlocal scored
+        is_averaged = is_shipped and losses
+        scored = (
+            optimiser.averaged(scored, weights, steps.age(PERIOD, len(losses) - 1))
+            if is_averaged
+            else weights
+        )
+        losses.append(np.square(best - scored).sum())
         return (best - weights) / scale
 
     train(pull)

@@ -54,10 +54,9 @@ def test_a_small_maker_whose_text_the_model_knew_ends_no_worse():
     assert (server.weights[0] - known).mean() < 0.005
 
 
-@pytest.mark.xfail(reason="feedback sees an overshoot only after it", strict=True)
-@pytest.mark.parametrize("scale", [1e-6, 1e-3, 0.1], ids=["first step", "search", "boost"])
-def test_a_private_period_gives_back_under_a_tenth_of_the_loss_that_it_began_with(scale):
-    assert rebound(scale) < 0.1
+@pytest.mark.xfail(reason="a layer's first total is the same however steep the layer is", strict=True)
+def test_a_private_periods_first_step_suits_a_layer_of_any_steepness():
+    assert rebound(1e-6, is_shipped=True) < 0.1
 
 
 @pytest.mark.xfail(run=False, reason="the smallest maker's rose by 0.048. It takes 3 minutes: use --runxfail")

@@ -171,7 +171,7 @@ def test_switching_to_adam_with_inherited_momentum_takes_a_bounded_step():
 def test_the_average_of_a_constant_is_that_constant():
     average = constant = np.append(normal(1000), np.finfo(np.float32).min)
     for steps in range(50, 100):
-        average = optimiser.averaged(LearningSettings(), average, constant, steps)
+        average = optimiser.averaged(average, constant, steps + 1)
     assert average.tobytes() == constant.tobytes()
 
 

@@ -60,6 +60,11 @@ def test_momentum_does_not_carry_the_search_on_past_an_overshoot(scale):
     assert rebound(scale) < 0.15
 
 
+@pytest.mark.parametrize("scale", [10 ** (power / 2) for power in range(-11, 1)])
+def test_releases_give_back_under_a_tenth_of_the_loss_that_their_period_began_with(scale):
+    assert rebound(scale, is_shipped=True) < 0.1
+
+
 def test_a_layer_that_makes_up_for_its_wait_speeds_up_no_faster_than_any_other():
     pull, rates = np.random.default_rng(99).normal(0, 0.08, LAYER.size).astype(np.float32), []
     _, pace = train(lambda _: pull, range(30), is_faint=True, on_rate=rates.append)

@@ -104,14 +104,14 @@ def age_after(age: int, pace: Pace | None) -> int:
     return min(pace.steps, max(age, SEARCH_STEPS) + 1) if pace else 0
 
 
-def averaged(settings: LearningSettings, average: Floats, weights: Floats, steps: int) -> Floats | None:
+def averaged(average: Floats, weights: Floats, age: int) -> Floats | None:
     """The weights to ship after a step that gave `weights`, or None while those are the best.
 
-    `average` is what was to be shipped before, and `steps` is one less than the layer's new age.
+    `average` is what was to be shipped before, and `age` is the layer's new one.
     """
-    if settings.optimiser == "mean" or steps < SEARCH_STEPS:
+    if age <= SEARCH_STEPS:
         return None
-    length = min(LONGEST_AVERAGE, 1 + (steps + 1 - SEARCH_STEPS) / AVERAGE_FROM_LAST)
+    length = min(LONGEST_AVERAGE, 1 + (age - SEARCH_STEPS) / AVERAGE_FROM_LAST)
     blended = recycled_array(len(weights), np.float32)
     _passes.blend(blended, average, weights, 1 - 1 / length, True)  # Rounding must not move a constant.
     return blended

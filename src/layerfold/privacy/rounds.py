@@ -130,6 +130,12 @@ class PrivateRound:
             self.period, self.place, shape, weights, noised, state, self._paces.get(layer), is_faint
         )
 
+    @property
+    def age(self) -> int:
+        """Of every layer that this round steps."""
+        assert self.period
+        return steps.age(self.period, self.place)
+
     def noised_sums(
         self, key: SealKey, sums: NDArray[np.int64], bound: int, label: str
     ) -> tuple[NDArray[np.int64], float]:

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from layerfold.learning.optimiser import Step, product, strips
+from layerfold.learning.rates import SEARCH_STEPS
 from layerfold.privacy.accounting import DECAY_ONE
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.pace import Pace
@@ -34,6 +35,8 @@ UPHILL_SHARE = 0.1
 SEARCH_ROUNDS = 40
 BOOSTS = {"block": 5.0, "head": 2.0}
 """Feedback finds the best rate for the next few rounds. A period ends by fading, so it can bear more."""
+AGE_A_ROUND_DONE, AGE_A_ROUND_LEFT = 2, 4
+"""The average is of about a quarter of the period so far, and of at most half as many rounds as are left."""
 _FRESH = 1 - MOMENTUM
 
 
@@ -84,6 +87,17 @@ def step(
     direction *= rate
     direction += weights
     return Step(direction, kept, rate, pace if is_waiting else replace(pace, steps=pace.steps + 1))
+
+
+def age(period: Period, place: int) -> int:
+    """The count that sets the length of the shipped average, after the step at this place.
+
+    The search finds a rate by passing it, and the boost keeps it above what suits the noise. The weights
+    therefore wander, and only their average is fit to ship. The period ends by fading, so its last weights
+    need none. `journal/bugs/private-releases-shipped-the-overshoot.md` has the measurements.
+    """
+    done = place + 1
+    return SEARCH_STEPS + min(AGE_A_ROUND_DONE * done, AGE_A_ROUND_LEFT * (period.budget.rounds - done))
 
 
 class _Pull(NamedTuple):

@@ -185,19 +185,14 @@ class Reducer:
         def step() -> tuple[optimiser.Step, Floats | None] | None:
             average = old.pop() if files.average else None
             state = weights.decode_state(old.pop()) if files.state else {}
-            flat, settings = weights.view_layer(layer, old.pop()), self.book.settings.learning
+            flat = weights.view_layer(layer, old.pop())
             stepped = self._scheme.step(self._final, index, flat, mean, state)
-            if not (stepped and self._scheme.keeps_average):
-                return stepped and (stepped, None)
+            if not stepped:
+                return None
             shipped = flat if average is None else weights.view_layer(layer, average)
-            age = self._age(index, stepped)
-            return stepped, optimiser.averaged(settings, shipped, stepped.weights, age - 1)
+            return stepped, optimiser.averaged(shipped, stepped.weights, self._scheme.age(index, stepped))
 
         return await self._compute(unless_passed, f"the step of {layer.name}", is_ended, step, None)
-
-    def _age(self, index: int, stepped: optimiser.Step) -> int:
-        pace = stepped.pace if self._scheme.keeps_average else None
-        return optimiser.age_after(self.book.base.layers[index].known_age, pace)
 
     def _encode(
         self, index: int, stepped: optimiser.Step, average: Floats | None
@@ -213,5 +208,5 @@ class Reducer:
             return file
 
         state = add("state", weights.encode_file(optimiser.stored(stepped.state))) if stepped.state else None
-        files = files.counted(book.base.layers[index].steps + 1, self._age(index, stepped))
+        files = files.counted(book.base.layers[index].steps + 1, self._scheme.age(index, stepped))
         return msgspec.structs.replace(files, state=state), blobs

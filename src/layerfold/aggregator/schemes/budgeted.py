@@ -26,7 +26,6 @@ _FIRST_GUARDED_FORMAT = 5
 
 class BudgetedScheme(Scheme[TotalT]):
     hides_lengths = needs_proofs = True
-    keeps_average = False
     _declared_rho = 0.0
 
     def _spend(self, round: PrivateRound, files: TurnFiles) -> None:
@@ -68,6 +67,9 @@ class BudgetedScheme(Scheme[TotalT]):
     ) -> Step:
         self.require_learning()
         return self.round.step(layer, weights, mean, state, is_faint=bool(self.settings.masking))
+
+    def age(self, layer: int, stepped: Step) -> int:
+        return self.round.age
 
     def advance(self, receipts: Table) -> LearningState:
         self.require_learning()

@@ -17,7 +17,7 @@ from layerfold.aggregator.state.digest import Counts, Final
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
 from layerfold.learning.fixed_point import Scaled, unit_exponent
-from layerfold.learning.optimiser import Step
+from layerfold.learning.optimiser import Step, age_after
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
@@ -121,7 +121,6 @@ class Scheme(ABC, Generic[TotalT]):
     """Also that of a layer below Q."""
     bears_lost_shares: ClassVar[bool] = True
     """In a round that an operator ends, a layer goes on with the shares that are left."""
-    keeps_average: ClassVar[bool] = True
     needs_all_receipts: ClassVar[bool] = False
     """Every aggregator keeps books in a close, and calls `finalise` itself."""
     has_terms: ClassVar[bool] = False
@@ -308,6 +307,10 @@ class Scheme(ABC, Generic[TotalT]):
         self, final: Final, layer: int, weights: Floats, mean: Floats, state: Mapping[str, Floats]
     ) -> Step | None:
         """On a thread. None if an operator has passed over what it needs."""
+
+    def age(self, layer: int, stepped: Step) -> int:
+        """The count that sets the length of the layer's average, after that step."""
+        return age_after(self.base.layers[layer].known_age, stepped.pace)
 
     # Record
 

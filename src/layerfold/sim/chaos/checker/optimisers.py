@@ -63,11 +63,11 @@ class Optimiser:
         return np.concatenate([by_strip(strip, matrix).ravel() for matrix in matrices(self._layer, ahead)])
 
 
-def is_average(optimiser: str, steps: int, old: Floats, weights: Floats, new: Floats | None) -> bool:
-    """Whether `new` is the layer's average after so many steps. `old` is the last, or the old weights."""
-    if optimiser == "mean" or steps <= 50:
+def is_average(age: int, old: Floats, weights: Floats, new: Floats | None) -> bool:
+    """Whether `new` is the layer's average at this age. `old` is the last, or the old weights."""
+    if age <= 50:
         return new is None
-    share = max(1 / 256, 8 / (steps - 42))
+    share = max(1 / 256, 8 / (age - 42))
     wanted = (1 - share) * old.astype(np.float64) + share * weights.astype(np.float64)
     return new is not None and bool(
         (np.abs(new - wanted) <= 4 * np.spacing(np.abs([old, weights]).max(0))).all()

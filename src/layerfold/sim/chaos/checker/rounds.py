@@ -174,20 +174,19 @@ class Audit:
             new.int6 and arithmetic.is_6_bit_copy(layer, self._history.record.read(new.int6.name), weights)
         ):
             yield Violation("versions_only_rise", f"{name} has no 6-bit file that is close to its weights")
+        last, average = (
+            arithmetic.read_weights(layer, self._history.record.read(file.name)) if file else None
+            for file in (old.average, new.average)
+        )
+        if new.known_age != self._due_age(after, old.known_age):
+            yield Violation("counted_once", f"{name} went from an age of {old.known_age} to {new.known_age}")
+        if not is_average(new.known_age, start if last is None else last, weights, average):
+            yield Violation("counted_once", f"{name} has not the average that its weights give")
         if privacy := self._history.privacy:
             self.tally["stepped"] += 1
             if not (self._buckets or privacy.explains(after, index, start, weights, total)):
                 yield Violation("privacy", f"{name} is not the step that its noised total gives")
             return
-        last, average = (
-            arithmetic.read_weights(layer, self._history.record.read(file.name)) if file else None
-            for file in (old.average, new.average)
-        )
-        kind = self._settings["learning"]["optimiser"]
-        if new.known_age != (0 if kind == "mean" else old.known_age + 1):
-            yield Violation("counted_once", f"{name} went from an age of {old.known_age} to {new.known_age}")
-        if not is_average(kind, new.known_age, start if last is None else last, weights, average):
-            yield Violation("counted_once", f"{name} has not the average that its weights give")
         mean = (
             self._buckets.applied.get((after.version, index)) if self._buckets else total.mean(outcome.clip)
         )
@@ -199,3 +198,8 @@ class Audit:
         optimiser.shrink(outcome.shrinking, outcome.rising)
         if not optimiser.explains(start, weights, mean, outcome.rate, outcome.damping):
             yield Violation("counted_once", f"{name} is not the step that its total gives")
+
+    def _due_age(self, after: Manifest, old_age: int) -> int:
+        if (spent := after.privacy) and spent.period:
+            return 50 + min(2 * spent.rounds, 4 * (spent.period.budget.rounds - spent.rounds))
+        return 0 if self._settings["learning"]["optimiser"] == "mean" else old_age + 1
