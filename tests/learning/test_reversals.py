@@ -50,27 +50,30 @@ def test_a_probe_of_release_0_5_0_measures_no_reversal():
     assert pusher.leans[0] < -0.1 and not any(pusher.reversals)
 
 
-def named_while_swinging(steepness, push=0.0):
-    """The model swings across a steep valley, in which the first maker's loss is so much steeper.
+def named_while_swinging(steepness, push=0.0, scatter=0.0):
+    """The model swings across a valley as it goes down it. The first maker's text is so much steeper there.
 
-    Returns how many rounds named each maker.
+    As with real text, gradients vary more where the loss is steeper. Counts the rounds that name each maker.
     """
     server, rng, found = Crowd().server, np.random.default_rng(0), Counter()
-    across = np.sign(rng.standard_normal(1024)) / 32
-    curvatures = 1000 * np.repeat([steepness, 1], [20, 160])[:, None]
-    for number in range(80):
-        weights = server.weights[0]
-        deltas = rng.standard_normal((180, 1024)) - curvatures * (weights @ across - 0.1) * across
-        deltas[:20] += (-1) ** number * push * PUSH
+    across, down = np.sign(rng.standard_normal((2, 1024))) / 32
+    curvatures = np.repeat([steepness, 1], [20, 160])[:, None]
+    for sign in (1, -1) * 20:
+        pulls = 1.5 * sign * curvatures + 2 * np.sqrt(curvatures) * rng.standard_normal((180, 1))
+        deltas = rng.standard_normal((180, 1024)) + pulls * across + down
+        deltas[:20] += sign * push * PUSH * np.resize([1 + scatter, 1 - scatter], (20, 1))
         sent = deltas.astype(np.float32)
         server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(sent)])
         found.update(named(server))
     return found
 
 
-def test_an_honest_maker_that_pulls_back_harder_from_each_overshoot_is_not_named():
-    assert not named_while_swinging(steepness=1.8)
+@pytest.mark.parametrize("steepness", [2, 3])
+def test_an_honest_maker_that_pulls_back_harder_from_each_overshoot_is_not_named(steepness):
+    assert not named_while_swinging(steepness)
 
 
-def test_a_maker_that_pushes_to_and_fro_is_named_though_the_model_swings_anyway():
-    assert list(named_while_swinging(steepness=1, push=0.5)) == ["m0"]
+@pytest.mark.parametrize("scatter", [0, 3], ids=["alike", "scattered to look steep"])
+def test_a_maker_that_pushes_to_and_fro_is_named_though_the_model_swings_anyway(scatter):
+    found = named_while_swinging(steepness=1, push=0.5, scatter=scatter)
+    assert list(found) == ["m0"] and found["m0"] >= 30

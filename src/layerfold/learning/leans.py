@@ -40,12 +40,10 @@ HABITS_AFTER_ROUNDS, NEWCOMER_ROUNDS = 50, 500
 REVERSAL_MEMORY = 0.95
 FREE_REVERSALS = (0.01, 0.02)
 """Against the last mean, and against the momentum: `journal/bugs/a-push-to-and-fro-went-unnamed.md`."""
-USUAL_SWINGS = 2.0
-"""A maker may also lean against those by so many times the median maker's own swing.
-
-When a step overshoots, every honest maker pulls back, and one whose text is steeper there pulls back harder.
-Such makers reached 0.9: `journal/bugs/honest-makers-were-named-in-large-rounds.md`.
-"""
+MOST_STEEPNESS = 6.0
+"""Over the median maker's. Honest makers averaged up to 2, and a dishonest one can fake any."""
+POOLED_STEEPNESS = 3.0
+"""What every maker is allowed under masks, which hide how its phones scatter."""
 _MOST_IN_FREE_HABITS = 3
 """So that a hard push is forgotten about 55 rounds after it ends."""
 _LONGEST, _LENGTH_STEPS = 16, 256
@@ -71,7 +69,10 @@ class Pushes:
     recent_leans: Reals
     """By maker: its mean lean along each kind of recent sample, and then the variances of those."""
     recent_swings: Reals
-    """By maker and kind of recent sample: how far the median maker pushed against it, on the same layers."""
+    """By maker and kind of recent sample: how far an honest maker with such text would push against it.
+
+    That is the median maker's push against it on the same layers, times this maker's steepness.
+    """
 
     @classmethod
     def of(
@@ -106,7 +107,8 @@ class Pushes:
         kinds = np.array([meters[layer].recent_kind if layer in meters else None for layer in layers])
         is_of = [kinds == kind for kind in range(probe.RECENT_KINDS)]
         recent_leans = np.array([_over_layers(recent * each, luck * each) for each in is_of]).T
-        swings = present * limits * -_median(recent_means, present)
+        steepness = _steepness(cohort, steps * cohort.recent_agreement, present)
+        swings = present * limits * steepness[:, None] * -_median(recent_means, present)
         recent_swings = np.array([_over_layers(swings * each, luck * each)[0] for each in is_of]).T
 
         voters = present & (phones >= VOTING_PHONES)
@@ -165,7 +167,11 @@ def is_habitual(habits: Reals) -> NDArray[np.bool_]:
 
 
 def swings(old: Reals, recent_swings: Reals) -> Reals:
-    """By maker: how far the median maker has lately pushed against the last mean and the momentum."""
+    """By maker: how far an honest one would lately have pushed against the last mean and the momentum.
+
+    When a step overshoots, every honest maker pulls back, and one whose text is steeper there pulls back
+    harder: `journal/bugs/honest-makers-were-named-in-large-rounds.md`.
+    """
     return REVERSAL_MEMORY * old + (1 - REVERSAL_MEMORY) * recent_swings
 
 
@@ -187,7 +193,7 @@ def is_reversing(reversals: Reals, swings: Reals) -> NDArray[np.bool_]:
 
 
 def _free_reversals(swings: Reals) -> Reals:
-    return np.asarray(np.maximum(FREE_REVERSALS, USUAL_SWINGS * swings))
+    return np.asarray(np.add(FREE_REVERSALS, np.maximum(swings, 0)))
 
 
 def _stands_out(sizes: Reals, variances: Reals, free: ArrayLike) -> NDArray[np.bool_]:
@@ -195,6 +201,22 @@ def _stands_out(sizes: Reals, variances: Reals, free: ArrayLike) -> NDArray[np.b
         return np.zeros(len(sizes), np.bool_)
     usual = np.maximum(np.median(np.abs(sizes), axis=0), np.sqrt(variances))
     return np.asarray((sizes > np.maximum(free, USUAL_HABITS * usual)).any(axis=1))
+
+
+def _steepness(cohort: Cohort, along: Integers, present: NDArray[np.bool_]) -> Reals:
+    """By maker: how sharply its loss curves along a direction, over how sharply the median maker's does.
+
+    A log-likelihood curves as much as its examples' gradients vary. A push moves all of a maker's phones
+    alike, so it adds nothing to that variance.
+    """
+    if cohort.is_pooled:
+        return np.full(len(cohort.makers), POOLED_STEEPNESS)
+    along = along // _LENGTH_STEPS  # The squares' sums must fit 64 bits.
+    phones, sums, squares = (cohort.by_maker_and_layer(each) for each in (1, along, along**2))
+    scatter, freedom = present * (squares - sums**2 / np.maximum(phones, 1)), present * (phones - 1)
+    expected = freedom @ _median(scatter / np.maximum(freedom, 1), freedom > 0)
+    found = np.divide(scatter.sum(axis=1), expected, out=np.ones(len(phones)), where=expected > 0)
+    return np.asarray(np.clip(found, 1, MOST_STEEPNESS))
 
 
 def _over_layers(leans: Reals, variances: Reals) -> tuple[Reals, Reals]:
