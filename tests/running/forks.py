@@ -92,9 +92,9 @@ class Parent:
         return pid
 
     def close(self):
-        self._channel.close()
         self._process.kill()
         self._process.wait()
+        self._channel.close()
 
 
 class Forks:
