@@ -35,4 +35,6 @@ Now each file that a version ships lists a hash of each of its tensors, with 16-
 
 **Cost.** Hashing a Tallow layer took 2.5 and 2.9 ms of a core, in two medians of nine on shared cores. That is a tenth of encoding its files (23 and 30 ms with the hash), and about 0.07 core-seconds a round.
 
-**What is left.** A version that still has a file which 0.6.0 wrote has no hash of its tensors, and is known by its files and notes alone. A frozen file is never written again, so that lasts for a model that 0.6.0 loaded with frozen tensors.
+**Models that 0.6.0 loaded.** Their files list no hashes of tensors, and a frozen file is never written again. So when `init` adds a model, it works out which files its weights would have in each such layout of the cluster, and notes those as an export would. Hashing the old files in the first close after the upgrade was the other way. It would have missed every verdict and version from before the upgrade. The results that 0.6.0 filed under one name are filed once more under all, by the catching up that a restore already needs.
+
+**What is left.** With no export's note between them, two layouts are not tied together if 0.6.0 loaded both, or loaded one that was deleted before the other came.

@@ -98,6 +98,30 @@ async def test_a_verdict_as_release_0_6_0_filed_it_is_heeded(cli, cluster):
     assert weights.identities(replace(manifest, frozen=replace(manifest.frozen, tensors=UNSET))) == (own,)
 
 
+@pytest.mark.parametrize("judge", ["old", "other"])
+async def test_harm_is_heeded_between_a_new_model_and_one_that_lists_no_hashes(
+    cli, cluster, judge, monkeypatch
+):
+    bare = await export_without_notes(cli, "default", 1)
+    with monkeypatch.context() as as_in_release_0_6_0:
+        as_in_release_0_6_0.setattr(weights, "hashes_of", lambda _: UNSET)
+        await load(cli, bare, "old", "embedding", "blocks.2")
+    await load(cli, bare, "other", "blocks.3")
+    await find_worse(cli, cluster, judge, 0)
+    assert "worse for 1" in await cli.error("release", 0, f"--name={'old' if judge == 'other' else 'other'}")
+
+
+async def test_what_release_0_6_0_filed_under_one_identity_is_filed_under_all(cli, cluster):
+    await find_worse(cli, cluster, "default", 1)
+    await cli.text("init", "--from=default:1", "--name=copy")
+    async with connect(cluster.storage_urls) as storage:
+        await verdicts.catch_up_all(storage.ledger, storage.blobs)
+        gone = [*await verdicts.every(storage.ledger), records.JUDGED]
+        await storage.ledger.write(Transaction("test", {}, {}, gone))
+        await storage.ledger.write(Transaction("test", {}, {"judged": b"3"}))
+    assert "worse for 1" in await cli.error("release", 0, "--name=copy")
+
+
 def test_a_tensors_hash_goes_by_its_values_and_not_by_their_type():
     values = np.arange(6, dtype=np.float32).reshape(2, 3)
     same = values, values.astype(np.float16), values.astype(ml_dtypes.bfloat16), np.asfortranarray(values)

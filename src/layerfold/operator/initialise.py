@@ -13,7 +13,7 @@ from layerfold.operator.first_round import FirstRound
 from layerfold.privacy import accounting
 from layerfold.privacy.blinding import new_salt
 from layerfold.protocol import names, records, weights
-from layerfold.protocol.layout import Layer
+from layerfold.protocol.layout import Layer, Layout
 from layerfold.protocol.maker_keys import with_maker_key
 from layerfold.protocol.messages import FileRef, LayerFiles, Manifest, VersionRef
 from layerfold.protocol.privacy import DEFAULT_DELTA, Spending
@@ -66,6 +66,14 @@ async def initialise(
     return await FirstRound(config, secrets, write_files, rooms=rooms).open(ledger, blobs, patience_s)
 
 
+def frozen_arrays(layout: Layout, checkpoint: Checkpoint) -> dict[str, tensor_files.Tensor]:
+    """The checkpoint's tensors that this layout freezes, as their file holds them."""
+    return {
+        spec.name: checkpoint.tensors[spec.name].astype(tensor_files.DTYPES[spec.dtype], copy=False)
+        for spec in layout.frozen
+    }
+
+
 async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint: Checkpoint) -> Manifest:
     layout = checkpoint.layout
 
@@ -83,10 +91,7 @@ async def write_version_0(blobs: Blobs, storage: records.StorageMap, checkpoint:
 
     async def write_frozen() -> FileRef:
         def encode() -> tuple[bytes, str]:
-            arrays = {
-                spec.name: checkpoint.tensors[spec.name].astype(tensor_files.DTYPES[spec.dtype], copy=False)
-                for spec in layout.frozen
-            }
+            arrays = frozen_arrays(layout, checkpoint)
             return tensor_files.encode(arrays), weights.hashes_of(arrays.values())
 
         data, hashes = await asyncio.to_thread(encode)

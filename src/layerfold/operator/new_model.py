@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from layerfold.aggregator import room
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.models import Checkpoint
-from layerfold.operator import coming_back, first_model, kits, models, tokenizers
+from layerfold.operator import coming_back, first_model, kits, models, old_layouts, tokenizers
 from layerfold.operator.catalogue import round_to_configure
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.copies import Source
@@ -273,6 +273,8 @@ class _Adding:
             else:
                 shared = across_models.known_here(scopes.models(seen), source.spent_parts)
                 written = replace(await write_version_0(blobs, storage, source), inherited=shared)
+                in_old_files = await old_layouts.identities(self._ledger, self._blobs, source)
+                written = weights.loaded_from(written, [*source.identities, *in_old_files])
             manifest = across_models.carrying(
                 replace(written, salt=self._salt, model=model_ids.of(self._name, scope)),
                 across_models.of_namesakes(scopes.models(seen), self._name),

@@ -76,7 +76,8 @@ COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores
 ORDERS = "commands/makers/"  # + maker: the same, of those that change its channel
 SEARCHED = "searched"  # the first version of release 0.3.0 whose scores may hold an unfiled comparison
-JUDGED = "judged"  # the last round up to which VERDICTS has the results of this model's comparisons
+# 0.6.0 had "judged", and filed a result under one identity only. So its results are filed again.
+JUDGED = "filed"  # the last round up to which VERDICTS has the results of this model's comparisons
 EVALUATION = "evaluation/"  # operator.Evaluation
 
 # What only `status` reads. No decision rests on these.

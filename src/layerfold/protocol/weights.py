@@ -199,9 +199,9 @@ def identities(manifest: Manifest) -> tuple[str, ...]:
 
 
 def loaded_from(manifest: Manifest, earlier: Sequence[str]) -> Manifest:
-    """With the `identities` that an export noted. It may have rounded the weights, or be an old one."""
-    own = identities(manifest)
-    others = tuple(one for one in earlier if one not in own)[-_MOST_EXPORTS:]
+    """With more `identities`, such as an export notes. It may have rounded the weights, or be an old one."""
+    own = identity(manifest), *_identity_of_tensors(manifest)
+    others = tuple(one for one in dict.fromkeys(earlier) if one not in own)[-_MOST_EXPORTS:]
     return msgspec.structs.replace(manifest, exported_as={own[0]: others}) if others else manifest
 
 
