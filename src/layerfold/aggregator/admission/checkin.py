@@ -55,7 +55,7 @@ class Candidate(NamedTuple):
 def _verified(state: State | Bare, token: str) -> tokens.Caller:
     config, secrets = state.view.config, state.view.secrets
     cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
-    is_real = config.is_public and not config.settings.simulated_phones
+    is_real = state.view.is_public and not config.settings.simulated_phones
     return tokens.verify(
         token, config.makers, config.operators, cluster, config.bound_keys if is_real else ()
     )

@@ -212,7 +212,7 @@ class OperatorRoutes:
             check_update_limits(state.book.base.layout, settings.max_layers)
             config, base = state.view.config, state.book.base
             is_new = _may_waste_budget(config.settings, settings) or choice.is_awaited(config)
-            is_public = config.is_public or self._aggregator.settings.is_public
+            is_public = state.view.is_public
             if is_new and is_public and (why := worth.refusal(settings, base.privacy, base.layout)):
                 raise LayerfoldError(f"not changed. {why}")
             declared_rho = across_models.declared(state.view.round, config)

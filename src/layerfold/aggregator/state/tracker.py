@@ -85,6 +85,7 @@ class Tracker:
         self.rhythm: Rhythm = Rhythm(settings.commit_interval_s, beside.rhythm if beside else None)
         self.holders, self._open_scheme = holders, open_scheme
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
+        self._is_public = settings.is_public
         self.my_id = ""
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
@@ -149,6 +150,7 @@ class Tracker:
             view = View((await self._read([under(records.LIVE)], transactions.nothing())).snapshot)
             if view.seal not in (None, self._fingerprint):
                 raise
+            view.is_public |= self._is_public
             return Bare(view)
 
     @property
@@ -320,6 +322,7 @@ class Tracker:
                 reply = await self._call(None, whole=True)
                 view = self._keep_roster(View(reply.snapshot), reply.snapshot)
             self.blobs.use(view.storage)
+            view.is_public |= self._is_public
             if self.state:
                 view.keep_newer_clock(self.state.view)
                 if self.state.view.members.keys() - view.members.keys():

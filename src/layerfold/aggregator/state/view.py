@@ -47,6 +47,8 @@ class View:
         self.round = round_in(snapshot)
         self.model = self.round.base.model
         self.config = snapshot.required(records.CONFIG, records.Config)
+        self.is_public = self.config.is_public
+        """Also if only the reader is: it answers requests before it has joined and written that down."""
         self.secrets = snapshot.required(records.SECRETS, records.Secrets)
         self.storage = snapshot.required(records.STORAGE, records.StorageMap)
         self.epoch = snapshot.revision_of(records.STORAGE)
