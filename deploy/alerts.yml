@@ -139,10 +139,10 @@ groups:
   - name: layerfold-holder  # For whoever scrapes a key holder.
     rules:
       - alert: LayerfoldHolderCertificateExpiring
-        expr: (layerfold_certificate_expiry_seconds and layerfold_holder_shares_bytes) - time() < 60 * 86400
+        expr: layerfold_holder_certificate_due_seconds < time()
         labels: {severity: ticket}
         annotations:
-          summary: The certificate of key holder {{ $labels.instance }} ends within 60 days. Get new files from the operator.
+          summary: The certificate of key holder {{ $labels.instance }} is near its end. Get new files from its issuer, who is usually the operator.
       - alert: LayerfoldSecondPlan
         expr: layerfold_holder_second_plans_total > 0
         labels: {severity: page}

@@ -62,8 +62,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="layerfold"}', values: 1x9}
-      - {series: 'layerfold_certificate_expiry_seconds{instance="h"}', values: 1e6x9}
-      - {series: 'layerfold_holder_shares_bytes{instance="h"}', values: 0x9}
+      - {series: 'layerfold_holder_certificate_due_seconds{instance="h"}', values: 60x9}
+      - {series: 'layerfold_holder_certificate_due_seconds{instance="sound"}', values: 1e6x9}
     promql_expr_test:
       - {expr: 'count by (instance) (ALERTS)', eval_time: 5m, exp_samples: [{labels: '{instance="h"}', value: 1}]}
 

@@ -1,20 +1,27 @@
 """Certificates from outside issuers: when they are warned of, and whether apps trust them."""
 
+import ipaddress
+import math
+import re
 import shutil
 import subprocess
 import time
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
+import aiohttp
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from layerfold.support import tls
+from layerfold.support import config, tls
 from layerfold.trust import authority, expiry
 from layerfold.trust.authority import Authority
+from tests.trust.callers import until
 
 DAY_S = 86_400
+LOOPBACK = x509.IPAddress(ipaddress.ip_address("127.0.0.1"))
 PEM = serialization.Encoding.PEM
 
 
@@ -30,6 +37,7 @@ def outside(folder, life_days, age_days=0):
         draft = x509.CertificateBuilder(
             issuer, name, key.public_key(), x509.random_serial_number(), begins, begins + timedelta(days=days)
         ).add_extension(x509.BasicConstraints(len(made) < 2, None), critical=True)
+        draft = draft.add_extension(x509.SubjectAlternativeName([LOOPBACK]), critical=False)
         made.append(draft.sign(issuers_key, hashes.SHA256()).public_bytes(PEM))
         signer = name, key
     (folder / "root.pem").write_bytes(made[0])
@@ -60,7 +68,6 @@ async def test_status_and_metrics_keep_a_public_certificate_apart_from_the_clust
     async def warnings_with(name, age_days):
         public = outside(tmp_path / name, 45, age_days)
         cluster.ssl_context.load_verify_locations(tmp_path / name / "root.pem")
-        cluster.ssl_context.check_hostname = False
         shutil.copy(public.cert, folder / f"{server.name}-phones.crt")
         shutil.copy(public.key, folder / f"{server.name}-phones.key")
         found = (await cluster.status()).warnings
@@ -71,6 +78,27 @@ async def test_status_and_metrics_keep_a_public_certificate_apart_from_the_clust
     lines = (await cluster.operator._call("GET", "/metrics")).decode().splitlines()
     due = dict(line.rsplit(" ", 1) for line in lines if 'due_seconds{holder="aggregator' in line)
     assert len(due) == 2 and all(float(at) < time.time() for at in due.values())
+
+
+async def test_a_key_holders_outside_certificate_goes_by_its_own_life(start_cluster, tmp_path):
+    cluster = await start_cluster(tls=True, holders=1)
+    [holder], public = cluster.holders, outside(tmp_path / "public", 45)
+    own = config.read_toml(holder.config_path)["tls"]
+    with Path(cluster.identity.ca).open("ab") as trusted:
+        trusted.write((tmp_path / "public/root.pem").read_bytes())
+    shutil.copy(public.cert, holder.config_path.parent / own["cert"])
+    shutil.copy(public.key, holder.config_path.parent / own["key"])
+
+    async def has_heard_of_it():
+        status = await cluster.status()
+        return status.certificates.get("key holder maker-0", math.inf) < status.date + 46 * DAY_S and status
+
+    assert not [one for one in (await until(has_heard_of_it)).warnings if "A certificate" in one]
+    cluster.ssl_context.load_verify_locations(tmp_path / "public/root.pem")
+    async with aiohttp.ClientSession() as session:
+        metrics = await (await session.get(f"{holder.url}/metrics", ssl=cluster.ssl_context)).text()
+    due_at = float(re.search(r"(?m)^layerfold_holder_certificate_due_seconds (.*)", metrics)[1])
+    assert (due_at - time.time()) / DAY_S == pytest.approx(33.75, abs=0.1)
 
 
 @pytest.mark.skipif(not shutil.which("openssl"), reason="needs openssl")

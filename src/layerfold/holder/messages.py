@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from layerfold.masks.committee import Offer, Vote
 from layerfold.masks.plan import Roll
 from layerfold.protocol.masking import MOST_HOLDERS, MOST_STRANDS
+from layerfold.protocol.operator import Expiry
 
 MOST_BYTES = 32 << 20
 """Of a request or an answer. One slot of 250,000 phones with the longest names fits."""
@@ -32,6 +33,7 @@ class Greeting(Struct, frozen=True):
     """How many draws of one maker's noise it makes, and opens, in one round."""
     is_stopping: bool = False
     """The holder will stop as soon as no round holds it, so new terms must not count on it."""
+    certificates: Annotated[tuple[Expiry, ...], Meta(max_length=2)] = ()
 
 
 class Certificate(Struct, frozen=True):

@@ -19,3 +19,8 @@ shares_bytes = Gauge("layerfold_holder_shares_bytes", "Memory that shares take."
 certificate_expiry = Gauge(
     "layerfold_certificate_expiry_seconds", "In Unix time. Infinite without TLS.", registry=registry
 )
+certificate_due = Gauge(
+    "layerfold_holder_certificate_due_seconds",
+    "The Unix time from which its certificate is warned of. Infinite without TLS.",
+    registry=registry,
+)

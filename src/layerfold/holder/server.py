@@ -25,6 +25,7 @@ from layerfold.holder.settings import HolderSettings
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import logs, serving, tls
 from layerfold.support.supervisor import Supervisor
+from layerfold.trust import expiry
 
 logger = logging.getLogger(__name__)
 R = TypeVar("R", bound=messages.Request)
@@ -110,7 +111,8 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
 def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
     async def greet(_: web.Request) -> web.Response:
         trouble, end = supervisor.trouble or "", tls.expires_at(holder.trust.settings.tls)
-        return _packed(msgspec.structs.replace(holder.greet(), trouble=trouble, certificate_expires_at=end))
+        greeting = msgspec.structs.replace(holder.greet(), trouble=trouble, certificate_expires_at=end)
+        return _packed(msgspec.structs.replace(greeting, certificates=expiry.of(holder.trust.settings.tls)))
 
     async def health(_: web.Request) -> web.Response:
         return web.Response(text="ok\n")
@@ -121,6 +123,8 @@ def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
 
     async def figures(_: web.Request) -> web.Response:
         metrics.certificate_expiry.set(tls.expires_at(holder.trust.settings.tls) or math.inf)
+        due_at = (one.due_at for one in expiry.of(holder.trust.settings.tls))
+        metrics.certificate_due.set(min(due_at, default=math.inf))
         text = prometheus_client.generate_latest(metrics.registry)
         return web.Response(body=text, headers={"Content-Type": prometheus_client.CONTENT_TYPE_LATEST})
 

@@ -39,7 +39,9 @@ def health_of(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -
         return HolderHealth(name, seat.url, seat.keys, heard.troubles.get(name, "no answer"))
     is_stricter = masks and greeting.least_phones > masks.least_phones
     trouble = f"it needs masks.least_phones to be {greeting.least_phones} at least" if is_stricter else ""
-    return HolderHealth(name, seat.url, seat.keys, trouble, greeting.certificate_expires_at)
+    return HolderHealth(
+        name, seat.url, seat.keys, trouble, greeting.certificate_expires_at, greeting.certificates
+    )
 
 
 def survey(heard: Heard, view: View, date_s: float) -> tuple[list[HolderHealth], list[str]]:
