@@ -13,6 +13,7 @@ from layerfold.aggregator.reports.status import Reporter
 from layerfold.holder import core
 from layerfold.learning import splits
 from layerfold.masks import sharing
+from layerfold.privacy import worth
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import ComeBack
 from tests.kit import masked_world, noised_world
@@ -130,6 +131,8 @@ async def test_nobody_is_split_while_a_holder_could_not_open_several_draws(world
     old.greet = lambda: replace(core.Holder.greet(old), most_strands=1)
     await played(world, garbage)
     assert fates(await played(world), 2) == (True, PHONES + 4, []) and len(draws(world, 2)) == 1
+    await world.terms()
+    assert "one bucket until every key holder has been upgraded" in await warnings(world)
 
 
 @noised_world.simulated
@@ -152,3 +155,16 @@ async def test_without_a_budget_a_phone_that_keeps_coming_spoils_the_smallest_bu
     assert fates(await played(world, garbage), 2) == (True, PHONES - 2, [("acme", "too_long", 6)])
     assert fates(await played(world, garbage), 2) == (True, PHONES + 1, [("acme", "too_long", 3)])
     assert [own[2].phones for own in world.rounds[2].terms.makers.values()] == [3, 0]
+
+
+@pytest.mark.parametrize(("least_phones", "due"), [(7, 8), (14, 4), (28, 1)])
+@noised_world.simulated
+async def test_a_round_that_real_phones_reach_gets_only_the_draws_that_it_can_bear(world, least_phones, due):
+    """One draw takes `least_phones`, so 28 phones bear 16 draws, or 4, or 1."""
+    await start(world)
+    world.configure(is_public=True)
+    with mock.patch.object(worth, "least_phones", lambda *_: least_phones):
+        await played(world, garbage)
+        await played(world)
+    assert len(draws(world, 2)) == due
+    assert ("too few phones for more draws" in await warnings(world)) == (due == 1)

@@ -218,15 +218,17 @@ class MaskedScheme(Scheme[CellTotals]):
                     f"Phones of {maker} sit out until round {self.number + rounds_out}, since fewer than "
                     f"{self._masks.least_phones} came to its last rounds, and could not fill a bucket."
                 )
-            if split := self._splits.get(maker):
-                told.append(
-                    f"A bucket of {maker} was spoiled, perhaps by a hostile phone. Its buckets are smaller "
-                    f"until round {self.number + split.rounds_left}, or later if that happens again."
-                )
+            if maker in self._splits:
+                remedy = self._remedy(maker)
+                told.append(f"A bucket of {maker} was spoiled, perhaps by a hostile phone. {remedy}")
         if self._drawn and self._view.round.phase != "sealed":
             margin = restarts.margin(self._drawn.round, self._services.holders.last_greetings)
             told += restarts.warning(margin, self.number)
         return told
+
+    def _remedy(self, maker: str) -> str:
+        until = self.number + self._splits[maker].rounds_left
+        return f"Its buckets are kept small until round {until}, or later if that happens again."
 
     def rounds_out(self, maker: str) -> int:
         """A round that cannot close without it takes its phones, or it might never be let back."""

@@ -146,6 +146,13 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             if own
         ]
 
+    def _remedy(self, maker: str) -> str:
+        if self._splits[maker].buckets == 1:
+            return "It still has one bucket, since the rounds have too few phones for more draws of noise."
+        if self._drawn and self._drawn.draws.get(maker) == 1:
+            return "It keeps one bucket until every key holder has been upgraded."
+        return super()._remedy(maker)
+
     # Invite, check and fold
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
