@@ -82,7 +82,8 @@ def in_the_clear(values, log_chance):
             data = repr(
                 fields | {"digests": [*map(len, fields["digests"])], "scores": len(fields.get("scores", b""))}
             ).encode()
-        return re.sub(rb"[0-9A-Za-z+/]{32,}", lambda found: b"<%d>" % len(found[0]), bytes(data))
+        hashes = rb'[0-9A-Za-z+/]{32,}|(?<="tensors":")[0-9a-f]{16}(?=")'  # The last is of noised weights.
+        return re.sub(hashes, lambda found: b"<%d>" % len(found[0]), bytes(data))
 
     async def main(world):
         [server] = await world.start(servers=1, goal=3, quorum=2, privacy=BUDGET)
