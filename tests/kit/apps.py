@@ -213,8 +213,8 @@ class App:
         assert process.returncode == 0 and b"JNI" not in errors, errors.decode()[-4000:]
         return SimpleNamespace(**(_printed_by_java(out) if self._classes else json.loads(out)))
 
-    async def check_round(self, done):
-        """The phone was its round's only one, moved its two layers and no other, and lowered the loss."""
+    async def check_round(self, done, layers=2):
+        """The phone was its round's only one, moved its layers and no other, and lowered the loss."""
         assert done.status == "ok", done
         before, after = model().checkpoint, await model_of(self._cluster, done.receipt["round"])
         moved = {
@@ -222,7 +222,7 @@ class App:
             for index, layer in enumerate(before.layout.layers)
             if any(np.any(after.tensors[spec.name] != before.tensors[spec.name]) for spec in layer.tensors)
         }
-        assert moved == {each["layer"] for each in done.receipt["layers"]} and len(moved) == 2
+        assert moved == {each["layer"] for each in done.receipt["layers"]} and len(moved) == layers
         assert after.manifest.round.phones == 1 and loss_of(after.tensors) < loss_of(before.tensors)
         return after
 

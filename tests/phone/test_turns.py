@@ -110,7 +110,8 @@ async def test_it_scores_the_versions_of_a_comparison_and_keeps_none(phone_in, t
 
 async def test_it_scores_one_side_in_8_bits_and_the_other_as_released(phone_in, tmp_path):
     (cluster, phone), bodies = await phone_in(sealed_files=True), []
-    await phone.check_round(await phone.turn())
+    # With nothing left to draw. Some draws of layers and text give both precisions nearly the same loss.
+    await phone.check_round(await phone.turn(texts=[], batches=BATCHES, budget=4), layers=4)
     await cluster.operator.release(0)
     asked = await cluster.operator.compare(1, against=0, precision="int8")
     other = await App.of(cluster, tmp_path, name="other")
