@@ -240,6 +240,10 @@ class World:
     def ask(self, urls):
         return {at: self._info(self._at[at]) for at in urls if self._nodes[self._at[at]].phase not in SILENT}
 
+    def ask_through(self, *_):
+        """No link is cut here. `model_suspending.py` has those."""
+        return {}
+
     def call(self, at, route, body, *_):
         j = self._at[at]
         if route == messages.RESTART:
@@ -248,7 +252,7 @@ class World:
             return LIFE if body in self._heard_by(self._nodes[j]).map.nodes else ""
         return route != messages.WALK or not self._nodes[j].is_damaged
 
-    def roll_at(self, at):
+    def roll_at(self, at, *_):
         return self._roll_of(self._nodes[self._at[at]])
 
     def frozen(self, peer_urls):

@@ -20,6 +20,7 @@ WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its t
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
 ETCD_ID = "/v1/etcd-id"  # GET: the number by which its member's log names their etcd cluster
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
+RELAY = "/v1/relay"  # POST a Relayed: what that node answers now, for a caller whose own link to it is cut
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
@@ -127,6 +128,8 @@ class Report(Struct, frozen=True):
     """Its log may be from a rescue's first steps, when etcd had so few voters that one was a quorum."""
     misses_a_node: bool = False
     """So it cannot start by the second way, and loses every tie between logs."""
+    cut_from: frozenset[str] = frozenset()
+    """The nodes that it hears only through a third. Empty once its member runs."""
     peer_url: str = ""
     roll: Roll | None = None
     """A member that runs gives its own only at ROLL, since its log grows."""
@@ -138,6 +141,14 @@ class Word(Struct, frozen=True):
     life: str = ""
     """The node's. Its etcd member starts once in a life, so the word cannot reach a later start."""
     lost: frozenset[str] = frozenset()
+
+
+class Relayed(Struct, frozen=True):
+    """A call for a node to make to another node of its own lists."""
+
+    name: str
+    route: Literal["/v1/node", "/v1/roll", "/v1/restart"]
+    body: str | None = None
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):

@@ -156,6 +156,8 @@ class _Handler:
             return self._reply_json(set(state.disk.stored(self._json(list[str]))) - state.disk.set_aside)
         if self.path == messages.LIFE_OF:
             return self._reply_json(state.life_of(self._json(str)))
+        if self.path == messages.RELAY:
+            return self._reply_json(state.relay(self._json(messages.Relayed)))
         if self.path == messages.SMALL:
             return self._send_small(state, self._json(list[str])[: messages.MAX_BATCH_BLOBS])
         if self.path == messages.BLOBS:

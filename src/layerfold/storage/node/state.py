@@ -86,6 +86,8 @@ class NodeState:
         """Someone has had a damaged record from its member."""
         self.life_of: Callable[[str], str] = lambda _: ""
         """For HTTP threads. It calls the node of this name."""
+        self.relay: Callable[[messages.Relayed], object] = lambda _: None
+        """For HTTP threads. It makes this call, and returns the answer."""
         self.frozen_members: Callable[[], list[str]] = list
         """For HTTP threads. It calls every etcd member."""
         self.etcd_version = ""

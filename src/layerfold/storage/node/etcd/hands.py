@@ -10,7 +10,7 @@ from typing import Any, NamedTuple, TypeVar, cast
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import messages
-from layerfold.storage.client.peers import Down, Peers
+from layerfold.storage.client.peers import INFO_S, Down, Peers
 from layerfold.storage.messages import NodeInfo, Roll
 from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep, wal
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
@@ -25,6 +25,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 READ_LOG_S = 20.0
+RELAYED_S = {messages.NODE: INFO_S, messages.ROLL: READ_LOG_S, messages.RESTART: TIMEOUT_S}
+"""By route, how long a node waits for an answer that it is to pass on."""
 
 
 class Ending(NamedTuple):
@@ -56,11 +58,31 @@ class Hands:
     async def call(self, url: str, route: str, body: Any, reply: type[T], timeout_s: float = TIMEOUT_S) -> T:
         return await self._peers.call(url + route, body, reply, timeout_s)
 
+    async def ask_through(
+        self, names: Collection[str], urls: Collection[str]
+    ) -> dict[str, tuple[NodeInfo, str]]:
+        """Whoever answers the nodes at these URLs, by name, and the URL of one node that it answered."""
+
+        async def ask(name: str, url: str) -> None:
+            with contextlib.suppress(Unavailable):
+                if not (info := await self.relay(url, messages.Relayed(name, "/v1/node"), NodeInfo)).is_hung:
+                    found.setdefault(name, (info, url))
+
+        found = dict[str, tuple[NodeInfo, str]]()
+        await asyncio.gather(*itertools.starmap(ask, itertools.product(names, urls)))
+        return found
+
+    async def relay(self, url: str, call: messages.Relayed, reply: type[T]) -> T:
+        return await self.call(url, messages.RELAY, call, reply, RELAYED_S[call.route] + 1.0)
+
     async def members_at(self, peer_url: str) -> list[EtcdMember]:
         return [one.member for one in await self.call(peer_url, "/members", None, list[PeerMember])]
 
-    async def roll_at(self, url: str) -> Roll | None:
-        return await self.call(url, messages.ROLL, None, cast(type[Roll], Roll | None), READ_LOG_S)
+    async def roll_at(self, url: str, name: str = "", relay_url: str | None = None) -> Roll | None:
+        reply = cast(type[Roll], Roll | None)
+        if relay_url:
+            return await self.relay(relay_url, messages.Relayed(name, "/v1/roll"), reply)
+        return await self.call(url, messages.ROLL, None, reply, READ_LOG_S)
 
     async def frozen(self, peer_urls: Collection[str]) -> list[str]:
         found = await asyncio.gather(*(is_frozen(self._peers, url) for url in peer_urls))

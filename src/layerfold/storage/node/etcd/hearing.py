@@ -40,6 +40,18 @@ def survey(turn: Turn) -> Survey:
     return {info.name: info for name, info in found.items() if turn.me.voters.get(info.name) == asked[name]}
 
 
+def through_others(turn: Turn, others: Survey, names: Collection[str]) -> dict[str, tuple[NodeInfo, str]]:
+    """Those of these voters that answer some other node, each with the URL of that node."""
+    relays = [info for info in others.values() if info.formed and info.cluster]
+    if not (names and relays):
+        return {}
+    found = turn.do(Hands.ask_through, sorted(names), [info.url for info in relays])
+    ours = {name: one for name, one in found.items() if not is_stranger(one[0], relays[0].cluster)}
+    _learn(turn, (info for info, _ in ours.values()))
+    voters = turn.me.voters
+    return {name: one for name, one in ours.items() if (one[0].name, one[0].url) == (name, voters.get(name))}
+
+
 def _chosen(me: Me, asked: Mapping[str, str], answers: Survey) -> str:
     by_url = {url: answers.get(name) for name, url in asked.items()}
     return chosen_cluster(by_url, len(by_url), Asker(me.name, me.settings.url, me.memory.formed))

@@ -93,9 +93,12 @@ class _Start:
         others = hearing.survey(self._turn)
         outgrown.note(self._turn)
         self._require_vote()
-        self._wait = replace(self._wait, misses_a_node=bool(self._awaited(others)))
         self._leave_a_lost_history(others)
-        return self._by_barrier(others) or self._by_best_logs(others)
+        self._wait = replace(self._wait, relays={})
+        if passing := self._by_barrier(others):
+            return passing
+        others = self._with_relayed(others)
+        return (self._by_barrier(others) if self._wait.relays else None) or self._by_best_logs(others)
 
     def wait_for(self, obstacle: Obstacle) -> Next:
         self._announce("waiting")
@@ -127,7 +130,7 @@ class _Start:
     def _by_barrier(self, others: Survey) -> Next | None:
         """None if the others have no quorum."""
         size, running = len(self._me.voters), self._possible_guides(others)
-        formed = [info for info in running if info.formed]
+        formed = [info for info in running if info.formed and info.name not in self._wait.relays]
         is_rescue = all(info.in_rescue for info in running)
         # etcd may not list this node, or may list a learner.
         if not formed or (len(running) < majority(size - 1) and not is_rescue):
@@ -294,7 +297,7 @@ class _Start:
             raise Blocked(f"cannot read the ledger, and the others have no majority: {why}", "unreadable")
         self._require_later_nodes()
         self._free_a_place(others)
-        if self._wait.has_no_vote and any(info.running for info in others.values()):
+        if self._wait.has_no_vote and self._running_in_reach(others):
             self._members(others)  # One that has just started lists too few.
         if self._decide(others) == "found":
             return self._found(others)
@@ -304,7 +307,7 @@ class _Start:
         return Next(Confirming(self._wait))
 
     def confirm(self) -> Next:
-        turn, others = self._turn, hearing.survey(self._turn)
+        turn, others = self._turn, self._with_relayed(hearing.survey(self._turn))
         if self._decide(others) == "rescue":
             return self._begin_rescue()
         if silent := self._me.voters.keys() - {self._name, *others}:
@@ -317,12 +320,12 @@ class _Start:
         if self._own_position and not self._is_broken:
             return self._launch(self._on_its_log(), current)
         # It starts empty, under its old identity, beside logs that have every write.
-        if not running:
+        if not self._running_in_reach(others):
             raise Blocked("waiting for a node that has a ledger to start")
         members = self._members(others)
         if self._wait.has_no_vote:
             raise Blocked("it has no vote yet, so the others must make the ledger's majority")
-        cluster_id = self._cluster_id(others[self._me.shuffled(list(running))[0]])
+        cluster_id = self._cluster_id(self._me.shuffled(self._running_in_reach(others))[0])
         # One that has run on may remember this member's vote and log.
         self._stop(
             [i for i in others.values() if i.serving or (i.running and not (i.report and i.report.position))]
@@ -380,9 +383,23 @@ class _Start:
     def _awaited(self, others: Survey) -> set[str]:
         return self._me.voters.keys() - {self._name, *others, *self._excused}
 
+    def _with_relayed(self, others: Survey) -> Survey:
+        """A link may be cut, so the nodes that answer are asked to call those that do not."""
+        relayed = hearing.through_others(self._turn, others, self._awaited(others))
+        others = {**others, **{name: info for name, (info, _) in relayed.items()}}
+        relays = {name: url for name, (_, url) in relayed.items()}
+        self._wait = replace(self._wait, misses_a_node=bool(self._awaited(others)), relays=relays)
+        return others
+
+    def _running_in_reach(self, others: Survey) -> list[NodeInfo]:
+        return [info for name, info in others.items() if info.running and name not in self._wait.relays]
+
     def _free_a_place(self, others: Survey) -> None:
         """Members that ran on may hold every place, and not reach each other. A stop is always safe."""
-        ran_on, needed = [info for info in others.values() if info.serving], majority(len(self._me.voters))
+        ran_on, needed = (
+            [one for one in self._running_in_reach(others) if one.serving],
+            majority(len(self._me.voters)),
+        )
         if len(ran_on) < needed or self._awaited(others) or self._me.now_s - self._wait.since_s < TURN_S:
             return
         for name, info in (found := self._ask_rolls(others)).items():
@@ -448,7 +465,7 @@ class _Start:
         for name, info in others.items():
             if info.report and info.running and not info.in_rescue:
                 try:
-                    roll = self._turn.do(Hands.roll_at, info.url)
+                    roll = self._turn.do(Hands.roll_at, info.url, name, self._wait.relays.get(name))
                 except Unavailable as error:
                     if name in self._excused:
                         continue
@@ -457,14 +474,17 @@ class _Start:
         return found
 
     def _members(self, others: Survey) -> list[EtcdMember]:
-        members = self._turn.do(Hands.members_at, min(i.peer_url for i in others.values() if i.running))
+        members = self._turn.do(Hands.members_at, min(i.peer_url for i in self._running_in_reach(others)))
         me = own_member(members, self._peer_url)
         self._wait = replace(self._wait, has_no_vote=not me or me.is_learner)
         return members
 
     def _stop(self, members: list[NodeInfo]) -> None:
         for info in members:
-            self._turn.do(Hands.call, info.url, messages.RESTART, info.life, bool)
+            if relay := self._wait.relays.get(info.name):
+                self._turn.do(Hands.relay, relay, messages.Relayed(info.name, "/v1/restart", info.life), bool)
+            else:
+                self._turn.do(Hands.call, info.url, messages.RESTART, info.life, bool)
         if members:
             raise Blocked(f"waiting for {listed(info.name for info in members)} to restart etcd")
 
@@ -476,8 +496,8 @@ class _Start:
             raise Blocked("the ledger has moved to machines of its own")
 
     def _require_own_url(self, others: Survey) -> None:
-        me = self._me
-        if len(me.voters) > 1 and (life := hearing.who_answers(self._turn, others)) != me.life:
+        me, in_reach = self._me, {n: info for n, info in others.items() if n not in self._wait.relays}
+        if len(me.voters) > 1 and (life := hearing.who_answers(self._turn, in_reach)) != me.life:
             closed = f"the other nodes cannot call {me.settings.url}: open it, or use this host's settings"
             raise Blocked(hearing.twin_words(me) if life else closed)
 
@@ -562,6 +582,7 @@ class _Start:
             is_spared=memory.learner and not memory.may_vote,
             in_rescue=memory.in_rescue,
             misses_a_node=self._wait.misses_a_node,
+            cut_from=frozenset(self._wait.relays if phase != "running" else ()),
             peer_url=self._peer_url,
             roll=self._wait.log.roll if position and phase != "running" else None,
         )

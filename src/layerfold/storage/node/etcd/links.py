@@ -31,6 +31,8 @@ async def mend(state: NodeState, peers: Peers) -> None:
                 await _take_the_lead(state, peers, own)
             if state.serving and not state.is_settled and not await own.has_leader():
                 is_stuck = await _seek_a_leader(state, peers)
+            elif not state.serving and state.info().running and not await own.has_leader():
+                await _seek_a_leader(state, peers)  # It has started across a cut link from the leader.
         stuck_since_s = (stuck_since_s or time.monotonic()) if is_stuck else None
         if stuck_since_s and time.monotonic() - stuck_since_s >= STALE_STREAMS_S:
             state.life_to_end = life

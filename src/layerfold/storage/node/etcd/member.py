@@ -3,11 +3,15 @@
 import asyncio
 import random
 import time
+from functools import partial
 
-from layerfold.errors import LayerfoldError
+import msgspec
+
+from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.storage import messages
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin
-from layerfold.storage.node.etcd.hands import Hands
+from layerfold.storage.node.etcd.hands import RELAYED_S, Hands
 from layerfold.storage.node.etcd.states import Next, Record, Running, State, Stopped, Voting
 from layerfold.storage.node.etcd.step import step
 from layerfold.storage.node.etcd.turn import Answer, Call, Me
@@ -24,6 +28,7 @@ class Member:
         self._node.life_of = lambda name: asyncio.run_coroutine_threadsafe(self._life_of(name), loop).result(
             TIMEOUT_S
         )
+        self._node.relay = partial(self._relay, loop)
         state: State = Stopped(Record())
         try:
             while True:
@@ -89,6 +94,16 @@ class Member:
             has_damaged_folder=node.watch.is_damaged,
             ending=ending.result() if ending and ending.done() else None,
         )
+
+    def _relay(self, loop: asyncio.AbstractEventLoop, call: messages.Relayed) -> object:
+        """Never from a cache: two nodes that race for a place must each see what the other has just said."""
+        if not (url := self._node.map.voters.get(call.name)):
+            raise Unavailable(f"{call.name} is no voter in the lists of {self._node.settings.name}")
+        calling = self._peers.call(url + call.route, call.body, msgspec.Raw, RELAYED_S[call.route])
+        try:
+            return asyncio.run_coroutine_threadsafe(calling, loop).result(RELAYED_S[call.route] + TIMEOUT_S)
+        except TimeoutError:  # An OSError would be taken for the disk's.
+            raise Unavailable(f"it could not call {call.name} in time") from None
 
     async def _life_of(self, name: str) -> str:
         listed = {one: url for one, url in self._node.map.everyone.items() if one == name}

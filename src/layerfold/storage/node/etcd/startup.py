@@ -30,7 +30,7 @@ from typing import Literal, NamedTuple
 
 from layerfold.protocol.operator import Cause
 from layerfold.storage.messages import Position, Report, majority
-from layerfold.storage.node.etcd import votes
+from layerfold.storage.node.etcd import cuts, votes
 
 STALE_CAMPAIGNS_FROM = 5
 NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new folders"
@@ -82,18 +82,21 @@ def decide(
         if len(voters) % 2 == 0 and empty and len(able) + 1 == places and logs.get(me):
             return Decision("start")
         return _too_few([*silent, *empty])
+    cut_off = cuts.out_of_reach(counted) if len(counted) == len(voters) else set()
     able.sort(
         key=lambda name: (
+            bool(logs[name]) and name not in cut_off,
             logs[name] or Position(-1, 0),
-            not reports[name].misses_a_node,
+            votes.rank_among_equals(reports[name]),
             name not in spared,
             name,
         ),
         reverse=True,
     )
     chosen = able[: max(0, places)]
-    if me in chosen and (unaware := _may_outvote(voters, reports, lost)):
-        return Decision("stop others", f"waiting for {_listed(unaware)} to restart etcd")
+    useless = [name for name in cut_off if reports[name].phase == "running"]
+    if me in chosen and (to_restart := _may_outvote(voters, reports, lost) or sorted(useless)):
+        return Decision("stop others", f"waiting for {_listed(to_restart)} to restart etcd")
     own = reports[me]
     if me in chosen or (own.position and votes.may_be_needed(own, reports.values(), len(voters))):
         return Decision("start")

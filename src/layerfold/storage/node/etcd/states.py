@@ -8,7 +8,7 @@ A node that is Passing, Queueing or Confirming says "starting", and goes back to
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from layerfold.storage.listing import Newness
@@ -85,6 +85,8 @@ class Waiting:
     has_no_vote: bool = False
     """By the list of a member that runs."""
     misses_a_node: bool = False
+    relays: Mapping[str, str] = field(default_factory=dict)
+    """The nodes that it heard only through a third at its last look, each with the URL of that third."""
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from layerfold.storage.messages import Position, Report, Roll, majority
 def are_plain(size: int, reports: Collection[Report]) -> bool:
     """Whether no roll is needed. Of an odd number, a majority is the same with one voter fewer."""
     whole = [one for one in reports if (one.position or one.phase == "running") and not one.learner]
-    return size % 2 == 1 and len(whole) == size
+    return size % 2 == 1 and len(whole) == size and not any(one.cut_from for one in reports)
 
 
 def believed(reports: Mapping[str, Report]) -> dict[str, Report]:
@@ -32,7 +32,7 @@ def believed(reports: Mapping[str, Report]) -> dict[str, Report]:
         elif one.is_spared or (one.learner and (one.position or one.phase == "running")):
             learners.append(name)
     learners.sort(
-        key=lambda n: (n not in voting, _is_untold(usable[n]), _end(usable[n]), usable[n].peer_url, n)
+        key=lambda n: (n not in voting, _is_untold(usable[n]), end_of(usable[n]), usable[n].peer_url, n)
     )
     return found | {name: replace(usable[name], learner=False) for name in learners[:-1] if name in voting}
 
@@ -52,7 +52,7 @@ def may_be_needed(own: Report, reports: Collection[Report], voters: int) -> bool
         return may_make_even and not roll
     running = [one.roll for one in reports if one.phase == "running" and not one.is_spared]
     is_in_doubt = own.learner or any(one and one.settled != roll.voters for one in running)
-    is_best = _end(own) == roll.end and all(running)
+    is_best = end_of(own) == roll.end and all(running)
     return (may_make_even and len(roll.counted) % 2 == 0) or (is_in_doubt and is_best)
 
 
@@ -73,7 +73,7 @@ def still_counted(
     ]
     leader = max(
         candidates,
-        key=lambda name: (_end(able[name]), name in active, not able[name].misses_a_node, name),
+        key=lambda name: (end_of(able[name]), name in active, *rank_among_equals(able[name]), name),
         default=None,
     )
     if not (leader and (roll := able[leader].roll)):
@@ -88,7 +88,7 @@ def would_lead_alone(own: Report, others: Iterable[Report]) -> bool:
     if not own.roll or own.roll.settled != {own.peer_url} or own.in_rescue:
         return False
     return any(
-        one.roll and {own.peer_url} < one.roll.voters and _end(one) > own.roll.end
+        one.roll and {own.peer_url} < one.roll.voters and end_of(one) > own.roll.end
         for one in others
         if not one.in_rescue
     )
@@ -102,15 +102,20 @@ def escapes_a_barrier(roll: Roll | None, voters: Set[str]) -> bool:
     return roll is not None and (not voters <= roll.voters or len(roll.settled ^ voters) > 1)
 
 
+def rank_among_equals(report: Report) -> tuple[bool, int]:
+    """Of logs that end alike, the one whose node reaches most others is taken for the best."""
+    return not report.misses_a_node, -len(report.cut_from)
+
+
 def as_empty(report: Report) -> Report:
     return Report(report.phase, report.formed, peer_url=report.peer_url)
 
 
 def _best_roll(reports: Iterable[Report]) -> Roll | None:
-    return max(reports, key=lambda one: (_end(one), bool(one.roll)), default=Report()).roll
+    return max(reports, key=lambda one: (end_of(one), bool(one.roll)), default=Report()).roll
 
 
-def _end(report: Report) -> Position:
+def end_of(report: Report) -> Position:
     """An outgrown log reports term 0, and ranks last."""
     is_outgrown = report.position and not report.position.term
     return report.roll.end if report.roll and not is_outgrown else report.position or Position(0, 0)
