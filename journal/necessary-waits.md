@@ -15,6 +15,8 @@ If A and B go on, the second loses a write to one lost disk. So they wait, and `
 A stop in good order adds a message from B to A, and [we tried to build on that](farewell.md). But the second history can have it too: B stops, the snapshot is taken, A is cut off and declared lost, and B and C start and write.
 Only a note that lapses by the clock could tell those apart, and no promise may rest on a clock.
 
+Both histories need C to have its vote. [If the others take it in time](suspended-votes.md), the second cannot happen.
+
 ## After a full stop, or with too few that ran on
 
 The same holds at any size, wherever the silent nodes and a minority of the restarted ones are a majority. A write may be on just those.

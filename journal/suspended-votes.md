@@ -1,0 +1,137 @@
+# Suspending a silent node's vote
+
+**The rule is modelled, and the product does not use it yet.** It is in `tests/storage/model_suspension_rule.py`. What follows about etcd, settings and commands is the design.
+
+## The problem
+
+With one node of three or four dead, a routine restart of another stopped the rounds until an operator typed `declare-lost`. A trial as a new user lost nine minutes that way.
+
+We had [proved that three nodes must wait](necessary-waits.md#a-restart-beside-a-dead-node-of-three): the last write may be on the silent node and on a disk that has since been put back. The proof assumes that nobody recorded the death. If the two that still run take the third's vote in time, every later write is on both of them, and the harmful history cannot happen. [We had weighed that once](necessary-waits.md#a-restart-beside-a-dead-node-of-four), for four nodes, and turned it down because four then outlast only the one lost disk that is promised. We now accept that cost.
+
+The fault model is the usual one. Delays are unbounded, and a silent node may return, so it is no loss. At most *f* disks, a minority of all ledger nodes, are empty or old at a time, each until its node is ready.
+
+## Where to record it
+
+A first design kept a shorter list of voters in the ledger. Each node noted the list's revision on its disk, and a start passed over the suspended only if all voters had the same note. It had six guards, and passed a model without terms or forgotten votes.
+
+We kept its argument and dropped its list. etcd's own log already says who votes, and [a node already reads that](who-has-a-vote.md) before it starts.
+
+| | A list in the ledger | etcd's own log |
+|---|---|---|
+| New records | A list, with rules for backup, restore and rescue | None. One number in `node.json`. |
+| Blobs, and clients' confirmations | Must be taught to ignore the shorter list | Unchanged, since the list of nodes is unchanged |
+| A returning node | Listed, noted by *f* + 1, and then promoted | Joins as any learner does. Its addition is an entry on *f* + 1 disks. |
+| A disk from before the death, or an empty one | Waits for the dead node | Copies the best log, and starts |
+
+The last row matters most. An old disk is usually last night's snapshot, and so from before the death.
+
+## The rule
+
+1. etcd's leader removes a member that has been silent for 30 s, if a majority of the voters left is more than *f*. So 3 may become 2, 4 become 3, 5 or 6 become 4, and 7 become 6.
+2. Once every voter has applied the removal, each commits one more entry and notes that on its disk.
+3. A start takes the voters from the best log. It passes over the other nodes if it hears from every voter, and some node has that note.
+4. Only a log that knows of every removal may start that way. If those are too few, the others first copy the best log's files.
+5. A log that passes the barrier without knowing of a removal jumps to a later term. If two removals have raced, and left fewer voters than step 1 allows, it waits.
+6. A returning node keeps its log until it has passed the barrier, joins as a learner, and catches up before it votes.
+
+## The model
+
+`tests/storage/model_raft.py` has terms, elections vote by vote, votes and acknowledgements that their givers have forgotten, entries that are never committed, and members that count by the changes which they know to be committed. A removed member runs on, and is ignored only by those who know. `model_suspending.py` adds stops, power cuts that lose etcd's unsynced note of a commit, disks that go back to any part of their log, cut links, and the operator's commands. It calls the rule, and through it the product's `startup.decide`.
+
+It fails on an overwritten commit, on two leaders in a term, on a rescue within the losses allowed, and on a wait that only an operator could end.
+
+### Our wrong guesses
+
+The first draft had steps 1, 3 and 4, and no note at all. We thought that the log made one needless.
+
+| We believed | What showed otherwise |
+|---|---|
+| A voter that knows of the removal has every write from before it. | **The worst.** B has C's removal, and does not know that it is committed. It wins an election with C's vote, and commits on itself and C. Its disk is put back to the removal. A and B then both know of the removal, and neither has the write. Hence step 2. We first saw this by reasoning about a stall that the model had found, and had to give the model partly replicated logs. |
+| A removed member's log is worthless. | C may be one of the two that committed its own removal, and all before it. If it drops its log and the leader's disk is emptied, those writes are gone. |
+| Once everyone is heard, the removed member can be ignored. | C is elected before it knows that it is removed, and commits with B. B is put back. Only C has the write, so both voters must copy from C. |
+| The best log knows most. | It can be the longest, and not know that its last change is committed, while a shorter one does. Each then counts other voters, and they wait for ever. Now the best log's node writes the news into its own log. |
+| Only a voter needs to ask others to stop. | If every voter runs and they cannot elect, the suspended node is the only one that looks. |
+| Step 1 needs no second guard. | etcd cannot make a removal depend on the number of voters, so two late requests can take five to three. An old disk and the two removed members are then a majority of the old five. We noticed it in the counterexample of a weakened rule. |
+
+### Each guard is needed
+
+`tests/storage/test_model_of_suspension.py` runs each row with and without its guard, in a few seconds each at most.
+
+| Weakened rule | Nodes | What happens |
+|---|---|---|
+| Down to any majority | 5 | An old disk is elected by the two removed members. |
+| No commit after the removal | 3 | The first wrong guess above |
+| Not every voter is heard | 4 | An old disk has forgotten its vote for a new leader, and helps the former one, which it did not hear, to commit. |
+| Any log may start | 3 | A disk from before the removal is elected by the removed member. |
+| A voter may start empty | 3 | It elects the removed member. |
+| The same names are enough | 3 | C was suspended twice. A disk from the first time does not know C's second identity, and elects it. |
+| A removed member's log is ignored | 3 | The third wrong guess |
+| No jump against a removed member | 4 | D holds one vote from before its removal. An old disk gives it the third, in a term that has a leader. |
+| Ready before it has caught up | 3 | Both voters' disks are old at once. |
+| Clients confirm by the voters | 3 | After two removals have raced, one disk holds a write alone. |
+| A removed member drops its log | 3 | One lost disk needs a rescue. |
+| The best log is not told | 3 | The nodes wait for each other. |
+| A log that is unfit to start may run on | 3 | The same |
+
+### What the model checked
+
+`python -m tests.storage.model_suspending`. The exhaustive rows bound the elections, writes, changes of members, stops and lost disks, in that order, and allow one barrier. One stop may be a power cut. The random rows have no such bounds, and take 80 steps from each seed.
+
+| Nodes | Case | Bounds, or seeds | States, or steps |
+|---|---|---|---|
+| 3 | From full health, through a suspension | 1, 1, 1, 1, 1 | 181,672 |
+| 3 | Suspended, and two disks lost in turn | 2, 1, 0, 1, 2 | 10,186 |
+| 3 | Suspended, and it returns | 1, 0, 2, 1, 1 | 49,219 |
+| 3 | The same, with `declare-lost` | 1, 0, 2, 1, 1 | 71,596 |
+| 3 | Cut links | 1, 0, 0, 1, 1 | 1,335 |
+| 4 | Suspended | 1, 0, 0, 1, 1 | 2,947 |
+| 3 | Any vote may go, with cut links | 1,000 seeds | 80,000 |
+| 4 | The same | 300 seeds | 24,000 |
+| 5, 6, 7 | Two, two and one of the votes may go | 300, 200 and 100 seeds | 48,000 |
+| 4, 5 | Suspended, where an emptied voter must join anew | 200 seeds each | 32,000 |
+| 3 | The operator adds a node | 300 seeds | 24,000 |
+| 4 | The operator retires one | 300 seeds | 24,000 |
+| 3 | `declare-lost`, for safety only | 1,000 seeds | 80,000 |
+| 3, 5 | Removals race, for safety only | 500 and 300 seeds | 64,000 |
+
+Every row passed. The first three random rows ran on a slightly earlier draft. **No exhaustive run finished for five nodes or more:** six, with one election, stop and lost disk, was stopped after four minutes.
+
+The model leaves out time, rescues, damaged databases, and a look at the others that takes more than one step. An old disk is a part of the node's present log, so it never brings back entries that were overwritten. Three gaps rest on argument alone:
+
+- A leader applies a removal at once in the model. etcd's may lag, which is why step 2 first has every voter prove that it has applied it.
+- etcd may take calls for a moment before it has applied its own log, and so hear a member that it is about to ignore. It would vote for that member only from a disk copied at the very moment of the removal.
+- A power cut within moments of a promotion can leave every log unaware that the promotion is committed. If a disk is also emptied, the model waited. It now assumes that the new voter's first write has synced the news. The rule before suspension has the same wait.
+
+## The price, and whether the survivor can go on
+
+Say C is only cut off, and loses its vote. Then A dies, and C comes back. Without suspension B and C go on. With it they wait for A, though B has every write. We looked for a safe rule by which B goes on with C.
+
+**There is none, beside a start after a power cut.** These histories look the same to A and B:
+
+1. C died and was suspended. Then A and B lost power.
+2. C was suspended, and A lost power. C came back, and B went on with it and took a write. Then C went silent, and B's disk was put back to before all that.
+
+The first must start, and then the second loses a write to one old disk. The model finds those steps.
+
+Our next guess was to give up the power cut, and pass over C only beside a voter that has run on. That fails too, in 2,975 states: A was only cut off, so it has run on, and knows nothing. What is left is a *token* in the memory of one of the two. Only its holder may let the other restart, or go on with C. That survives the case above, in 4,650 states. A random order still broke it: the holder's disk is emptied while it is the only voter, and the learner keeps a history that later outranks the real one. It would need a rescue's marks as well.
+
+`experiments/waits_by_design.py 1000` plays the same thousand years of random faults at three sites under each rule. It simulates the rules and runs no node, and **the rates are our guesses.** The usual mix gives each site, a year, 12 restarts of a minute, 2 deaths of 4 hours and 4 cuts of 20 minutes, with a power cut everywhere every other year. Those times are medians of a wide spread. The table has the minutes a year without receipts while most sites are in reach.
+
+| Faults | Operator comes | No suspension | Suspension | With a token | Both gains, unsafe |
+|---|---|---|---|---|---|
+| Usual | never | 56.3 | 3.1 | 2.6 | 0.0 |
+| | in an hour | 6.7 | 0.9 | 0.7 | 0.0 |
+| One death of 3 days | never | 5,068 | 228 | 450 | 13.6 |
+| | in an hour | 57.7 | 2.5 | 4.0 | 0.1 |
+| 12 power cuts | never | 76.7 | 5.1 | 23.8 | 2.0 |
+| | in an hour | 9.2 | 1.1 | 3.2 | 0.2 |
+| 50 cuts of an hour | never | 162 | **193** | 103 | 1.4 |
+| | in an hour | 42.5 | **66.9** | 34.3 | 0.4 |
+| The same, and no restarts | never | 22.3 | **174** | 90.6 | 0.1 |
+| | in an hour | 6.6 | **62.5** | 31.5 | 0.1 |
+
+Plain suspension waits 8 to 23 times less in the first three mixes. **It is worse than no suspension where sites are cut off every week,** by up to nine times if nothing ever restarts. Such a cluster should set `suspend_vote_after_s` longer than its cuts. The token wins only where cuts are most of the faults, fails the power cut, and did not pass the model. So we chose the plain rule.
+
+On an operator's word the survivor does go on, and loses nothing: after `declare-lost A`, B makes itself the only voter, with no rescue, and C joins it. Clients believe no member alone, so nothing is acknowledged meanwhile. A then counts as the one lost disk until it has caught up or is retired, which is what rules out the second history. In that mode the model's random orders are checked for safety only, since one that piled more faults on it had stalled.
+
+[A fourth voter](a-fourth-voter.md) and [one cut link](one-cut-link.md) have their own entries.
