@@ -4,13 +4,14 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec import json
 
 from layerfold.operator.backup import Backup
 from layerfold.privacy import accounting
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.privacy import DEFAULT_DELTA
-from layerfold.storage import connect, salvage, scopes
-from layerfold.storage.interfaces import Transaction
+from layerfold.storage import connect, salvage, scopes, transactions
+from layerfold.storage.interfaces import Transaction, under
 from tests.kit.coming_back import BUDGET, config_of, lose_frozen_weights, pair, restored
 from tests.kit.operating import upload
 from tests.kit.rescues import forgotten, rescue
@@ -67,6 +68,24 @@ async def test_the_nodes_keep_what_is_left_of_a_broken_first_models_weights(cli,
     async with connect(pair.storage_urls) as storage:
         for key in map(records.version_key, (0, 1)):
             assert (await storage.ledger.read(key)).required(key, records.VersionEntry).has_weights
+
+
+async def test_an_only_model_with_no_whole_version_is_not_rescued_and_nothing_changes(cli, start_cluster):
+    async def ledger():
+        keys = records.ROUND, records.CONFIG, records.SECRETS, records.RESCUE, under(records.VERSION)
+        return {key: one.value for key, one in (await storage.ledger.read(*keys)).entries.items()}
+
+    cli.use(cluster := await start_cluster())
+    await play(cluster, "default")
+    lose_frozen_weights(cluster, await cluster.operator.manifest())
+    await cluster.aggregators[0].kill()
+    async with connect(cluster.storage_urls) as storage:
+        await until(lambda: storage.ledger.write(transactions.rescue("an id")))
+        before = await ledger()
+        assert "restore a backup" in await cli.error("nodes", "declare-lost", "storage-0")
+        after = await ledger()
+    assert not json.decode(after.pop(records.RESCUE), type=records.Rescue).is_finished
+    assert after == {key: value for key, value in before.items() if key != records.RESCUE}
 
 
 @pytest.mark.parametrize("lost", ["v0/*-weights*", "v0/*-manifest*"])
