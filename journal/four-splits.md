@@ -11,7 +11,9 @@ The simulation is deterministic, so it can show more than that tests pass. [`exp
 We ran 30 new seeds (plain, private, and with reverts) on 0.6.0 and after each of the first three splits.
 
 - The hashes were the same for every seed that repeats. The check earned its keep once: a first draft of split 3 asked for `due_for_s` in a closing round too, which noted the round as due a little earlier. Two hashes changed.
-- Two private seeds gave different hashes from one run of 0.6.0 to the next. So a private storm could pass or fail by chance. That was a bug of its own.
+- Two private seeds gave different hashes from one run of 0.6.0 to the next. So a private storm could pass or fail by chance. That was a bug of its own: a census of blobs broke its ties by the order of a set.
+
+On new seeds, 90 storms passed before the splits and 90 after, with about 3,000 receipts and 350 fences each time. `layerfold chaos --seed 73001 --seeds 3 --seconds 45` passed after them, with 1,792 receipts and 24 faults.
 
 Split 4 changes the bytes on purpose, so it was checked by the simulation's tests of admission, and by the counts below.
 
