@@ -97,3 +97,26 @@ async def test_a_paused_round_with_no_receipt_holds_nobody_and_makes_way_for_new
     await world.published(1)
     await fill(world)
     assert fates(await world.published(2)) == (True, 4, [])
+
+
+@simulated
+async def test_a_round_with_no_receipt_ends_rather_than_keep_holders_from_stopping(world):
+    """A quiet model's round may never fill, and no model gets new terms while three holders are away."""
+    await world.start(holders=9, deadline_s=600)
+    stop(world, "h8")
+    await asyncio.sleep(10)
+    await asyncio.wait_for(asyncio.gather(*(restart(world.holders[f"h{at}"]) for at in range(3))), 30)
+    assert (await world.published(1)).round.ended
+    await fill(world)
+    assert fates(await world.published(2)) == (True, 4, [])
+
+
+@simulated
+async def test_a_holder_that_missed_a_rounds_end_is_not_held_by_that_round(world):
+    await half_full(world, "h7", "h8")
+    world.holders["h0"].silent_on = "finish"
+    await fill(world, name="q")
+    await world.published(1)
+    world.holders["h7"].start()
+    world.holders["h8"].start()
+    await asyncio.wait_for(restart(world.holders["h0"]), 20)

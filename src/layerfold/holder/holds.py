@@ -24,7 +24,12 @@ class Holds:
         """By the terms' hash: the model, the round's number, and when the hold lapses."""
 
     def note(self, round: Round, is_held: bool) -> None:
-        self.release(round.digest)
+        """A model's round also ends the holds of its earlier ones, in case their `finish` never came."""
+        self._rounds = {
+            terms: (model, number, until_s)
+            for terms, (model, number, until_s) in self._rounds.items()
+            if terms != round.digest and not (model == round.model and number < round.terms.round)
+        }
         if is_held:
             self._rounds[round.digest] = round.model, round.terms.round, now_s() + _LEASE_S
         if len(self._rounds) > _MOST_ROUNDS:

@@ -30,7 +30,8 @@ class Finding(NamedTuple):
     shut: tuple[str, ...] = ()
     """The ids of the keys whose buckets too few holders could open."""
     is_void: bool = False
-    """Every update would be dropped, or apps refuse the terms. An empty round ends at once."""
+    """Every update would be dropped, apps refuse the terms, or a holder waits for the round so as to stop.
+    An empty round ends at once."""
     is_behind: bool = False
     """New terms would take another key, or pass with fewer holders. An empty round ends once it is idle."""
 
@@ -93,8 +94,11 @@ class Watch:
             self._was_idle |= is_idle
             would_wait = bool(margin.away) and margin.spare < 0
             gives_way = self._was_idle and would_wait and len(greetings) >= self._round.thresholds.votes
-            self.finding = finding._replace(is_behind=finding.is_behind or gives_way)
             held = set() if is_idle else restarts.to_hold(margin, greetings, self._held)
+            delays_a_stop = any(greetings[name].is_stopping for name in held)
+            self.finding = Finding(
+                finding.shut, finding.is_void or delays_a_stop, finding.is_behind or gives_way
+            )
             await self._tell(holders, greetings, held)
         except Exception:
             logger.exception("watch_failed")

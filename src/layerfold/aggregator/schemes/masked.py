@@ -120,7 +120,8 @@ class MaskedScheme(Scheme[CellTotals]):
     async def prepare(self, view: View) -> bool:
         holders, last = self._services.holders, await self._last_terms()
         greetings = await holders.greetings(drawing.cluster_of(view), self._masks.least_phones)
-        stopping = {name: "it is stopping" for name, one in greetings.items() if one.is_stopping}
+        why = "it will stop once the rounds that need it are published"
+        stopping = {name: why for name, one in greetings.items() if one.is_stopping}
         greetings = {name: one for name, one in greetings.items() if name not in stopping}
         earlier = sorted(
             (*(last.round.terms.holders if last else ()), *holders.last_offers.values()),
