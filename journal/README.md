@@ -278,3 +278,4 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The last check of 0.5.0](final-check.md)
 - [The last check of 0.6.0](final-check-of-0.6.0.md)
 - [Promises that had grown weaker](weaker-promises.md)
+- [Reading the manual as a newcomer](reading-the-manual.md)

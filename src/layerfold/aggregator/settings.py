@@ -51,10 +51,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     for a manifest. Behind a CDN each round sends a few phones first, and the first round after a start grows
     from a ninth of the goal. So name any cache here, or the first round that overloads it is spoiled."""
     sealed_url: Annotated[str, described(r"^$|^https?://[^/?#\s][^?#\s]*$", "a URL with no ? or #")] = ""
-    """Where phones first try for [sealed files](docs/operations.md#sealed-files): a CDN, or `plain_listen`.
-    Only the latest two versions and those released or compared are sealed, which takes as much memory again
-    as the files that are served. After any failure a phone goes to `files_url`, as phones of 0.4.0 always
-    do."""
+    """Where phones first try for [encrypted files](docs/operations.md#encrypted-files): a CDN, or
+    `plain_listen`. Only the latest two versions and those released or compared are served that way, which
+    takes as much memory again as the files that are served. After any failure a phone goes to `files_url`, as
+    phones of 0.4.0 always do."""
     cdn_file_mb: Positive = 450
     """The largest file that the CDN caches. Phones fetch larger ones in parts, though apps of 0.4.0 split no
     single layer or frozen file."""
@@ -73,7 +73,8 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     """Allows plain HTTP from phones, which come through a proxy that has TLS."""
 
     seal_key: str | None = None
-    """The [seal key's](docs/security.md#the-seal-key) file, required unless all storage is on loopback."""
+    """The file of the [storage encryption key](docs/security.md#the-seal-key). It is required unless all
+    storage is on loopback."""
 
     commit_interval_s: Interval = 1.5
     """The time between commits. Longer costs less, and delays receipts. Unless `invite_s=0`, slow commits

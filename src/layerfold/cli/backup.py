@@ -47,7 +47,10 @@ def backup(
     It also takes the scores, the latest optimiser state and the makers' public keys, but not the open round.
     A folder takes one cluster, and one `backup` at a time.
     Without --keep or --keep-days, earlier backups stay until the disk is full. The oldest then make room.
-    The others lose only receipts that the retention has ended, and never those that a restore left behind.
+
+    Receipts name phones. So once the cluster's retention has deleted a round's receipts, `backup` deletes
+    them from the earlier backups too. It keeps the receipts of rounds that were undone by a restore.
+
     If storage has lost a file, it saves the rest and fails.
     `restore` takes such a backup only by its file's name, and goes on from the newest whole weights.
     """

@@ -115,8 +115,9 @@ def replace_all(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """After a leak: replace the authority, every TLS key, and the seal, operator, manifest and ticket keys.
+    """After a leak: replace every key but the root key and the makers' keys.
 
+    These are the authority, every TLS key, and the storage encryption, operator, manifest and ticket keys.
     It publishes the open round, writes new folders, and waits for you to copy them. It can be run again.
     It asks first if that round has any acknowledged update, since ending it can drop some.
     """

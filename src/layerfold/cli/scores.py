@@ -108,9 +108,10 @@ def compare(
     precision: Annotated[
         Precision | None,
         typer.Option(
-            help="The weights that they fetch. Default: each version as it is shipped, or else as the "
-            "other is, or else `average`. "
-            "Under `average` and `int8`, a release that is to be beaten stays as it is shipped."
+            help="The form of the weights that phones score. By default a release or a trial is scored as "
+            "it is shipped, and any other version in its rival's form. If neither is shipped, both are "
+            "scored as `average`. If the version to beat is the release, `average` and `int8` apply only "
+            "to the candidate."
         ),
     ] = None,
     wait: Annotated[float, typer.Option(min=0, help="Seconds to wait for the result.")] = 0,

@@ -19,10 +19,11 @@ def status(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show what the round is waiting for. Exits with 1 when no round is being served.
+    """Show what the round is waiting for. Exits with 1 when no aggregator can report on the round.
 
     It also shows each layer's phones, the makers, refusals, versions, servers, disks and the last backup.
-    In its JSON, `stalled` is true when the round is unlikely to end until an operator acts.
+    It exits with 0 even if the round is stalled, so a monitor must also read `stalled` in its JSON.
+    That is true when the round is unlikely to end until an operator acts.
     It forecasts full disks by one model's pace, and /metrics by that of all models.
 
     When no aggregator answers, it asks the storage nodes for the cause.

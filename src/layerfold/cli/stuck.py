@@ -77,9 +77,10 @@ def replace_seal_key(
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Let the aggregators start with a new seal key. Stop them all first, and then give each the new file.
+    """Let the aggregators start with a new storage encryption key, the file that `seal_key` names.
 
-    Only the open round is sealed. To lose none of it, run `pause` and `end-round` before you stop them.
+    Stop them all first, and then give each the new file. Only the open round's data is encrypted with it.
+    To lose none of that round, run `pause` and `end-round` before you stop them.
     If the old key is gone, pass --lose-updates, and run `end-round` once they have started.
     """
     from layerfold.operator.catalogue import current_round

@@ -119,7 +119,7 @@ class Compare(Struct, frozen=True):
 
 
 class SignedKit(Struct, frozen=True):
-    """The file from which the phone library trains this model. It is never sealed."""
+    """The file from which the phone library trains this model. It has no encrypted copy."""
 
     name: str
     size_bytes: int
@@ -160,7 +160,7 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     """Unless it is empty, it asks for [gradient importance](docs/learning.md#gradient-importance). By layer:
     the norm of a usual delta of this maker, or 0 if unknown."""
     sealed_url: str = ""
-    """Where a phone may try first for [sealed files](docs/protocol.md#through-a-cdn), unless it is empty."""
+    """Where a phone may try first for [encrypted files](docs/protocol.md#through-a-cdn), if not empty."""
     part_bytes: int = 0
     """If not 0, a larger file should be fetched in parts of this size, since the CDN would not cache it."""
     terms: str = ""
@@ -216,7 +216,7 @@ class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
     scores: bytes = b""
     """The phone's packed report, on its way to a commit. No answer has it."""
     envelope: bytes = b""
-    """A masked update's sealed keys. No answer has it."""
+    """A masked update's encrypted keys. No answer has it."""
     mark: bytes = b""
     """What a plan must know of those keys. No answer has it."""
     model: str = ""

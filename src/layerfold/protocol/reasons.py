@@ -53,7 +53,7 @@ class Reason(Enum):
     NO_LONGER_KNOWN = "no_longer_known", 410, False
     """The cluster cannot tell whether it was counted, so stop asking. The round's receipts are past
     retention, its model was deleted, a restore or a rescue lost the round or its ticket key, or it was
-    private and its seal key was replaced or release 0.2.0 opened it."""
+    private and its storage encryption key was replaced or release 0.2.0 opened it."""
 
     SHORT_BODY = "short_body", 400, False
     """The body ended before `Content-Length`."""

@@ -38,9 +38,9 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     max_layers: Count = 8
     """The most layers in one update."""
     max_maker_share: Share = 0.5
-    """The most that one maker may have of the invitations and the goal, and of the weight in a layer's step.
-    Its places are never fewer than Q, or than an even share among the makers with a phone counted in this
-    round. The limit on places is lifted while a round is due with no layer at Q."""
+    """The largest share of the goal that one maker's phones may fill. If too few makers take part, each may
+    fill an even share instead, as [this example](docs/architecture.md#a-makers-share) shows. The setting
+    also limits a maker's share of the invitations, and of the weight in a layer's step."""
     fleet: Annotated[int, Meta(ge=0, le=10**10)] = 0
     """About how many phones are enrolled. Off loopback a [privacy budget](docs/privacy.md) needs it. 0 if
     nobody has said."""

@@ -77,7 +77,7 @@ class Switchboard:
         work: Work
         match call.method, *call.path.split("/"):
             case "GET", "", "v1", "sealed", *folder, hidden if hidden and len(folder) < 2:
-                """For anyone: a [sealed file](docs/protocol.md#through-a-cdn)."""
+                """For anyone: an [encrypted file](docs/protocol.md#through-a-cdn)."""
                 work = partial((its := self._of_files(*folder)).downloads.find_sealed, hidden, call.headers)
             case _ if connection and connection.is_from_plain_port:
                 return None

@@ -1,0 +1,28 @@
+# Reading the manual as a newcomer
+
+**The problem.** Two readings had found the manual correct, and too compressed to understand, so it was rewritten. Its writers cannot judge the result, because they know what each sentence means.
+
+**The method.** One model wrote twenty questions from the code, as an operator, a maker and an ML lead would ask them, with an answer for each. Most have numbers and several parts. Another model answered from the manual alone, and marked each question by its worst part. A third compared the two sets of answers, and rewrote the passages from the code.
+
+| The reader's mark | Questions | Against the answers from the code |
+|---|---|---|
+| Clear | 13 | All right. One date was a day late, since the manual said two years for 730 days. |
+| Read twice | 6 | Five right. The sixth could not tell whether an aggregator that is upgraded too early exits or waits. |
+| Not in the manual | 1 | One part of four was derived rightly, and three had no answer. |
+
+So 18 answers were right, counting that date, and two were incomplete. But in four of the five that were right on a second reading, the reader had to guess or to extrapolate. It also listed sixteen other passages that it could not follow.
+
+| What failed | For example | The change |
+|---|---|---|
+| One example, and no rule | Key holders had numbers only for nine. Budgets had two sums of ε, and no way to get a third. | The formula, and a table computed with the code |
+| A rule, and no example | `max_maker_share` had three limits and two floors in one cell. A split's length had four cases in three sentences. | A table of cases |
+| A condition far from its promise | "Curves" promised a median, and "What is protected" took it back. Only the changelog said what an early upgrade does. | The condition stands where the question comes up. |
+| Pages that disagreed | The runbook had a restore's new number appear at `resume`. It appears at `restore`, and `resume` may add one more version. | Corrected, with an example |
+| A pronoun for one of two things | "The other model", "the others", "it has lately had" | The things have names, such as `de` and `fr`. |
+| A word with no meaning, or with two | "Being served", "current maker", "holds", and "sealed" for encrypted | Defined or replaced |
+
+Checking against the code also showed that the runbook listed three causes of an aggregator's exit, where the code has five.
+
+**What stays.** `seal_key`, `sealed_url`, `replace-seal-key` and the servers' messages keep the word, since scripts and settings depend on those names. The glossary maps them.
+
+**Limits.** There was one reader, and it was a model. The answers from the code were not tried on a running cluster. No fresh reader has yet read the new passages. Three of the sixteen, on a storage node's start and in the README, were left to changes of those pages.
