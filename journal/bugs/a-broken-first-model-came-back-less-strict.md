@@ -6,7 +6,7 @@
 
 **Cause.** The search of the disks raised an error when no version was whole, and threw away all that it had found. The handler of that error was a second rescue, which read only the ledger. So it also missed a replaced signing key, the later versions' receipts and the highest number in use, and phones saw the version go backward. A restore had the same second branch, and took an older broken backup's account in place of the newest one's.
 
-**Fix.** The search returns what it found, and says whether a version is whole. A broken model goes through the same code as a sound one: it gets a new version that states the highest account, and lists the dropped receipts. The only difference is a mark that keeps it paused until `init --from` gives it weights. That version lists the dropped receipts again, since with no manifest at all the rescue cannot make a version to list them under.
+**Fix.** The search returns what it found, and says whether a version is whole. A broken model goes through the same code as a sound one: it gets a new version that states the highest account, and lists the dropped receipts. The only difference is a mark that keeps it paused until `init --from` gives it weights. That version lists the dropped receipts again, since with no manifest at all the rescue cannot make a version to list them under. Any other model with no whole version is lost, and is not served, so `declare-lost` prints its dropped receipts.
 
 **Test.** The tests of a broken first model in `tests/operator/test_broken_models.py`. On six real nodes, two phones then changed no layer, and ε went from 1.55 to 2.21, which includes the round that was open.
 

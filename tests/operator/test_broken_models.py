@@ -3,19 +3,21 @@
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec import json
 
 from layerfold.operator.backup import Backup
 from layerfold.privacy import accounting
 from layerfold.protocol import model_ids, records
+from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import DEFAULT_DELTA
 from layerfold.storage import connect, salvage, scopes, transactions
 from layerfold.storage.interfaces import Transaction, under
 from tests.kit.coming_back import BUDGET, config_of, lose_frozen_weights, pair, restored
 from tests.kit.operating import upload
 from tests.kit.rescues import forgotten, rescue
-from tests.kit.several import overview, play, private
+from tests.kit.several import overview, phone, play, private
 from tests.storage.rig import until
 
 __all__ = ["pair", "restored"]
@@ -100,6 +102,14 @@ async def test_a_broken_first_models_dropped_receipts_are_listed(cli, pair, lost
     with mock.patch("layerfold.cli.receipts.print", create=True) as printed:
         await cli.text("receipts", number, "--maker=maker-0", "--name=default")
     assert "Not honoured: unlucky" in printed.call_args.args[0]
+
+
+async def test_a_lost_models_dropped_receipts_are_printed(cli, pair):
+    async with phone(pair) as client:
+        invitation = await client.invitation(Profile(2), ["de"])
+        receipt = await client.submit(invitation, {0: np.full(72, 0.01, np.float32)}, 1)
+    lose_frozen_weights(pair, await pair.operator_of("de").manifest())
+    assert f"Not honoured: maker-0/{receipt.phone}, layers [0]" in await rescue(cli, pair)
 
 
 async def test_an_older_broken_backup_gets_the_account_of_the_newest(

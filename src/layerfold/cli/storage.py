@@ -159,8 +159,8 @@ def declare_lost(
     Nothing is lost if at least half of the disks are sound.
     It waits for the ledger to start, and can be run again.
     """
-    from layerfold.cli._operator import load
-    from layerfold.operator import rescue
+    from layerfold.cli._operator import load, say
+    from layerfold.operator import dropped_receipts, rescue
     from layerfold.protocol import records
     from layerfold.storage import membership, scopes
     from layerfold.trust.keys import load_key
@@ -182,12 +182,14 @@ def declare_lost(
                     "The first model has NO WHOLE VERSION, and stays paused. Resume the others with --name. "
                     "`layerfold init --from OTHER:VERSION --name ITS_NAME` gives it weights again."
                 )
-            for name in scopes.models(seen).lost.values():
+            for scope, name in scopes.models(seen).lost.items():
                 print(
                     f"The model {name} is LOST, and its files are kept. If a version is whole, "
                     f"`layerfold init --from {name}:latest --name {name}` goes on from it, after `resume`. "
                     "Makers that held its channel must then do so again, before you release."
                 )
+                dropped = await dropped_receipts.of_a_lost_model(scopes.ledger_of(cluster.ledger, scope))
+                say(f"Not honoured: {one.maker}/{one.phone}, layers {one.layers}" for one in dropped)
         elif not json:
             print("The ledger is running, and has not gone back.")
         await membership.let_nodes_see_the_rescue_end(cluster)

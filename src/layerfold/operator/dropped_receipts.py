@@ -22,6 +22,14 @@ async def counted(ledger: Ledger) -> list[Unhonoured]:
     ]
 
 
+async def of_a_lost_model(ledger: Ledger) -> list[Unhonoured]:
+    """The receipts of its open round, unless the disks show that this was published. Nothing serves them."""
+    if not (entry := (await ledger.read(records.ROUND)).entries.get(records.ROUND)):
+        return []
+    published = await ledger.read(records.version_key(records.decode_round(entry.value).number))
+    return [] if published.entries else await counted(ledger)
+
+
 async def read(blobs: Blobs, entry: records.VersionEntry | None) -> list[Unhonoured]:
     """The receipts that `entry` lists as dropped, unless that file went with the lost disks."""
     if not (entry and entry.has_receipts and entry.unhonoured):
