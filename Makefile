@@ -58,7 +58,8 @@ test-known-issues: setup
 
 # These need no PyTorch, and reach the C, the event loop, TLS, the processes and the stored data.
 test-newest-python: setup
-	scripts/test-newest-python.sh --numprocesses 4 --cluster-workers 4 tests/aggregator tests/holder tests/support \
+	scripts/test-newest-python.sh --numprocesses $(TEST_WORKERS) --maxprocesses 8 --cluster-workers 8 \
+		tests/aggregator tests/holder tests/support \
 		$(patsubst %,tests/test_%.py,promises config stored_clusters) \
 		$(patsubst %,tests/trust/test_%.py,access certs check_tls keys receipts renewal seal tls tokens) \
 		$(patsubst %,tests/storage/test_%.py,wire_secrecy blobs calls coding connections disk etcd grpc ledger node) \
