@@ -194,4 +194,5 @@ def test_it_imports_none_of_the_servers_logic():
         f"layerfold.protocol{name}"
         for name in ("", ".layout", ".messages", ".reasons", ".recipe", ".privacy", ".masking", ".model_ids")
     }
+    shapes |= {"layerfold.support", "layerfold.support.patterns"}  # The words for a field's pattern.
     assert shared == {"layerfold.errors", *shapes}
