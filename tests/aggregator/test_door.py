@@ -246,7 +246,7 @@ async def test_a_download_of_an_old_file_has_idle_s_before_the_cache_may_end_it(
     answers, load = [], Load(AggregatorSettings(storage=["unused"]))
     for idle_s in (3600, 0):
         downloads = Downloads(Mock(load=load), Mock(idle_s=idle_s, download_share=int))
-        await downloads.send(Found(200, {}, [], 1, lambda: False), Mock(send=send))
+        await downloads.send(Found(200, {}, [], 1, lambda: False), Mock(send=send, peer_address=""))
     assert answers == [True, False]
 
 

@@ -84,7 +84,7 @@ async def test_every_aggregator_invites_a_phone_alike_and_counts_what_it_asked_f
         cheapest
     ]
     for each in (scheme, twin):
-        assert [await each.rounds_to_wait("acme", phone) for phone in ("first-0", "other")] == [
+        assert [await each.rounds_of_rest(f"acme/{phone}") for phone in ("first-0", "other")] == [
             scheme.gap - 1,
             0,
         ]

@@ -17,9 +17,9 @@ from tests.simulation.world import simulate
 # Each with the seed that finds it.
 GUARDS = {
     ("claim", records.CLAIMS): 0,
-    ("commit", records.ROUND): 59,
-    ("commit", records.SEQUENCE): 24,
-    ("commit", records.STORAGE): 3,
+    ("commit", records.ROUND): 46,
+    ("commit", records.SEQUENCE): 25,
+    ("commit", records.STORAGE): 5,
     ("close", records.ROUND): 2,
 }
 JUDGES = {"is_durable": 0, "does_its_part": 0}

@@ -13,7 +13,7 @@ import pytest
 from layerfold.support import drafts, files
 
 COMMAND = """
-import signal, sys
+import select, signal, sys
 from pathlib import Path
 from unittest import mock
 from layerfold import cli
@@ -22,7 +22,9 @@ from layerfold.support import files
 
 def halfway(*_):
     print("halfway", flush=True)
-    sys.stdin.read()
+    # Python runs no handler for a signal that comes just before it blocks, until that call returns.
+    while not select.select([sys.stdin], [], [], 0.05)[0]:
+        pass
 
 def run():
     if sys.argv[1] == "export":
