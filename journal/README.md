@@ -94,6 +94,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A scope for each model](model-scopes.md)
 - [Serving several models](several-models.md)
 - [Operating several models: shared keys, experiments and one privacy account](operating-several-models.md)
+- [Four splits of the aggregator, with no change of behaviour](four-splits.md)
 
 ### Admission
 
@@ -144,6 +145,9 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [When a write gives up on a node](late-writes.md)
 - [The ledger on machines of its own](ledger-machines.md)
 - [A rescued ledger that has forgotten versions](forgotten-versions.md)
+- [Suspending a silent node's vote](suspended-votes.md)
+- [Starting the ledger across one cut link](one-cut-link.md)
+- [A fourth voter, for a power cut from which a site never returns](a-fourth-voter.md)
 
 ### Learning
 
@@ -181,6 +185,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Where a kit lives, and what a phone may report](kits-and-reports.md)
 - [One phone, several models](models-on-phones.md)
 - [A second client, from the protocol alone](second-client.md)
+- [The phone library plans from its battery and memory](planning-on-the-phone.md)
+- [Tokenizers are judged by their ids](tokenizers-by-ids.md)
 
 ### Privacy and trust
 
@@ -213,6 +219,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [What a masked round costs, and its memory](masked-cost.md)
 - [Tickets that a backup cannot forge](private-tickets.md)
 - [Refusing a budget that cannot teach](useless-budgets.md)
+- [A maker whose bucket was spoiled gets several draws of noise](several-draws.md)
+- [What a server sees of a turn](what-a-server-sees-of-a-turn.md)
 
 ### Operating
 
@@ -229,6 +237,9 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Verdicts by content](verdicts-by-content.md)
 - [A Helm chart, tested without a pod](helm-chart.md)
 - [A first cluster in eleven commands](first-cluster.md)
+- [An aggregator that drains leaves no record](aggregators-that-leave.md)
+- [Pruning backups](pruning-backups.md)
+- [One new format of the ledger, for placement, voters and upgrades](ledger-format-7.md)
 
 ### Cost
 
@@ -279,3 +290,4 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The last check of 0.6.0](final-check-of-0.6.0.md)
 - [Promises that had grown weaker](weaker-promises.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
+- [A quick run, and a quicker whole suite](quick-tests.md)

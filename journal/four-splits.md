@@ -13,7 +13,7 @@ We ran 30 new seeds (plain, private, and with reverts) on 0.6.0 and after each o
 - The hashes were the same for every seed that repeats. The check earned its keep once: a first draft of split 3 asked for `due_for_s` in a closing round too, which noted the round as due a little earlier. Two hashes changed.
 - Two private seeds gave different hashes from one run of 0.6.0 to the next. So a private storm could pass or fail by chance. That was a bug of its own: a census of blobs broke its ties by the order of a set.
 
-On new seeds, 90 storms passed before the splits and 90 after, with about 3,000 receipts and 350 fences each time. `layerfold chaos --seed 73001 --seeds 3 --seconds 45` passed after them, with 1,792 receipts and 24 faults.
+On new seeds, 90 storms passed before the splits and 90 after, with about 3,000 receipts and 350 fences each time. `layerfold chaos --seed 73001 --seeds 3 --seconds 45` passed both times, with 1,337 and 1,792 receipts.
 
 Split 4 changes the bytes on purpose, so it was checked by the simulation's tests of admission, and by the counts below.
 
@@ -51,7 +51,7 @@ The types cannot see time pass. A `Fresh` that is kept for a later request is st
 | How `status` learns the reason | Verdict |
 |---|---|
 | The leader writes its reason with its beat | It is up to a beat old, or 6 s in a doze, and says nothing just after the lead has changed. |
-| **`status` calls the same function** | Chosen. The two things that only the leader knows, orphans and noise that is being stored, come from its beat. |
+| **`status` calls the same function** | Chosen. Only the leader knows whether it awaits a lost server's phones, so that comes from its beat. |
 
 That works only if no wait lives in the leader's memory. One did, and [it was a bug](bugs/a-comparisons-wait-began-again-with-each-leader.md). The limits on a closing round's last commits are still the leader's own stopwatches, but they change when it gives up, and not why it waits.
 

@@ -16,3 +16,5 @@ Also believing one commit that was far larger and longer than the one before lef
 **Test.** `tests/aggregator/test_commits.py`, and the last tests of `tests/simulation/test_capacity.py`. The one seed is an expected failure in `tests/known_issues/test_servers.py`: there neither server has its evidence before two large commits have filled.
 
 **Cost.** None seen. Those two tests fail on other seeds than CI's, in 3 runs of 20, and in 4 before. No real cluster was measured.
+
+**Still open after [the four splits](../four-splits.md).** The seed that showed it stopped doing so, which looked like a fix, and was only a reshuffle. The p99 was 8 s or more in 5 of 200 seeds on 0.6.0, at worst 13.4 s. It now is in 4 of 500, at worst 19.6 s (seed 288). The median is 5 s in both.

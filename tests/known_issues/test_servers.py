@@ -20,6 +20,7 @@ def test_a_masked_close_stays_within_the_pool_beside_a_failed_scratch_disk(tmp_p
     assert gathered and not pages.overflow_bytes()
 
 
-@known("two servers that queue behind each other can both see late that commits grow")
+# About one seed in a hundred shows this, and any change reshuffles them. So a pass proves nothing.
+@pytest.mark.xfail(raises=AssertionError, reason="two servers can both see late that commits grow")
 def test_commits_that_grow_with_their_updates_leave_a_first_rounds_receipts_prompt():
-    assert first_round(2, lambda updates: updates / 5, seed=19).p99_s < 8
+    assert first_round(2, lambda updates: updates / 5, seed=288).p99_s < 8
