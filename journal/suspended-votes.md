@@ -1,6 +1,6 @@
 # Suspending a silent node's vote
 
-**The rule is modelled, and the product does not use it yet.** It is in `tests/storage/model_suspension_rule.py`. What follows about etcd, settings and commands is the design.
+**Modelled and built, but not in the product yet.** The rule is `tests/storage/model_suspension_rule.py`. The build is `experiments/suspended-votes.patch`, and the settings and commands below are the patch's. [Its state](#the-state-of-the-patch) says what is left.
 
 ## The problem
 
@@ -101,6 +101,44 @@ The model leaves out time, rescues, damaged databases, and a look at the others 
 - A leader applies a removal at once in the model. etcd's may lag, which is why step 2 first has every voter prove that it has applied it.
 - etcd may take calls for a moment before it has applied its own log, and so hear a member that it is about to ignore. It would vote for that member only from a disk copied at the very moment of the removal.
 - A power cut within moments of a promotion can leave every log unaware that the promotion is committed. If a disk is also emptied, the model waited. It now assumes that the new voter's first write has synced the news. The rule before suspension has the same wait.
+
+## On real nodes
+
+`experiments/dead_site_then_restart.py` ran on the patch, with default settings and one aggregator, on three crowded cores over loopback, once for each size. A third of the nodes had been dead for a minute. The table has the seconds from starting the stopped nodes until a round of two real uploads had closed. The old disk was from before the death. The load was only those uploads.
+
+| Nodes, dead | One restarts | All lose power | The same, with an old disk | The dead return, until all are ready |
+|---|---|---|---|---|
+| 3, 1 | 4.3 | 6.1 | 10.8 | 6.3 |
+| 4, 1 | 4.4 | 8.3 | 12.1 | 3.4 |
+| 6, 2 | 5.7 | 11.8 | 14.9 | 8.1 |
+
+Real nodes showed three faults that the model could not, since it has no such steps:
+
+- The third node asked the survivor to stop again, because the survivor's log did not yet show that it was alone. A report now says so.
+- Nobody would join a member that ran alone, since a node tried the barrier only beside a majority.
+- An emptied voter that must join anew waited for the suspended node, under a guard that let etcd lack only one voter. The model had that guard too, but checks only that a majority serves, and not that every node gets back in.
+
+## The state of the patch
+
+`git am journal/experiments/suspended-votes.patch` applies it. It moves the rule into `storage/node/etcd/`, turns it on by default, and rewrites the manual's pages. Nobody but its author has tried to break it. All runs below were on three crowded cores.
+
+| Check | Result |
+|---|---|
+| Its 15 tests on real nodes: a dead site, old and empty disks, returns, `declare-lost`, `nodes replace` | Passed |
+| The rest of `tests/storage`, and `tests/operator/test_rescue.py` | Passed but for one, in two parts. The first ran before three small last changes. |
+| That one, `test_a_members_files_say_who_votes_before_and_after_a_snapshot` | **Failed** in one run of two, on a line that the patch adds: it counted two removals where it expects one. The log shows the node that was being retired begin to join anew, which removes the test's idle learner. So that line is probably too strict. |
+| `chaos` with votes suspended after 1 s, so that its short faults reach the rule: seeds 52001 to 52005, on three to six nodes | All passed. The first four had 11 suspensions, and the fifth's were not counted. |
+| `chaos` with defaults | 52011 and 52013 passed, and 52014 passed. **52012 failed** with a stall, and no violation: under `minority_keeps_restarting` on seven nodes, 12 rounds took over 45 s. Its cores were 0% idle, since tests ran beside it. One vote was suspended in that run, so the patch is not cleared. It was not run again. |
+| `tests/audit`, `tests/chaos`, the rest of `tests/operator`, TLS, ledger nodes, the storms | Not run |
+
+Before it goes in:
+
+1. Trace those two failures. A node that keeps restarting can be silent at each of the leader's looks, which are 4 s apart, and then loses its vote and its log.
+2. Give `chaos` and the audit a fault that keeps a site dead for a minute. Today's faults are mostly too short to reach a suspension.
+3. Look for tests that keep a node dead and assume that it keeps its vote. On a slow machine they will fail by chance. The patch pins the setting in four tests of `test_damage.py`, after one failed that way.
+4. Have a second reader check those four, and `test_five_nodes_are_rescued_twice_beside_one_dead_host`. Its second loss, of two disks among four voters, no longer needs a rescue, so it now also loses three.
+5. Teach `model_world.py` the patch's new calls. The model drives the rule, and not the steps of `joining.py` around it, which is where real nodes found the three faults above.
+6. Have `certs` and the chart advise three or six voters on three sites.
 
 ## The price, and whether the survivor can go on
 

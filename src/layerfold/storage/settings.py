@@ -75,8 +75,10 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """Allows etcd 3.6 and later. It is for a cluster that already runs one, since its data cannot go back."""
     start_without_silent_s: Annotated[float, Meta(gt=0)] | None = None
     """After this long, a majority that is back from a full stop starts without the silent nodes.
-    Each node then notes every second how far the others have come, in `reached.json`. They still wait, and
-    say why, if one that answers is empty or has less than it had, or if too few have what a silent one had.
+    Each node then notes every second how far the others have come, in `reached.json`. The nodes still wait,
+    and `status` says why, if the ledger of an answering node is empty, is older than the others noted, or is
+    a copy. They also wait unless a majority of all the nodes answer, and have come as far as any silent one
+    was seen to come.
 
     Off, since an old disk that no survivor can recognise would then lose writes. Turn it on where no disk is
     ever put back from a copy while a node is silent. See journal/start-without-silent.md, and
