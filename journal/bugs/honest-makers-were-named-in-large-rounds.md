@@ -17,17 +17,19 @@ A maker pulls back in proportion to how sharply its own loss curves there. The r
 
 A maker may now exceed the median maker by the old constant, plus the median maker's pull times its own steepness. [The formulas](../../docs/reference/formulas.md#leans) have an example. Steepness counts up to 6, since a maker can scatter its phones on purpose. Masks hide it, so there every maker is allowed 3.
 
-This rule moves no weight, so [a replay](../experiments/naming_replay.py) of one run gives both columns exactly. For the honest runs, the replay of the old rule gave the very counts that the runs had reported.
+This rule moves no weight, so [a replay](../experiments/naming_replay.py) of one run gives both columns exactly. The replay of the old rule gave the very counts that the runs had reported.
 
 | Phones | Seed | One maker's push, as a share of the clip | Rounds | Named before | Named now |
 |---|---|---|---|---|---|
 | 2,500 | 0, 1, 2 | None | 600 | 112, 124, 144 | 0, 0, 0 |
 | 1,024 | 0 | None | 600 | 3 | 0 |
 | 256 | 0 | None | 600 | 0 | 0 |
-| 2,500 | 0 | 10%, after round 100 | 40 | 38 | 37 |
-| 2,500 | 1 | 5%, after round 400 | 40 | 35 | 33 |
+| 2,500 | 0 | 10%, after round 100 | 40 | 37 | 34 |
+| 2,500 | 1 | 5%, after round 400 | 40 | 34 | 29 |
+| 2,500 | 2 | 5%, after round 200 | 40 | 24 | 21 |
 | 1,024 | 0 | 5% and 10%, after round 200 | 40 | 34, 38 | 33, 38 |
-| 256 | 0 | 3% and 10%, after round 100 | 60 | 2, 55 | 1, 58 |
+| 1,024 | 1 | 10%, after round 60 | 40 | 35 | 35 |
+| 256 | 0 | 3% and 10%, after round 100 | 60 | 3, 55 | 2, 57 |
 | 256 | 1 | 5%, after round 100 | 40 | 25 | 25 |
 
 Without a push, the count is that of the maker that was named most. With one, it is the pusher's, and the new rule named no other maker.
@@ -47,3 +49,5 @@ With 2,500 phones no honest maker came above 0.6 of its new bound.
 | Allow twice that pull | One round in 1,800, so no margin. The common pull fades as the model learns, while a steep maker's does not. A larger constant would blind the rule for every maker. |
 
 We had nearly settled on the last, from the first 300 rounds alone. Whitened steps hide the fault, because they are short across steep valleys.
+
+**Not settled.** The cut, which goes by leans along the trace, has no such allowance. Honest makers reached 0.0038 there, against a bound of at least 0.013, with 32 tokens a phone. Leans are in usual norms, which shrink as a phone has more text. So by our estimate they would reach 0.011 with 256 tokens a phone, and with 512 could cost the largest maker a quarter of its weight for some early rounds, without naming it. A run to check that was too slow to finish.

@@ -29,8 +29,9 @@ from benchmarks.study.rounds import Training
 from benchmarks.study.run import FEDADAM, Run
 from journal.experiments import shampoo
 from journal.experiments.step_lab import Knobs
-from layerfold.learning import optimiser, policy, rates, steering, weighting
+from layerfold.learning import optimiser, policy, rates, steering, votes, weighting
 from layerfold.protocol.weights import split
+from layerfold.sim.phones.population import MAKERS, battery_costs
 from layerfold.support import config
 
 _NARROW = suite.NARROW | {"phones": 1280, "scored_windows": 512}
@@ -191,6 +192,39 @@ def _levelled(slope, rounds=250):
     return [mock.patch.object(policy.Policy, "_targets", targets)]
 
 
+def _only_blocks(first, stride):
+    """Phones go evenly to one block in `stride`, and to the head. The other blocks rest."""
+
+    def prices(self, *_, **__):
+        costs = [*battery_costs(len(self._blocks)), 0.0]  # The product's controller would offset these too.
+        return [
+            -costs[index] if layer.kind == "head" or index % stride == first else steering.CLOSED_PRICE
+            for index, layer in enumerate(self._layers)
+        ]
+
+    return [mock.patch.object(policy.Policy, "prices", prices)]
+
+
+def _protecting(most, gain=3.0):
+    """A maker whose held-out loss stands above its first weighs more on every layer, up to `most` times."""
+    boosts, score, weight = dict.fromkeys(MAKERS, 1.0), Training._score, policy.Policy.weight
+
+    def scored(self, number):
+        score(self, number)
+        losses = self.progress.curve.losses
+        for maker, first, last in zip(MAKERS, losses[0], losses[-1], strict=True):
+            boosts[maker] = min(most, max(1.0, boosts[maker] * math.exp(gain * (last - first))))
+
+    def weighed(self, maker, *arguments):
+        return round(weight(self, maker, *arguments) * boosts[maker])
+
+    return [
+        mock.patch.object(Training, "_score", scored),
+        mock.patch.object(policy.Policy, "weight", weighed),
+        mock.patch.object(votes, "MAX_EXCESS", 3 * most),
+    ]
+
+
 VARIANTS = {
     "today": {},
     **{f"levelled_{each}": partial(_levelled, each) for each in (0, 1, 2)},
@@ -208,6 +242,8 @@ VARIANTS = {
     "same_phones": {"choice": "all", "phones": full_size.EQUAL_UPLOADS},
     "slope_2": {"learning": {"coverage_slope": 2}},
     "whitened_search": partial(shampoo.steps_from, 0),
+    **{f"blocks_{i}_of_{n}": partial(_only_blocks, i, n) for n in (2, 3, 4, 6) for i in range(n)},
+    **{f"protecting_{each}": partial(_protecting, each) for each in (3, 10)},
     "high_ridge": lambda: _ridge(0.3, 0),
     "own_ridge": lambda: _ridge(0.002, 0.2),
     **{f"pinned_{each}": partial(_pinned, each) for each in (0.5, 1, 1.5, 2, 3)},
