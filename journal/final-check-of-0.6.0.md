@@ -12,6 +12,8 @@ These ran on `19020a1e`, before the last fixes to verdicts, cut uploads, declare
 
 ## What failed
 
+All three were later put down to the tests: [the pace](bugs/the-pace-check-timed-the-holders-faults.md), [the slow aggregator](bugs/a-slow-aggregators-test-failed-by-chance.md) and [the port](bugs/tests-clashed-over-ports.md).
+
 **Seed 41003 missed the pace twice,** with `--masked --private` and with `--masked --models 2`. While a minority kept pausing, 12 rounds took over 45 s. The cores were 44% and 13% idle, so unlike [the earlier stalls](stalled-runs.md) the first cannot be put down to the machine. The cause was not traced, and no limit was changed.
 
 **A slow aggregator was given a layer to reduce,** in `test_a_slow_aggregator_only_sends_its_sums_and_a_leader_that_can_be_spared_too[3]`. The round had all its phones. The leader may have made its plan before that member's beat told its speed. That was not traced either.
@@ -27,3 +29,23 @@ Of 61 flags, 58 were readings of three scores that left out a small group of rep
 ## The audit
 
 Of 42 runs of the audit on `19020a1e`, with seeds 41000 and 41001, 40 had no violation. The variant `tiny` had one with seed 41001, which was not traced.
+
+### What was found later
+
+**The 42nd run cannot be accounted for.** No output of those runs was kept, and no commit says more than the lines above. Without an earlier release, two seeds plan 50 runs, so the series was also cut short or partly chosen.
+The 42nd may have been under way at the end, or have failed, or be a miscount. It must not be counted as a pass.
+
+**The violation in `tiny` is still unexplained.** Its record was in a temporary folder, and its words only on a terminal. A failed run now moves to `build/failed-audits/`, with `violations.txt`.
+`tiny` was then run again on the servers of 0.6.0:
+
+| Runs | Conditions | Outcome |
+|---|---|---|
+| 4, with seed 41001 | By the model that recorded requests under faults | No violation |
+| 20, of which 8 with seed 41001 | Two at a time on three cores, which is less than the audit asks for | No violation, in 29,675 receipts and 704 faults |
+| 1, with seed 41001 | Three at a time on three cores, by mistake with no bytecode, so that each start compiled the source | **One violation, of `progress`.** Three others were stopped unfinished. |
+
+The failure was traced. At 242 s, `kill_aggregator` began to wait for two versions, for which it allows 90 s. The first came at 275 s. Then the other series' `lose_the_punctual` killed every aggregator and four of the five storage nodes.
+On those cores the aggregators took half a minute to join again, and single commands took 25 to 45 s. The second version came at 356 s. No receipt was lost, and no other check failed.
+
+So a crowded machine can give exactly one violation with that seed: the 90 s of one series run on through the other's restart of nearly everything. The first run also shared its cores, which makes this the best guess.
+It is no proof, since nobody knows which promise that run broke. The limit was left alone.

@@ -22,7 +22,7 @@ Ten minutes on two cores are 1,200 core-seconds, and `make setup` takes 145 s of
 
 | Change | Gain | How it was found |
 |---|---|---|
-| Choosing by cost | From 83 minutes to 370 s, or 515 s with `make setup` | One run from a fresh clone, on two cores |
+| Choosing by cost | From 83 minutes to 370 and 373 s, or 515 and 535 s with `make setup` | Two runs from fresh clones, on two cores. Four and three tests failed in them, from other changes. |
 | Forking servers | 18% of the processor time of tests with servers: 81 and 84 core-seconds became 67 and 68, with the parents' own starts | 21 such tests, alternately, on two cores. By the clock there was no clear gain: 50, 52 and 63 s became 55, 55 and 48, as one long test varied. |
 | Writing bytecode, where the environment forbids it | Collecting the tests takes 16 s in place of 36, in each worker. A server no longer compiles the source. | One run each, on busy cores |
 | 20 workers for clusters, in place of 10 | 1,699 s to 889 s | Arithmetic on the recorded times: `experiments/deal_tests.py` |
@@ -83,5 +83,10 @@ CI's other checks, each alone on three cores:
 | The oldest ONNX Runtime | 59 | 155 |
 | The lowest versions | 48 | 75 |
 
-They ran in two chains on 12 cores, after lint and the phone library's build. They now run in four chains on 14, lint among them, and the build runs beside `make setup`. `make test` is held to two more.
+They ran in two chains on 12 cores, after lint and the phone library's build. They now run in five chains on 16, with lint and `make test`, and the build runs beside `make setup`.
 With under 16 cores, CI runs one check after another.
+
+The first run of this shape took 1,451 s, on 32 cores that other work had loaded to nearly three times their number. Setup took 149 s, and the whole suite 883 s. It had failures from other changes, and taught two things:
+
+- **`make test` was held to two cores,** to show the README's promise. The whole suite used those too, so it took 916 s and ended after it. It now shares the spare cores.
+- **Two tests hung for 600 s on Python 3.15,** which set the length of the run. That job had been running with four workers, and now has eight.

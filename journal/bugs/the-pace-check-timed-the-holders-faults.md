@@ -13,5 +13,6 @@ A run without masks has no such series, and is unchanged.
 The other choice was to leave out the time in which a holder fails. Their series runs almost without a gap, so little would have been left to time.
 
 **Test.** `tests/chaos/test_pace.py`: rounds of 3.5 s pass, and rounds of 4.5 s fail, with and without the holders' faults. Before the fix, rounds of 3.5 s failed beside them.
+One real run of seed 41003 with `--masked --private` then passed, on five cores. Its timed part ended after 44.7 s, with the last pause.
 
-**Cost.** A masked run has fewer faults of holders, by the time that its rounds are timed. With masks and a budget the limit still has little margin on four cores, so such runs need more.
+**Cost.** A masked run has fewer faults of holders, by the time that its rounds are timed. With masks and a budget the limit still has almost no margin on four or five cores, so such a run can still miss it. The remedy is quicker masked rounds beside a paused node.
