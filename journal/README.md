@@ -173,6 +173,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Pushes that cannot be told from text](pushes-that-cannot-be-told.md)
 - [5,000 phones are a thin round for a wide model](wide-models.md)
 - [Steps that swing, which feedback could not see](swings.md)
+- [Learning in large rounds: the evidence for the next rule](large-rounds.md)
 
 ### Models and phones
 
@@ -291,3 +292,4 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Promises that had grown weaker](weaker-promises.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
 - [A quick run, and a quicker whole suite](quick-tests.md)
+- [A record of requests under faults, after the first fixes since 0.6.0](record-of-the-first-fixes.md)

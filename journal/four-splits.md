@@ -86,3 +86,5 @@ The last row would skip most windows' lists of early phones and winners, which a
 | After the splits | 76.6, 77.0, 76.2, 77.1 | 4.8, 4.7, 4.1, 3.9 | 1.7, 1.8, 1.9, 2.0 |
 
 The medians differ by under 1%, which is within the old code's range.
+
+The customer's round, `layerfold bench --paced --tls --lean`, ran once on the code with all of that day's fixes, on eight cores of a busy machine. It counted and verified 5,002 updates with an aggregator killed, for 323 core-seconds. The p99 of receipts was 1.8 s, and the close took 2.1 s. 0.6.0 was not run beside it.

@@ -13,6 +13,9 @@
 | Ask only if some layer is below Q, even an empty one | With every layer at Q, a sum that proves lost or a step that fails is still given up unasked. With 24 layers it would also spare few questions. |
 | Let the leader reopen the round if the seal would drop anything | An empty round would then need no `--yes`. But it takes a second kind of ending in the ledger, and each of the twenty places that give something up must tell the two apart. |
 
-**Test.** `tests/operator/test_ending_early.py`, and the refusal in `tests/trust/test_leak.py`.
+**A second step.** Always asking also broke scripts that end a round in which every layer has its quorum, and those gained nothing from the break. Such a round is now *hurried*: `Config.hurried_round` only makes it due, and only while every layer has Q and every bucket is full.
+It is not ended, so none of the twenty places gives anything up. If a sum then proves lost or a step fails, the round waits, and a second `end-round` asks. Under masks, an upload that is in flight can still begin a bucket that stays too small, as at any close.
 
-**Cost.** A script that calls `end-round` must add `--yes`.
+**Test.** `tests/operator/test_ending_early.py`, `tests/simulation/test_hurrying.py`, and the refusal in `tests/trust/test_leak.py`.
+
+**Cost.** A script that calls `end-round` must add `--yes`, unless its rounds have every layer at Q.

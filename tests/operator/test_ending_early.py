@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.cli import stuck
+from layerfold.operator.client import OperatorClient
 from layerfold.operator.ending import cost
 from layerfold.protocol.masking import MaskSettings
 from tests.kit.operating import Terminal, upload
@@ -23,7 +24,7 @@ def test_the_question_names_what_that_kind_of_round_can_drop(tiny_settings, mask
 
 
 @pytest.mark.parametrize("counted", [0, 1, 2], ids=["empty", "below Q", "at Q"])
-async def test_without_a_terminal_end_round_needs_yes_whatever_is_counted(cli, start_cluster, counted):
+async def test_without_a_terminal_end_round_needs_yes_while_a_layer_is_below_q(cli, start_cluster, counted):
     """In each case a phone may be about to get a receipt for a layer below Q."""
     cli.use(cluster := await start_cluster())
     for number in range(counted):
@@ -62,5 +63,33 @@ async def test_end_round_asks_before_it_drops_an_update(cli, start_cluster, monk
     await until(is_counted)
     monkeypatch.setattr(sys, "stdin", Terminal("n\n"))
     assert "nothing was changed" in await cli.error("end-round")
+    monkeypatch.setattr(sys, "stdin", Terminal("y\n"))
+    assert "Published version 1 from 1 phones" in await cli.text("end-round")
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+async def test_a_round_with_every_layer_at_q_ends_unasked(cli, start_cluster, tiny_settings, is_paused):
+    cli.use(cluster := await start_cluster(settings=replace(tiny_settings, goal=100)))
+    await asyncio.gather(*(upload(cluster, f"phone-{number}", number % 4) for number in range(8)))
+    if is_paused:
+        await cli.text("pause")
+    ended = await cli.json("end-round")
+    assert (ended["phones"], ended["layers_changed"]) == (8, 4)
+    assert (await cluster.operator.manifest(1)).round.ended
+    assert "pass --yes" in await cli.error("end-round"), "the next round is empty"
+
+
+async def test_a_round_that_the_server_will_not_hurry_is_asked_about(cli, start_cluster, monkeypatch):
+    """As under masks, where a status does not show a bucket that is too small."""
+
+    async def too_hopeful(client, **options):
+        status = await usual(client, **options)
+        return replace(status, round=replace(status.round, quorum=0))
+
+    cli.use(cluster := await start_cluster())
+    await upload(cluster, "alone", 0)
+    usual = OperatorClient.status
+    monkeypatch.setattr(OperatorClient, "status", too_hopeful)
+    assert "pass --yes" in await cli.error("end-round")
     monkeypatch.setattr(sys, "stdin", Terminal("y\n"))
     assert "Published version 1 from 1 phones" in await cli.text("end-round")

@@ -28,8 +28,9 @@ def end_round(
 ) -> None:
     """Close a round with what it has, under the quorum that it opened with. Layers below it carry over.
 
-    It works while rounds are paused. It always asks first, since uploads that are on their way get receipts
-    too, and may then be dropped. Without a terminal it needs --yes.
+    It works while rounds are paused. If the round is open, with every layer at its quorum and every bucket
+    full, it just closes, and gives nothing up. Otherwise the command asks first, since even uploads that are
+    still on their way may get receipts and then be dropped. Without a terminal it then needs --yes.
     It gives up stored updates only if every storage node answers and too few sound pieces are left.
     That takes the loss of more than a minority of disks. It then prints the receipts that are not honoured.
 
@@ -38,15 +39,22 @@ def end_round(
     """
     from layerfold.operator.ending import cost
 
+    async def hurry_or_ask(client: "OperatorClient", ending: int) -> bool:
+        """Return whether the round closes with nothing given up. If not, the operator has agreed to that."""
+        now = (await client.status(history=0)).round
+        if number and number > now.number:
+            raise LayerfoldError(f"round {number} has not opened: the open one is {now.number}")
+        may_be_whole = now.phase == "open" and min(now.by_layer[now.first_layer :], default=0) >= now.quorum
+        if ending == now.number and may_be_whole and await client.hurry_round(ending):
+            return True
+        if ending >= now.number:  # The server that gave the status may lag.
+            confirm(cost(f"round {ending}", now.settings, now.by_layer * (ending == now.number)), yes)
+        return False
+
     async def work(client: "OperatorClient") -> tuple["Manifest", list["Unhonoured"]]:
         ending = number or (await client.version()).version + 1
-        if not yes:
-            now = (await client.status(history=0)).round
-            if number and number > now.number:
-                raise LayerfoldError(f"round {number} has not opened: the open one is {now.number}")
-            if ending >= now.number:  # The server that gave the status may lag.
-                confirm(cost(f"round {ending}", now.settings, now.by_layer * (ending == now.number)), yes)
-        await client.end_round(ending)
+        if yes or not await hurry_or_ask(client, ending):
+            await client.end_round(ending)
         await published(client, ending)
         manifest = await client.manifest(ending)
         return manifest, await client.unhonoured(

@@ -153,6 +153,10 @@ class OperatorClient:
         """Have that round close with what it has. Nothing happens if it is published already."""
         await self._command("POST", f"/v1/admin/rounds/{number}/end")
 
+    async def hurry_round(self, number: int) -> bool:
+        """Have that round close now, but only if it would apply every update. Return whether it will."""
+        return msgspec.json.decode(await self._command("POST", f"/v1/admin/rounds/{number}/hurry"), type=bool)
+
     async def unhonoured(self, round_number: int) -> list[Unhonoured]:
         return await self._get(f"/v1/receipts/{round_number}/unhonoured", list[Unhonoured])
 

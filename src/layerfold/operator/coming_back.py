@@ -23,7 +23,11 @@ RULES = {
     "set anew": {"paused", "loss", "operators", "release_floor", "kept_through"},
     "as far as its files are left": {"revert", "kit"},
     "as it was, since it acts only after `resume`": {"retention", "privacy_choice", "is_public"},
-    "as it was, since it names a round that never comes again": {"ended_round", "comparison"},
+    "as it was, since it names a round that never comes again": {
+        "ended_round",
+        "hurried_round",
+        "comparison",
+    },
 }
 """For each field of `Config`. A test fails for a field that has none."""
 

@@ -1,7 +1,8 @@
 """What ending a round early can cost its acknowledged updates. No I/O.
 
 Whoever ends a round asks first, whatever the round holds now. The close takes in the uploads that are in
-flight, and gives up whatever then proves lost. See journal/bugs/ending-a-round-dropped-updates-unasked.md.
+flight, and gives up whatever then proves lost. Only a round that is merely hurried gives nothing up, and
+needs no question. See journal/bugs/ending-a-round-dropped-updates-unasked.md.
 """
 
 from collections.abc import Sequence

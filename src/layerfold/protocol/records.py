@@ -265,6 +265,8 @@ class Config(Struct, frozen=True, kw_only=True):
     paused: bool = False
     ended_round: int = 0
     """The round that an operator has told to close with what it has."""
+    hurried_round: int = 0
+    """The round that an operator has told to close early, but only if that gives up no update."""
     revert: Revert | None = None
     comparison: Comparison | None = None
     release_floor: int = 0

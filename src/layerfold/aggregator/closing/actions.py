@@ -121,7 +121,7 @@ def _of_an_open_round(state: State, known: Known) -> Wait | NoteReady | Move:
     is_near = rules.is_nearly_due(book, known.now_s)
     if reason := rules.hold(view, book, known.due_for_s):
         return Wait(reason, is_near)
-    if view.overdue and not view.is_ended and 0 < book.counted < known.invited:
+    if view.overdue and not (view.is_ended or view.is_hurried) and 0 < book.counted < known.invited:
         # A phone that compares must be no later for the close than one that does not.
         age_s = book.elapsed_s(known.now_s)
         if view.overdue.ready_at_s is None:

@@ -23,7 +23,9 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
     starved = len(book.shortfalls())
     if view.is_ended:
         return None
-    if view.config.paused:
+    if view.is_hurried and book.applies_all:
+        due_for_s = due_for_s or 0.0
+    elif view.config.paused:
         return "paused"
     if book.scheme.is_too_dear:
         return "spent" if book.counted else None

@@ -102,6 +102,7 @@ def _routes_of(aggregator: Aggregator) -> list[tuple[str, str, Handler]]:
         ("POST", "/v1/admin/pause", operators.pause),
         ("POST", "/v1/admin/resume", operators.pause),
         ("POST", "/v1/admin/rounds/{number}/end", operators.end_round),
+        ("POST", "/v1/admin/rounds/{number}/hurry", operators.hurry_round),
         ("PATCH", "/v1/admin/settings", operators.settings),
         ("PATCH", "/v1/admin/retention", operators.retention),
         ("GET", "/v1/admin/room", operators.room),

@@ -67,6 +67,7 @@ class OperatorRoutes:
                 await self._require_receipts_kept(state, config)
                 await self._save_declaration(state, config)
             names_the_round = config.ended_round != view.config.ended_round or view.config.paused
+            names_the_round |= config.hurried_round != view.config.hurried_round
             names_the_round |= config.settings.privacy != view.config.settings.privacy
             opened = transactions.unchanged(view, records.ROUND) if names_the_round else None
             return transactions.configure(view, config, opened), answer(config)
@@ -178,6 +179,20 @@ class OperatorRoutes:
             return replace(config, ended_round=number)
 
         return await self._configure(request, change, lambda _: {"round": number})
+
+    async def hurry_round(self, request: web.Request) -> web.Response:
+        """Close the open round early if that would apply every update, and else change nothing."""
+        number = whole_number(request.match_info["number"], "a round")
+
+        def change(state: State) -> records.Config:
+            view, book = state
+            is_open = (book.number, view.round.phase) == (number, "open") and not view.config.loss
+            return replace(view.config, hurried_round=number) if is_open and book.applies_all else view.config
+
+        def answer(config: records.Config) -> object:
+            return config.hurried_round == number
+
+        return await self._configure(request, change, answer)
 
     async def _require_receipts_kept(self, state: State, config: records.Config) -> None:
         """This asks the ledger, since only a bookkeeper's view has every aggregator's commits."""

@@ -167,6 +167,12 @@ class Book:
         return (not self.lacking or self.is_idle) and max(self.toward_quorum) >= self.quorum
 
     @property
+    def applies_all(self) -> bool:
+        """Every layer has its quorum and every bucket is full, so a close now would apply every update."""
+        is_short = self.shortfalls() or self.wanted_phones() or self.lacking
+        return bool(self.counted) and not (is_short or self.is_spent or self.failure)
+
+    @property
     def is_withheld(self) -> bool:
         """Of a sealed round: it releases no total and no score, and uses no phone's turn."""
         return self._is_dropped or bool(self.least_phones and not self.is_enough)

@@ -79,6 +79,7 @@ class View:
         self.reducers = self.round.reducers or (plan.reducers if plan and is_current else ())
         """Before the seal they are only a plan, and there are none until the close is near."""
         self.is_ended = self.config.ended_round == self.round.number
+        self.is_hurried = self.config.hurried_round == self.round.number
         asked = self.config.comparison
         self.comparison = asked if asked and asked.round == self.round.number else None
         overdue = snapshot.decoded(records.OVERDUE, records.Overdue)
