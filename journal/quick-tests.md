@@ -90,3 +90,7 @@ The first run of this shape took 1,451 s, on 32 cores that other work had loaded
 
 - **`make test` was held to two cores,** to show the README's promise. The whole suite used those too, so it took 916 s and ended after it. It now shares the spare cores.
 - **Two tests hung for 600 s on Python 3.15,** which set the length of the run. That job had been running with four workers, and now has eight.
+
+## CI on a quiet machine
+
+With only one small test cluster beside it, `.ci/run` on a clean clone of `ce98a6f6` took 637 s on 32 cores. The set-up was 105 s of that, and `make test-all` 532 s, for 5,466 tests. One test failed, because a table of routes lacked a new one.

@@ -63,6 +63,7 @@ COMMANDS = [
     Command("POST /v1/admin/pause", "paused", "de", lambda c, n: c.pause()),
     Command("POST /v1/admin/resume", "paused", "de", lambda c, n: c.resume()),
     Command("POST /v1/admin/rounds/{number}/end", "ended", "de", lambda c, n: c.end_round(1 + n)),
+    Command("POST /v1/admin/rounds/{number}/hurry", "hurried_round", "de", lambda c, n: c.hurry_round(1 + n)),
     Command("PATCH /v1/admin/settings", "settings", "de", lambda c, n: c.change_settings({"goal": 7 + n})),
     Command(
         "PATCH /v1/admin/retention", "retention", "de", lambda c, n: c.change_retention({"versions": 900 + n})
