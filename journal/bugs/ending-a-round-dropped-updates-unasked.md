@@ -14,7 +14,8 @@
 | Let the leader reopen the round if the seal would drop anything | An empty round would then need no `--yes`. But it takes a second kind of ending in the ledger, and each of the twenty places that give something up must tell the two apart. |
 
 **A second step.** Always asking also broke scripts that end a round in which every layer has its quorum, and those gained nothing from the break. Such a round is now *hurried*: `Config.hurried_round` only makes it due, and only while every layer has Q and every bucket is full.
-It is not ended, so none of the twenty places gives anything up. If a sum then proves lost or a step fails, the round waits, and a second `end-round` asks. Under masks, an upload that is in flight can still begin a bucket that stays too small, as at any close.
+It is not ended, so none of the twenty places gives anything up. If a sum then proves lost or a step fails, the round waits, and a second `end-round` asks.
+We first let a masked upload that was in flight begin a bucket and be dropped, as at any close. A model testing this step showed that to be the old bug again. Such a round now opens again, and the command fails with the round's reason.
 
 **Test.** `tests/operator/test_ending_early.py`, `tests/simulation/test_hurrying.py`, and the refusal in `tests/trust/test_leak.py`.
 

@@ -31,6 +31,7 @@ def end_round(
     It works while rounds are paused. If the round is open, with every layer at its quorum and every bucket
     full, it just closes, and gives nothing up. Otherwise the command asks first, since even uploads that are
     still on their way may get receipts and then be dropped. Without a terminal it then needs --yes.
+    A round that was not asked about opens again if a last upload begins a new bucket. Run the command again.
     It gives up stored updates only if every storage node answers and too few sound pieces are left.
     That takes the loss of more than a minority of disks. It then prints the receipts that are not honoured.
 

@@ -137,7 +137,7 @@ def _of_a_closing_round(state: State, known: Known) -> Wait | Move:
     has_waited = waited and rules.may_seal(view, waited.quiet_s, waited.flush_s, waited.fenced_in_s)
     if rules.unflushed(view) and not has_waited:
         return Wait("commits", is_near=True)
-    if rules.must_reopen(view, book):
+    if rules.must_reopen(view, book) or rules.was_hurried_in_vain(view, book, known.now_s):
         return Move("reopen", replace(view.round, phase="open"))
     ended_empty = not any(view.sequences.values())
     is_reverted = bool(book.least_phones and revert.pending(view))

@@ -137,7 +137,7 @@ def version_files(
             listing.shards,
             listing.list_hashes,
             ended=view.is_ended
-            or view.is_hurried
+            or (view.is_hurried and book.applies_all)
             or book.is_spent
             or (book.is_idle and not book.is_enough)
             or (scheme.has_terms and not book.receipts),

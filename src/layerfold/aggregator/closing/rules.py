@@ -57,6 +57,14 @@ def must_reopen(view: View, book: Book) -> bool:
     return bool(book.counts.toward_quorum) and not (book.is_enough or may_be_thin)
 
 
+def was_hurried_in_vain(view: View, book: Book, now_s: float) -> bool:
+    """A masked round's last uploads have begun a bucket, and only an operator's haste would drop it now."""
+    if view.is_ended or not (view.is_hurried and book.counts.toward_quorum) or book.applies_all:
+        return False
+    due_for_s = book.due_for_s(now_s)
+    return view.config.paused or due_for_s is None or due_for_s < book.settings.quorum_wait_s
+
+
 def may_undo_quorum(view: View, book: Book) -> list[str]:
     """The members whose next commit the seal must not pass over, the likeliest first."""
     members = dict.fromkeys([*unflushed(view), *view.members] if book.counts.toward_quorum else ())

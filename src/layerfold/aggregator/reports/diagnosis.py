@@ -69,7 +69,9 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
         case actions.Move(label="close"):
             return "The round is about to close."
         case actions.Move(label="reopen"):
-            return "The round is about to open again, since its last updates left no layer with a quorum."
+            return (
+                "The round is about to open again, since its last updates would be dropped if it closed now."
+            )
         case actions.Move():
             return "The round is closing: its last updates are saved, and it is about to be sealed."
         case actions.Finish():
