@@ -94,3 +94,4 @@ The first run of this shape took 1,451 s, on 32 cores that other work had loaded
 ## CI on a quiet machine
 
 With only one small test cluster beside it, `.ci/run` on a clean clone of `ce98a6f6` took 637 s on 32 cores. The set-up was 105 s of that, and `make test-all` 532 s, for 5,466 tests. One test failed, because a table of routes lacked a new one.
+The next two runs passed, in 683 s on `60ce1bb5` and 685 s on `99b3848d`.
