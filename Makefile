@@ -16,7 +16,7 @@ unexport PYTHONDONTWRITEBYTECODE
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
 
-.venv/.installed: pyproject.toml constraints.txt $(shell find src -name "*.[ch]")
+.venv/.installed: pyproject.toml constraints.txt $(shell find src phone/shared -name "*.[ch]")
 	test -d .venv || $(PYTHON) -m venv .venv
 	.venv/bin/pip install --quiet --constraint constraints.txt --editable '.[dev]'
 	touch $@

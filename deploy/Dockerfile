@@ -3,6 +3,7 @@
 FROM python:3.11-bookworm AS build
 COPY pyproject.toml README.md /source/
 COPY src /source/src
+COPY phone/shared /source/phone/shared
 # The wheel of cryptography brings a recent OpenSSL. Built from source it would take the system's slower one.
 RUN python -m venv /opt/layerfold \
  && /opt/layerfold/bin/pip install --no-cache-dir --only-binary cryptography /source

@@ -10,7 +10,7 @@ umask 022
 units=("${@/#/layerfold-}")
 for role; do ls "$folder/$role.toml" "deploy/layerfold-$role.service" >/dev/null; done
 
-source_id=$(find pyproject.toml src/layerfold -type f ! -name '*.pyc' ! -name '*.so' -exec sha256sum {} + | LC_ALL=C sort | sha256sum)
+source_id=$(find pyproject.toml src/layerfold phone/shared -type f ! -name '*.pyc' ! -name '*.so' -exec sha256sum {} + | LC_ALL=C sort | sha256sum)
 if [ "$source_id" != "$(cat /opt/layerfold/source-id 2>/dev/null)" ]; then
   if systemctl is-active --quiet layerfold-{storage,aggregator,holder}; then
     echo "Its program is not this checkout's, and stays as it is while a server runs there."

@@ -28,16 +28,14 @@ if(LAYERFOLD_SANITIZE)
   add_link_options(-fsanitize=address,undefined)
 endif()
 
-# The Python package has the packed codes, the masks, and the list of the operators that a kit may use.
-set(PACKAGE ${CMAKE_CURRENT_SOURCE_DIR}/../src/layerfold)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PACKAGE}/kit/operators.txt)
-file(READ ${PACKAGE}/kit/operators.txt OPERATORS)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS shared/operators.txt)
+file(READ shared/operators.txt OPERATORS)
 string(REGEX REPLACE "[A-Za-z0-9]+" "\"\\0\"," OPERATORS "${OPERATORS}")
 file(CONFIGURE OUTPUT generated/operators.h CONTENT "constexpr std::string_view OPERATORS[] = {\n${OPERATORS}};\n")
 
-file(GLOB SOURCES CONFIGURE_DEPENDS src/*.cpp src/protocol/*.cpp ${PACKAGE}/masks/native/*.c)
-add_library(core OBJECT ${SOURCES} ${PACKAGE}/protocol/_packing.c)
-target_include_directories(core PUBLIC include src ${PACKAGE} ${CMAKE_CURRENT_BINARY_DIR}/generated)
+file(GLOB SOURCES CONFIGURE_DEPENDS src/*.cpp src/protocol/*.cpp shared/*.c shared/masks/*.c)
+add_library(core OBJECT ${SOURCES})
+target_include_directories(core PUBLIC include src shared ${CMAKE_CURRENT_BINARY_DIR}/generated)
 target_link_libraries(core PUBLIC OpenSSL::Crypto)
 target_compile_definitions(core PUBLIC _FILE_OFFSET_BITS=64 $<$<NOT:$<CXX_COMPILER_ID:GNU>>:VECTORISED=>)
 # The codes must give every processor the same bytes. Everything else may fuse a multiply with an add.

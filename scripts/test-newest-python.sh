@@ -11,6 +11,6 @@ prefix=$PWD/.tools/python-$version
 # pip builds in the folder that it is given, and other builds use this one.
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-tar -c --exclude '*.so' --exclude '*.egg-info' --exclude __pycache__ pyproject.toml README.md src | tar -x -C "$copy"
+tar -c --exclude '*.so' --exclude '*.egg-info' --exclude __pycache__ pyproject.toml README.md src phone/shared | tar -x -C "$copy"
 "$prefix/bin/pip" install --quiet --root-user-action ignore "$copy" hypothesis pytest pytest-asyncio pytest-timeout pytest-xdist
 PATH=$prefix/bin:$PATH "$prefix/bin/pytest" -q "$@"

@@ -87,3 +87,12 @@ def test_every_field_of_the_config_says_how_it_comes_back_after_a_loss():
 def test_every_transaction_is_built_in_one_file():
     building = {path.name for path in SOURCE.rglob("*.py") if "Transaction(" in path.read_text()}
     assert building == {"transactions.py"}
+
+
+def test_the_phone_library_needs_nothing_outside_its_folder():
+    phone = SOURCE.parents[1] / "phone"
+    assert (phone / "shared/operators.txt").read_text() == (SOURCE / "kit/operators.txt").read_text()
+    assert ".." not in (phone / "CMakeLists.txt").read_text().replace("${JAVA_HOME}/../..", "")
+    for path in (path for ending in ("*.[ch]", "*.cpp") for path in phone.rglob(ending)):
+        for name in re.findall(r'#include "(.+)"', path.read_text()):
+            assert (path.parent / name).resolve().is_relative_to(phone.resolve()), (path, name)

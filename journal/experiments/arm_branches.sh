@@ -10,8 +10,8 @@ sed -e 's/(void)arguments;/state = (uint64_t)arguments[1][0];/' \
   -e "s/if (count > 1) .*/if (arguments[1][0] == 'p') puts(\"\");/" \
   -e 's/printf(.*/*(volatile uint64_t *)\&state = hash;/' tests/masks/phone.c >"$work/phone.c"
 for level in -O3 -Os; do
-  aarch64-linux-gnu-gcc $level -static -std=c11 -ffp-contract=off -I src/layerfold/masks/native \
-    src/layerfold/masks/native/*.c "$work/phone.c" -o "$work/phone"
+  aarch64-linux-gnu-gcc $level -static -std=c11 -ffp-contract=off -I phone/shared/masks \
+    phone/shared/masks/*.c "$work/phone.c" -o "$work/phone"
   for secrets in a b c p; do
     echo "$level $secrets $(qemu-aarch64 -d exec,nochain "$work/phone" $secrets 2>&1 | cut -d/ -f2 | cksum)"
   done

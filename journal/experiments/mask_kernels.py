@@ -32,8 +32,8 @@ folder = Path(scratch.name)
 
 def built(number, changes):
     native = native_sources()[0].parent
-    for path in *native.iterdir(), native / "../../protocol/_vector.h":
-        text = path.read_text().replace("../../protocol/", "")
+    for path in *native.iterdir(), native / "../_vector.h":
+        text = path.read_text().replace("../", "")
         for old, new in changes:
             text = text.replace(old, new)
         (folder / path.name).write_text(text)

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <memory>
 
-#include "protocol/_vector.h"
+#include "_vector.h"
 
 namespace layerfold {
 

@@ -10,7 +10,7 @@
 #include "floats.h"
 
 extern "C" {
-#include "masks/native/masks.h"
+#include "masks/masks.h"
 }
 
 namespace layerfold {

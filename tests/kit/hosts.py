@@ -24,7 +24,7 @@ def clone(tmp_path):
     """Where the commands run."""
     if why := network.why_unavailable():
         pytest.skip(why)
-    for name in "src/layerfold", "deploy", "scripts", "examples":
+    for name in "src/layerfold", "phone/shared", "deploy", "scripts", "examples":
         shutil.copytree(ROOT / name, tmp_path / "clone" / name, ignore=shutil.ignore_patterns("__pycache__"))
     for name in "pyproject.toml", "constraints.txt", "README.md", "Makefile":
         shutil.copy(ROOT / name, tmp_path / "clone")

@@ -211,4 +211,4 @@ class Operator:
 
 
 def native_sources():
-    return sorted((Path(arithmetic.__file__).parent / "native").glob("*.c"))
+    return sorted((Path(__file__).parents[2] / "phone/shared/masks").glob("*.c"))

@@ -3,7 +3,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "../protocol/_vector.h"
+#include "../../../phone/shared/_vector.h"
 
 enum { LANES = INT4_VALUES, BLOCK = 128, MAX_UPDATES = 32, PACKED = 0, FACTORED = -1 };
 enum { WIDE_STREAMS = 6 }; /* Of tensors that are not packed, more at once read no faster. */

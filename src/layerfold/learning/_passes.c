@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "../protocol/_vector.h"
+#include "../../../phone/shared/_vector.h"
 
 enum { LANES = 32 }; /* Fixed, so that every processor gets the same bits. */
 

@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "native/masks.h"
+#include "../../../phone/shared/masks/masks.h"
 
 /* The buffers of one call. Those that were never filled are zeros, which are safe to release. */
 typedef struct {

@@ -1,4 +1,4 @@
-"""`native/masks.h` says what each does. The first argument is written to. A misfit raises `ValueError`."""
+"""`masks.h` says what each does. The first argument is written to. A misfit raises `ValueError`."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -1,4 +1,4 @@
-"""One layer's way from a delta to codes, and from a sum of codes back. `native/masks.h` has the details."""
+"""One layer's way from a delta to codes, and from a sum of codes back. `masks.h` has the details."""
 
 import functools
 import math

@@ -17,7 +17,7 @@ from layerfold.trust.authority import is_elsewhere
 from layerfold.trust.hosts import Hosts, address
 
 _SOURCE = ("pyproject.toml", "README.md", "scripts/install-etcd.sh", "deploy/install-host.sh")
-_PATTERNS = (*_SOURCE, "deploy/*.service", "src/layerfold/**/*")
+_PATTERNS = (*_SOURCE, "deploy/*.service", "src/layerfold/**/*", "phone/shared/**/*")
 _SSH = ("ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15")
 _COMMAND_PATIENCE_S = 1800
 _PROBE_PATIENCE_S = 10

@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "_packing.h"
+#include "../../../phone/shared/_packing.h"
 
 static int fit(const Py_buffer *values, const Py_buffer *groups, int bits) {
     Py_ssize_t size = bits == 4 ? INT4_VALUES : bits == 6 ? INT6_VALUES : INT8_VALUES;

@@ -1,5 +1,5 @@
 /* What these files share. The loops are plain, and shaped so that compilers make vector code of them. */
-#include "../../protocol/_vector.h"
+#include "../_vector.h"
 #include "masks.h"
 
 #if defined(__clang__)
