@@ -54,6 +54,7 @@ struct lf_exchange {
                whole_s = head.status ? limits.whole_s : std::min(limits.whole_s, limits.head_s);
         // The app does not say when it has connected.
         double more_s = head.status || std::isinf(limits.connect_s) ? 0 : limits.connect_s;
+        if (request.sending && !request.sending->has_begun) whole_s = std::min(whole_s, limits.asked_s);
         host.check();
         if (now_s > began_s + whole_s ||
             now_s > moved_s + more_s + (awaits_receipt ? limits.receipt_s : limits.idle_s))
@@ -66,9 +67,13 @@ int lf_exchange_read(lf_exchange* it, uint64_t offset, void* to, size_t size_byt
         require(offset <= it->body_bytes && size_bytes <= it->body_bytes - offset, LF_BAD_ARGUMENT,
                 "the app read past the end of a request's body");
         if (Sending* sending = it->request.sending) {
-            if (!std::exchange(sending->has_begun, true))
-                sending->was_unasked =
+            if (!sending->has_begun) {
+                bool is_unasked =
                     it->request.headers.count("Expect") && it->host.now_s() >= it->began_s + CONTINUE_S;
+                // An app that polls once a second may have stepped over that limit.
+                if (is_unasked && it->request.limits.asked_s < CONTINUE_S) throw silence();
+                sending->has_begun = true, sending->was_unasked = is_unasked;
+            }
             sending->body.read(to, size_bytes, sending->offset + offset);
         } else {
             it->request.json.copy(static_cast<char*>(to), size_bytes, offset);

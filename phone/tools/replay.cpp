@@ -19,7 +19,8 @@ Json noted(const Request& request) {
                                  {"head_s", given.head_s},
                                  {"connect_s", given.connect_s},
                                  {"idle_s", given.idle_s},
-                                 {"receipt_s", given.receipt_s}})
+                                 {"receipt_s", given.receipt_s},
+                                 {"asked_s", given.asked_s}})
         if (std::isfinite(limit_s)) limits[name] = limit_s;
     Json line = {{"method", request.method},
                  {"url", request.url},

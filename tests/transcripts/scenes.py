@@ -359,6 +359,67 @@ def a_silence_of_the_phones_own_link_costs_no_bytes(stage, phone):
 
 
 @scene
+def a_server_that_does_not_ask_for_the_body_is_left_in_a_second(stage, phone):
+    phone("check_in")
+    stage.cue("a.test", SILENT)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert stage.asked[-2:] == [f"PUT https://{name}.test/v1/updates/{DIGEST}" for name in "ab"]
+    assert phone._world.now_s() < 1.1
+
+
+@scene
+def a_phone_is_hasty_once_and_only_with_another_server_to_go_to(stage, phone):
+    def limits():
+        sending = (line["request"] for line in phone.lines if "update_bytes" in line.get("request", ()))
+        return [request["limits"].get("asked_s") for request in sending]
+
+    phone("check_in")
+    stage.cue("PUT", CUT, SILENT, SILENT)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert limits() == [1, 1, None, None]
+    phone("open", **APP | {"urls": ["https://a.test"]})
+    phone("check_in")
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert limits()[4:] == [None]
+
+
+@scene
+def an_invitations_servers_come_first_for_its_turn(stage, phone):
+    def hosts(since):
+        return "".join(line.split("//")[1][0] for line in stage.asked[since:])
+
+    stage.invited_with = {"servers": ("https://x.test/", "https://y.test", "https://b.test")}
+    stage.cue("x.test", CUT)
+    phone("check_in")
+    phone("download")
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert hosts(0) == "axyayyy"  # The second of `a` is for the keyring.
+    stage.publish(2)
+    stage.cue("updates", CUT, CUT, CUT)
+    phone("check_in")
+    assert phone("upload", **UPDATE) == "counted in 3"
+    assert hosts(7) == "axxyba"
+
+
+@scene
+def named_servers_that_are_unfit_are_passed_over(stage, phone):
+    unfit = (
+        "http://x.test",
+        "x.test",
+        "",
+        "https://",
+        "https://u@x.test",
+        "https://x.test/?q",
+        "https://x .test",
+    )
+    stage.invited_with = {"servers": (*unfit, "https://y.test", "https://x.test")}
+    stage.cue("y.test", UNKNOWN_CERTIFICATE)
+    phone("check_in")
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert not stage.count("x.test|x .test") and stage.count("y.test") == stage.count("y.test/v1/files") == 1
+
+
+@scene
 def a_lost_receipt(stage, phone):
     phone("check_in")
     stage.cue("updates", lambda _: BEGAN | CUT, refused("in_progress"), refused("bad_ticket"))

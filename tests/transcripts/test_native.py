@@ -77,6 +77,8 @@ def test_both_machines_do_the_same_in_a_storm(tmp_path):
         (folder := tmp_path / f"python-{seed}").mkdir()
         phone = Player(stormy(stage := Stage(bytes(40_000)), rng := random.Random(seed)), folder)
         stage.invited_with = rng.choice([{}, {}, {"sealed_url": "http://a.test/sealed/"}])
+        if seed % 3 == 2:
+            stage.invited_with = stage.invited_with | {"servers": ("https://c.test", "https://b.test")}
         for version in (1, 2):
             stage.publish(version)
             phone("open", **APP)

@@ -49,7 +49,15 @@ FileSource source_in(const Json& json, const std::string& model) {
 
 FileSource FileSource::own() const {
     std::string scope = scope_of(model);
-    return {model, "v1/files/" + scope + (scope.empty() ? "" : "/")};
+    FileSource source{model, "v1/files/" + scope + (scope.empty() ? "" : "/")};
+    source.named = named;
+    return source;
+}
+
+FileSource FileSource::unsealed() const {
+    FileSource source = *this;
+    source.sealed_url.clear();
+    return source;
 }
 
 static Invited::Budget budget_in(const Json& told) {
@@ -79,6 +87,7 @@ Invited::Invited(const std::string& given) : Invitation(given), text(given) {
             overdue_s = seconds(told);
         if (const Json& told = optional(json, "budget"); !told.is_null()) budget = budget_in(told);
         counted_in = counted_in_of(json);
+        if (json.contains("servers")) json.at("servers").get_to(source.named);
         if (const Json& told = optional(json, "kit"); !told.is_null())
             kit = FileRef::of(told), kit_signature = told.at("signature");
     });

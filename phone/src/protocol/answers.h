@@ -17,10 +17,11 @@ struct FileSource {
     /// A slow CDN is left for the servers. If they do no better, the phone goes back to it for good.
     enum class Detour { untried, taken, over } detour = Detour::untried;
     size_t detour_failures = 0;
+    std::vector<std::string> named{};  ///< An invitation's `servers`, as they came. They are asked first.
 
     /// The servers themselves.
     FileSource own() const;
-    FileSource unsealed() const { return {model, url, suffix, "", part_bytes, detour, detour_failures}; }
+    FileSource unsealed() const;
     bool is_cdn() const { return url != own().url; }
     bool splits(uint64_t size_bytes) const { return 1024 <= part_bytes && part_bytes < size_bytes; }
 };

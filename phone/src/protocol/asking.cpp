@@ -2,7 +2,7 @@
 
 namespace layerfold {
 
-constexpr size_t LONGEST_ANSWER_BYTES = 1 << 20;
+constexpr size_t LONGEST_ANSWER_BYTES = 1 << 20, MOST_SERVERS = 8;
 
 const std::string& Answer::accepted() const {
     if (status != 200) judge(status, problem_in(body));
@@ -21,18 +21,64 @@ void doubting(const std::function<void()>& check) try { check(); } catch (const 
     throw Setback(verdict.what(), (verdict.status != LF_UNAVAILABLE) * Setback::unsound);
 }
 
+static bool is_secure(const std::string& url) { return url.rfind("https:", 0) == 0; }
+
+/// With no user, query or fragment.
+static bool is_base_url(const std::string& url) {
+    auto is_among = [](char c, std::string_view marks) {
+        return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') ||
+               marks.find(c) != marks.npos;
+    };
+    return is_address(url) && is_among(url[url.find("://") + 3], "_[") &&
+           std::all_of(url.begin(), url.end(), [&](char c) { return is_among(c, "_.:[]/~%-"); });
+}
+
+Failover Failover::after(const Urls& named) const {
+    Failover joined;
+    auto add = [&](const std::string& url) {
+        if (!std::count(joined.urls.begin(), joined.urls.end(), url)) joined.urls.push_back(url);
+    };
+    bool needs_tls = std::any_of(urls.begin(), urls.end(), is_secure);
+    for (size_t i = 0; i < std::min(named.size(), MOST_SERVERS); i++)
+        if (const std::string& url = named[i]; is_base_url(url) && (is_secure(url) || !needs_tls))
+            add(url.substr(0, url.find_last_not_of('/') + 1));
+    for (size_t i = 0; i < urls.size(); i++) add(urls[(current + i) % urls.size()]);
+    return joined;
+}
+
+void Failover::go_back_to(const std::string& url) {
+    current = std::find(urls.begin(), urls.end(), url) - urls.begin();
+}
+
 Aggregators::Aggregators(const Urls& urls, World& world, const Timeouts& timeouts)
-    : world(world), timeouts(timeouts), urls(world.shuffled(urls)) {}
+    : world(world),
+      timeouts(timeouts),
+      urls(world.shuffled(urls)),
+      own_(std::make_shared<Failover>(Failover{this->urls})) {}
+
+std::shared_ptr<Failover> Aggregators::failover(const Urls& named) {
+    if (named.empty()) return own_;
+    if (!of_turn_ || named_ != named) {
+        of_turn_ = std::make_shared<Failover>(own_->after(named));
+        named_ = named;
+    }
+    return of_turn_;
+}
 
 double Aggregators::limit_s(double longest_s) const {
     return std::min(longest_s, silences_.stretch(world.now_s(), urls.size()) * timeouts.first_s);
 }
 
-void Aggregators::persist(const Take& attempt, double patience_s) {
+void Aggregators::persist(const Take& attempt, double patience_s, const Urls& named) {
+    persist(attempt, patience_s, *failover(named));
+}
+
+void Aggregators::persist(const Take& attempt, double patience_s, Failover& order) {
+    const Urls& urls = order.urls;
     Backoff backoff(urls.size(), patience_s);
     std::map<size_t, Setback> causes;
     for (std::optional<Backoff::Step> step;; world.sleep(step->wait_s)) {
-        size_t index = current_;
+        size_t index = order.current;
         try {
             return attempt(urls[index]);
         } catch (const Setback& setback) {
@@ -41,7 +87,7 @@ void Aggregators::persist(const Take& attempt, double patience_s) {
             step = backoff.after(setback, world.now_s(), world.draw());
         }
         if (!step) break;
-        if (step->moves) current_ = (index + 1) % urls.size();
+        if (step->moves) order.current = (index + 1) % urls.size();
     }
     std::string told;
     bool is_unsound = true;
@@ -50,10 +96,6 @@ void Aggregators::persist(const Take& attempt, double patience_s) {
         is_unsound &= setback.is(Setback::unsound);
     }
     throw Verdict(is_unsound ? LF_UNSOUND : LF_UNAVAILABLE, told);
-}
-
-void Aggregators::go_back_to(const std::string& url) {
-    current_ = std::find(urls.begin(), urls.end(), url) - urls.begin();
 }
 
 void Aggregators::exchange(Request request, const Reader& reader) {

@@ -1,5 +1,7 @@
 // Requests that move from server to server until one succeeds.
 #pragma once
+#include <memory>
+
 #include "answers.h"
 #include "world.h"
 
@@ -19,6 +21,16 @@ bool is_address(const std::string& url);
 /// Checks one server's answer. What fails says nothing of the call, which another server may serve.
 void doubting(const std::function<void()>& check);
 
+/// The order in which servers are asked. A phone stays with one for as long as it serves.
+struct Failover {
+    Urls urls;
+    size_t current = 0;
+
+    /// The named servers that are fit to ask, and then these, from the one that served last.
+    Failover after(const Urls& named) const;
+    void go_back_to(const std::string& url);
+};
+
 class Aggregators {
   public:
     using Take = std::function<void(const std::string&)>;
@@ -28,8 +40,12 @@ class Aggregators {
     /// How long a silence may last now. `longest_s` is its limit in `timeouts`.
     double limit_s(double longest_s) const;
     /// Gives `attempt` a server's address until it throws no `Setback`.
-    void persist(const Take& attempt, double patience_s);
-    void go_back_to(const std::string& url);
+    void persist(const Take& attempt, double patience_s, Failover&);
+    void persist(const Take& attempt, double patience_s, const Urls& named = {});
+    /// The best of its servers is asked first, even if it failed in the last turn.
+    void begin_turn() { of_turn_.reset(); }
+    /// For an invitation's `servers`, which may be none. A turn's downloads and its upload share one.
+    std::shared_ptr<Failover> failover(const Urls& named);
     void exchange(Request, const Reader&);
     Answer ask(const Request&);
     /// POSTs the JSON, or GETs if there is none.
@@ -45,7 +61,8 @@ class Aggregators {
     Take on_unknown_certificate;
 
   private:
-    size_t current_ = 0;
+    std::shared_ptr<Failover> own_, of_turn_;
+    Urls named_;
     Silences silences_;
 };
 

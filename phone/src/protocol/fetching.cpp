@@ -172,7 +172,7 @@ class Download {
         if (source.detour == Detour::taken) try {
                 return attempt(own);
             } catch (const Setback&) {
-                if (++source.detour_failures < servers_.urls.size() && held_bytes_ <= had_bytes) throw;
+                if (++source.detour_failures < servers_.failover(source.named)->urls.size() && held_bytes_ <= had_bytes) throw;
             } catch (const Verdict&) {  // A front end may pass no files.
             }
         source.detour = Detour::over, is_brisk_ = false;
@@ -309,7 +309,7 @@ void fetch(Aggregators& servers, Folder& folder, FileSource& source, const FileR
         Place own = place_at(source.own(), server, file.name);
         may_fall_back ? download.attempt_either(place, own) : download.attempt_with_detour(source, place, own);
     };
-    servers.persist(attempt, servers.timeouts.transfer_patience_s);
+    servers.persist(attempt, servers.timeouts.transfer_patience_s, source.named);
 }
 
 void begin_all(Aggregators& servers, Folder& folder, FileSource& source, const std::string& bundle,
@@ -327,10 +327,10 @@ void begin_all(Aggregators& servers, Folder& folder, FileSource& source, const s
         try {
             read(place_at(source, server, bundle), false);
         } catch (const Setback& setback) {  // A proxy may drop what is this large, and pass the parts.
-            if (!setback.is(Setback::broken) || ++failures < servers.urls.size()) throw;
+            if (!setback.is(Setback::broken) || ++failures < servers.failover(source.named)->urls.size()) throw;
         }
     };
-    servers.persist(attempt, servers.timeouts.transfer_patience_s);
+    servers.persist(attempt, servers.timeouts.transfer_patience_s, source.named);
 }
 
 }  // namespace layerfold

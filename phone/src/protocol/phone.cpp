@@ -88,6 +88,7 @@ void Phone::check(Invited& invited, const std::vector<Offer>& offers) {
     inviter = invited.base.model;
     if (seat && seat->scope != scope_of(invited.base.model))
         throw Verdict(LF_UNSOUND, "the invitation's ticket is for another model");
+    servers.begin_turn();
     require_no_older(version, kept_.seen.of(invited.base.model).version);
     double limit_s = servers.timeouts.call_patience_s + servers.timeouts.answer_s;
     if (!servers.world.within(limit_s, [&] { verify(invited.base, invited.source); }))
@@ -197,7 +198,7 @@ Receipt Phone::upload(const Invited& invited, const Profile& profile, Update& up
                       const std::function<void()>& on_change) {
     require_privacy(invited);
     return layerfold::upload(servers, anchor, update, body,
-                             {[&] { return new_ticket(invited, profile); }, on_change});
+                             {[&] { return new_ticket(invited, profile); }, on_change}, invited.source.named);
 }
 
 /// One under which the same bytes can count.

@@ -8,6 +8,8 @@
 namespace layerfold {
 namespace {
 
+constexpr double HASTE = 0.25;  ///< Of `first_s`.
+
 struct NotReceived {
     uint64_t held_bytes;
     bool is_a_server_lost;
@@ -66,8 +68,10 @@ Known checked(Aggregators& servers, Anchor& anchor, const std::string& url, cons
 
 class Upload {
   public:
-    Upload(Aggregators& servers, Anchor& anchor, Update& update, const File& body, const UploadHooks& hooks)
+    Upload(Aggregators& servers, Anchor& anchor, Update& update, const File& body, const UploadHooks& hooks,
+           Failover& failover)
         : servers_(servers),
+          failover_(failover),
           anchor_(anchor),
           update_(update),
           body_(body),
@@ -76,9 +80,11 @@ class Upload {
           gains_(size_bytes_),
           cut_at_(update.sent_to),
           is_attempted_(!cut_at_.empty()),
-          has_begun_(is_attempted_) {
+          has_begun_(is_attempted_),
+          may_hurry_(failover.urls.size() > 1 && servers.takes_expect &&
+                     servers.limit_s(INFINITY) == servers.timeouts.first_s) {
         // The app may have dropped that address since.
-        if (!std::count(servers.urls.begin(), servers.urls.end(), cut_at_)) cut_at_.clear();
+        if (!std::count(failover.urls.begin(), failover.urls.end(), cut_at_)) cut_at_.clear();
     }
 
     Receipt attempt(const std::string& url) {
@@ -127,7 +133,7 @@ class Upload {
             Known other = look_up_twice(servers_, cut_at_, update_);
             auto* there = std::get_if<NotReceived>(&other);
             if (!there || gains_.is_further(cut_at_, there->held_bytes))
-                return servers_.go_back_to(url = cut_at_), other;
+                return failover_.go_back_to(url = cut_at_), other;
         } catch (const Setback& setback) {
             if (setback.reason == "in_progress") throw;
         } catch (const Verdict&) {
@@ -135,13 +141,33 @@ class Upload {
         return known;
     }
 
+    void note_offered_to(const std::string& url) {
+        if (std::exchange(update_.sent_to, url) != url) hooks_.on_change();
+    }
+
+    /// A server that fails before it has asked for the body leaves nothing to look up at the next.
+    Receipt send_in_haste(const std::string& url) {
+        is_attempted_ = true, cut_at_ = url;
+        note_offered_to(url);
+        try {
+            return send(url, std::nullopt, HASTE * servers_.timeouts.first_s);
+        } catch (Setback& setback) {
+            if (setback.is(Setback::broken) && !has_begun_) {
+                is_attempted_ = false, may_hurry_ = !setback.is(Setback::silent);
+                setback.marks &= ~Setback::silent;  // So short a wait says nothing of the link.
+            }
+            throw;
+        }
+    }
+
     Known ask_and_send(std::string url) {
+        if (may_hurry_ && !is_attempted_) return send_in_haste(url);
         Known known = is_attempted_ ? ask(url) : Known();
         is_attempted_ = true, cut_at_ = url, fell_silent_ = false;
         if (std::holds_alternative<Receipt>(known)) return known;
         uint64_t held_bytes = std::get<NotReceived>(known).held_bytes;
         gains_.sending_from(url, held_bytes);
-        if (std::exchange(update_.sent_to, url) != url) hooks_.on_change();
+        note_offered_to(url);
         if (!servers_.takes_patch) return send(url, std::nullopt);
         try {
             if (0 < held_bytes && held_bytes < size_bytes_) return send(url, held_bytes);
@@ -153,7 +179,7 @@ class Upload {
     }
 
     /// An `offset`, even 0, says that the body was begun before, and a full server takes those first.
-    Receipt send(const std::string& url, std::optional<uint64_t> offset) {
+    Receipt send(const std::string& url, std::optional<uint64_t> offset, double asked_s = INFINITY) {
         Sending sending{body_, offset.value_or(0), size_bytes_ - offset.value_or(0)};
         Request request{offset ? "PATCH" : "PUT", url + "/v1/updates/" + update_.digest,
                         bearer(update_.ticket)};
@@ -161,7 +187,7 @@ class Upload {
         if (servers_.takes_expect) request.headers["Expect"] = "100-continue";
         request.limits.idle_s = servers_.limit_s(servers_.timeouts.idle_s);
         const double receipt_s = servers_.limit_s(servers_.timeouts.receipt_s);
-        request.limits.receipt_s = receipt_s;
+        request.limits.receipt_s = receipt_s, request.limits.asked_s = asked_s;
         // No server holds an answer back for a minute.
         request.headers["Prefer"] = "wait=" + std::to_string(static_cast<int>(std::min(receipt_s, 60.0)));
         request.sending = &sending;
@@ -185,6 +211,7 @@ class Upload {
     }
 
     Aggregators& servers_;
+    Failover& failover_;
     Anchor& anchor_;
     Update& update_;
     const File& body_;
@@ -192,7 +219,7 @@ class Upload {
     uint64_t size_bytes_;
     Gains gains_;
     std::string cut_at_;
-    bool is_attempted_, has_begun_, may_renew_ = true, fell_silent_ = false;
+    bool is_attempted_, has_begun_, may_hurry_, may_renew_ = true, fell_silent_ = false;
 };
 
 }  // namespace
@@ -212,11 +239,12 @@ std::string digest_of(const File& body, const Cancellation& cancellation) {
 }
 
 Receipt upload(Aggregators& servers, Anchor& anchor, Update& update, const File& body,
-               const UploadHooks& hooks) {
-    Upload upload(servers, anchor, update, body, hooks);
+               const UploadHooks& hooks, const Urls& named) {
+    std::shared_ptr<Failover> failover = servers.failover(named);
+    Upload upload(servers, anchor, update, body, hooks, *failover);
     Receipt receipt;
     servers.persist([&](const std::string& url) { receipt = upload.attempt(url); },
-                    servers.timeouts.transfer_patience_s);
+                    servers.timeouts.transfer_patience_s, *failover);
     return receipt;
 }
 

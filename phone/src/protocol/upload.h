@@ -18,7 +18,8 @@ struct UploadHooks {
 };
 
 std::string digest_of(const File& body, const Cancellation&);
-Receipt upload(Aggregators&, Anchor&, Update&, const File& body, const UploadHooks&);
+/// The `named` servers are asked first.
+Receipt upload(Aggregators&, Anchor&, Update&, const File& body, const UploadHooks&, const Urls& named);
 /// False if its key was revoked. It throws if the round is over.
 bool is_live(Aggregators&, Anchor&, const std::string& ticket);
 /// None means that the round is open and does not have it.

@@ -16,7 +16,7 @@ using Urls = std::vector<std::string>;
 
 struct Limits {
     double whole_s = INFINITY, head_s = INFINITY, connect_s = INFINITY, idle_s = INFINITY,
-           receipt_s = INFINITY;
+           receipt_s = INFINITY, asked_s = INFINITY;
 };
 
 /// An update from `offset` on. The world notes here how far it came.

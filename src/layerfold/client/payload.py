@@ -40,7 +40,7 @@ class Payload(aiohttp.Payload):
         self._idle_s = limits.idle_s or sending.unwatched.idle_s
         self._receipt_s = limits.receipt_s or sending.unwatched.receipt_s
         self.is_over = self._is_written = False
-        self._allow(self._idle_s)
+        self._allow(limits.asked_s or self._idle_s)
         self._taken_bytes = 0
         self._next_look: asyncio.TimerHandle | None = None
 
@@ -51,6 +51,7 @@ class Payload(aiohttp.Payload):
         self._sending.has_begun, timeouts = True, self._sending.unwatched
         if (transport := cast(StreamWriter, writer).transport) is None:
             raise ConnectionResetError("the connection closed before the body")
+        self._allow(self._idle_s)
         # A write only fills a buffer, which may hold half a minute's worth. So it is the second-best sign.
         is_watched = self._look(transport)
         async for piece in self._sending.body.pieces(self._sending.offset):

@@ -33,7 +33,8 @@ class Timeouts:
     first_s: float = 4.0
     """A server answers in 3 s, so a silence is first given only this long. That doubles with every third
     time-out in five minutes, up to the next three limits, and begins a few later with over five addresses.
-    A manifest that a CDN does not give in this time comes from an aggregator."""
+    A manifest that a CDN does not give in this time comes from an aggregator. An upload's first server has a
+    quarter of it to ask for the body, if there is another to go to."""
     answer_s: float = 10.0
     """For a connection and a short answer."""
     idle_s: float = 30.0

@@ -14,7 +14,7 @@ from urllib.request import getproxies, proxy_bypass
 import aiohttp
 from yarl import URL
 
-from layerfold.client.machine.asking import Aggregators, silence
+from layerfold.client.machine.asking import Aggregators, Named, silence
 from layerfold.client.machine.world import Answer, Broken, Request, Sending, UnknownCertificate
 from layerfold.client.payload import Payload
 from layerfold.client.retry import Timeouts
@@ -212,5 +212,7 @@ class Servers(Aggregators):
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession, timeouts: Timeouts) -> None:
         super().__init__(urls, RealWorld(shared=session), timeouts)
 
-    async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
-        return await super().persist(guarded(attempt), patience_s)
+    async def persist(
+        self, attempt: Callable[[str], Awaitable[T]], patience_s: float, named: Named = ()
+    ) -> T:
+        return await super().persist(guarded(attempt), patience_s, named)

@@ -14,6 +14,8 @@ from layerfold.protocol.recipe import Recipe
 
 PROTOCOL_VERSION = 1
 MANIFEST_FORMAT = 1
+MOST_SERVERS = 8
+"""In an invitation."""
 
 Index = Annotated[int, Meta(ge=0, le=65_535)]
 
@@ -169,6 +171,9 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     counted_in: dict[str, Bound] | UnsetType = UNSET
     """For a phone that `lacks_account`: by name, the budget of each other private model in whose open round
     it is counted, or from which it rests."""
+    servers: tuple[str, ...] | UnsetType = UNSET
+    """Up to 8 base URLs, best first, of [the aggregators that serve this
+    model](docs/protocol.md#which-server-to-ask). A phone may ignore them."""
 
     @property
     def model(self) -> str:

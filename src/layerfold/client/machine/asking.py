@@ -1,19 +1,27 @@
 """Requests that move from server to server until one succeeds."""
 
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from typing import Any, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 
 from layerfold.client.machine.world import Answer, Broken, Clock, Limits, Request, UnknownCertificate, World
 from layerfold.client.retry import Backoff, Setback, Silences, Timeouts, judge
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.messages import MOST_SERVERS
 from layerfold.protocol.reasons import Problem
 
 T = TypeVar("T")
 
+Named = tuple[str, ...]
+"""An invitation's `servers`, as they came."""
+
 _LONGEST_ANSWER_BYTES = 4 << 20
+_BASE_URL = re.compile(r"https?://[\w\[][\w.:\[\]/~%-]*", re.ASCII)
+"""With no user, query or fragment."""
 
 
 def bearer(credential: str) -> dict[str, str]:
@@ -60,12 +68,31 @@ async def read_answer(answer: Answer, kind: Any) -> Any:
         raise Setback(f"an answer outside the protocol: {error}", hopeless=True) from None
 
 
+def _is_base_url(url: str) -> bool:
+    try:
+        return bool(_BASE_URL.fullmatch(url) and (urlsplit(url).hostname or "").encode("idna"))
+    except ValueError:
+        return False
+
+
 class Failover:
     """Stays with a server for as long as it serves."""
 
-    def __init__(self, urls: Sequence[str], clock: Clock) -> None:
+    def __init__(self, urls: Sequence[str], clock: Clock, silences: Silences | None = None) -> None:
         self._urls, self._current, self._clock = [url.rstrip("/") for url in urls], 0, clock
-        self.silences = Silences(len(urls))
+        self.silences = silences or Silences(len(urls))
+
+    def __len__(self) -> int:
+        return len(self._urls)
+
+    def after(self, named: Named) -> "Failover":
+        """The named servers that are fit to ask, and then these, from the one that served last."""
+        scheme = "https:" if any(url.startswith("https:") for url in self._urls) else "http"
+        fit = (
+            url.rstrip("/") for url in named[:MOST_SERVERS] if url.startswith(scheme) and _is_base_url(url)
+        )
+        urls = dict.fromkeys([*fit, *self._urls[self._current :], *self._urls[: self._current]])
+        return Failover(list(urls), self._clock, self.silences)
 
     def go_back_to(self, url: str) -> None:
         self._current = self._urls.index(url)
@@ -103,15 +130,29 @@ class Aggregators:
         """Is given the address, and may change `authorities`."""
         # Each phone has its own order, so that a dead server's phones spread over all the others.
         self._failover = Failover(world.shuffled(urls), world)
-        self.go_back_to = self._failover.go_back_to
+        self._of_turn: tuple[Named, Failover] | None = None
+
+    def begin_turn(self) -> None:
+        """The best of its servers is asked first, even if it failed in the last turn."""
+        self._of_turn = None
+
+    def failover(self, named: Named = ()) -> Failover:
+        """A turn's downloads and its upload share one, so that a dead server is found out only once."""
+        if not named:
+            return self._failover
+        if self._of_turn is None or self._of_turn[0] != named:
+            self._of_turn = named, self._failover.after(named)
+        return self._of_turn[1]
 
     def limit_s(self, longest_s: float) -> float:
         """How long a silence may last now. `longest_s` is its limit in `timeouts`."""
         stretch = self._failover.silences.stretch(self.world.now_s())
         return min(longest_s, stretch * self.timeouts.first_s)
 
-    async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
-        return await self._failover.persist(attempt, patience_s)
+    async def persist(
+        self, attempt: Callable[[str], Awaitable[T]], patience_s: float, named: Named = ()
+    ) -> T:
+        return await self.failover(named).persist(attempt, patience_s)
 
     @asynccontextmanager
     async def exchange(self, request: Request) -> AsyncIterator[Answer]:

@@ -10,7 +10,7 @@ from urllib.parse import urljoin
 
 from cryptography.hazmat.primitives.ciphers import CipherContext
 
-from layerfold.client.machine.asking import Aggregators, read_problem, silence
+from layerfold.client.machine.asking import Aggregators, Named, read_problem, silence
 from layerfold.client.machine.world import Answer, Broken, Limits, Request, Store, World
 from layerfold.client.retry import PROGRESS_BYTES, Setback, judge
 from layerfold.errors import LayerfoldError
@@ -56,6 +56,11 @@ class Detour:
         self.failures = 0
 
 
+def named_in(answer: object) -> Named:
+    """Only an invitation names servers."""
+    return (answer.servers or ()) if isinstance(answer, Invitation) else ()
+
+
 class Source(NamedTuple):
     """Where files come from: a CDN, or a path on whichever server answers."""
 
@@ -68,10 +73,12 @@ class Source(NamedTuple):
     """Where the servers themselves have this model's files."""
     detour: Detour | None = None
     """Only a CDN has one."""
+    named: Named = ()
+    """The servers to ask first."""
 
     @classmethod
-    def own(cls, model_id: str) -> "Source":
-        return cls(url := _OWN_URL + model_ids.folder_of(model_id), "", own_url=url)
+    def own(cls, model_id: str, named: Named = ()) -> "Source":
+        return cls(url := _OWN_URL + model_ids.folder_of(model_id), "", own_url=url, named=named)
 
     @classmethod
     def of(cls, answer: Invitation | Release | ServerInfo, model_id: str) -> "Source":
@@ -81,11 +88,11 @@ class Source(NamedTuple):
         url = own_url if url == "/" + own_url else url
         sealed = SealedPlace(answer.sealed_url) if answer.sealed_url else None
         detour = None if url == own_url else Detour()
-        return cls(url, answer.files_suffix, sealed, answer.part_bytes, own_url, detour)
+        return cls(url, answer.files_suffix, sealed, answer.part_bytes, own_url, detour, named_in(answer))
 
     @property
     def at_the_servers(self) -> "Source":
-        return Source(self.own_url, "", own_url=self.own_url)
+        return Source(self.own_url, "", own_url=self.own_url, named=self.named)
 
     def address(self, name: str, part: range | None = None) -> str:
         return self.url + names.part_of(name, part) + self.suffix
@@ -218,7 +225,7 @@ class _Download:
             except (Setback, LayerfoldError) as error:
                 detour.failures += 1
                 is_untested = isinstance(error, Setback) and self.held_bytes <= had_bytes
-                if is_untested and detour.failures < len(self._servers.urls):
+                if is_untested and detour.failures < len(self._servers.failover(self._source.named)):
                     raise
                 logger.info("going back to the slow CDN: %s", error)
                 detour.stage = "over"
@@ -364,7 +371,7 @@ async def fetch(
                 attempt = partial(download.attempt_either, own)
             elif source.detour:
                 attempt = partial(download.attempt_with, source.detour)
-            await servers.persist(attempt, servers.timeouts.transfer_patience_s)
+            await servers.persist(attempt, servers.timeouts.transfer_patience_s, source.named)
     finally:
         await download.saver.save(download.held)
     return download.held
@@ -388,7 +395,7 @@ async def begin_all(
             await read(urljoin(url + "/", source.address(bundle.name)), is_sealed=False)
         except Broken:  # A proxy may drop what is this large, and pass the parts.
             failures += 1
-            if failures < len(servers.urls):
+            if failures < len(servers.failover(source.named)):
                 raise
 
     async def read(address: str, is_sealed: bool) -> None:
@@ -429,4 +436,4 @@ async def begin_all(
     if sealed := source.usable_sealed:
         with sealed.trying():
             return await read(sealed.address(bundle.name), is_sealed=True)
-    await servers.persist(attempt, servers.timeouts.transfer_patience_s)
+    await servers.persist(attempt, servers.timeouts.transfer_patience_s, source.named)

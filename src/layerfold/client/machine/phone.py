@@ -185,6 +185,7 @@ class Phone:
                 if ticket and ticket.scope != model_ids.scope_of(got.base.model):
                     raise LayerfoldError("the invitation's ticket is for another model")
                 arrived_at = self._clocks()
+                self._servers.begin_turn()
                 await self._check_newest(got)
                 self._note_invitation(got, arrived_at)
 
@@ -654,9 +655,9 @@ class Phone:
             if isinstance(error, Refusal):
                 raise Unavailable(f"the body's terms cannot be fetched: {error}") from None
             raise
-        return await upload.upload(
-            self._servers, self._anchor, _ticket(invitation), body, lambda: self._new_ticket(invitation)
-        )
+        ticket, named = _ticket(invitation), fetching.named_in(invitation)
+        renew = partial(self._new_ticket, invitation)
+        return await upload.upload(self._servers, self._anchor, ticket, body, renew, named)
 
     async def _require_its_holders(self, ticket: str, body: Body) -> None:
         """The app may have become stricter since it saved a masked body."""
@@ -708,7 +709,7 @@ class Phone:
     async def _origin(self, source: Invitation | VersionRef) -> fetching.Source:
         model = self._served_by(source)
         if not self._use_cdn:
-            return fetching.Source.own(model)
+            return fetching.Source.own(model, fetching.named_in(source))
         if isinstance(source, Invitation):
             if self._invited_source[0] is not source:  # Its sealed place fails once, and not for each call.
                 self._invited_source = source, fetching.Source.of(source, model)

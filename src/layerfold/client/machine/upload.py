@@ -1,11 +1,12 @@
 """Sends one update until it has a receipt or a final refusal."""
 
+import math
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import NamedTuple, cast
 
 from layerfold.client.body import Body
-from layerfold.client.machine.asking import Aggregators, bearer, doubting, read_answer, read_problem
+from layerfold.client.machine.asking import Aggregators, Named, bearer, doubting, read_answer, read_problem
 from layerfold.client.machine.trust import Anchor
 from layerfold.client.machine.world import Broken, Limits, Request, Sending
 from layerfold.client.retry import Gains, Setback, judge
@@ -18,6 +19,8 @@ _ABOUT_THE_REQUEST = (Reason.BAD_TICKET, Reason.BAD_REQUEST, Reason.NOT_FOUND, R
 """A counted update gets these too, if its request was spoiled on the way or reached another cluster."""
 _LONGEST_WAIT_S = 60
 """No server holds an answer back for so long."""
+_HASTE = 0.25
+"""Of `first_s`. Leaving before the body costs one handshake, and no bytes: journal/impatient-phones.md."""
 _OF_A_REFUSED_METHOD = (*range(400, 406), 501)
 
 
@@ -58,7 +61,13 @@ async def _look_up_twice(servers: Aggregators, url: str, ticket: str, digest: st
 
 
 async def _send(
-    servers: Aggregators, url: str, ticket: str, body: Body, offset: int | None, on_begun: Callable[[], None]
+    servers: Aggregators,
+    url: str,
+    ticket: str,
+    body: Body,
+    offset: int | None,
+    on_begun: Callable[[], None],
+    asked_s: float | None = None,
 ) -> Receipt:
     """An `offset`, even 0, says that the body was begun before, and a full server takes those first."""
     timeouts, headers = servers.timeouts, bearer(ticket)
@@ -68,7 +77,7 @@ async def _send(
         headers["Expect"] = "100-continue"
     receipt_s = servers.limit_s(timeouts.receipt_s)
     headers["Prefer"] = f"wait={int(min(receipt_s, _LONGEST_WAIT_S))}"
-    limits = Limits(idle_s=servers.limit_s(timeouts.idle_s), receipt_s=receipt_s)
+    limits = Limits(idle_s=servers.limit_s(timeouts.idle_s), receipt_s=receipt_s, asked_s=asked_s)
     method, sending = "PUT" if offset is None else "PATCH", Sending(body, offset or 0, timeouts)
     request = Request(method, f"{url}/v1/updates/{body.digest}", headers, limits, sending)
     try:
@@ -132,6 +141,7 @@ async def upload(
     ticket: str,
     body: Body,
     new_ticket: Callable[[], Awaitable[str | None]],
+    named: Named = (),
 ) -> Receipt:
     """The first attempt needs no look-up: with `Expect`, a stale phone is refused before its body.
 
@@ -139,6 +149,9 @@ async def upload(
     """
     attempted, may_renew, has_begun, may_patch = False, True, False, True
     gains, cut_at, fell_silent = Gains(body.size_bytes), "", False
+    failover, first_s = servers.failover(named), servers.timeouts.first_s
+    # A phone whose limits have stretched has a slow link, or servers that are all slow.
+    may_hurry = len(failover) > 1 and servers.take_expect and servers.limit_s(math.inf) == first_s
 
     def note_begun() -> None:
         nonlocal has_begun
@@ -191,11 +204,25 @@ async def upload(
                 raise
         return url, 0
 
+    async def send_in_haste(url: str) -> Receipt:
+        """A server that fails before it has asked for the body leaves nothing to look up at the next."""
+        nonlocal attempted, cut_at, may_hurry
+        attempted, cut_at = True, url
+        try:
+            return await _send(servers, url, ticket, body, None, note_begun, _HASTE * first_s)
+        except Broken as broken:
+            if not has_begun:
+                attempted, may_hurry = False, not broken.silent
+                broken.silent = False  # So short a wait says nothing of the link.
+            raise
+
     async def ask_and_send(url: str) -> Receipt:
         nonlocal attempted, cut_at, fell_silent
+        if may_hurry and not attempted:
+            return await send_in_haste(url)
         asked, (url, known) = url, await ask(url) if attempted else (url, 0)
         if url != asked:
-            servers.go_back_to(url)
+            failover.go_back_to(url)
         attempted, cut_at, fell_silent = True, url, False
         if isinstance(known, Receipt):
             return known
@@ -210,4 +237,4 @@ async def upload(
                 note_begun()
         return await _send(servers, url, ticket, body, 0 if has_begun and may_patch else None, note_begun)
 
-    return await servers.persist(attempt, servers.timeouts.transfer_patience_s)
+    return await failover.persist(attempt, servers.timeouts.transfer_patience_s)

@@ -32,6 +32,8 @@ class Limits(NamedTuple):
     """While no byte moves."""
     receipt_s: float | None = None
     """From when the other end has an update's last byte."""
+    asked_s: float | None = None
+    """Until an update's first byte may go, or its refusal has come."""
 
 
 @dataclass

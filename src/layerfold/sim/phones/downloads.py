@@ -53,7 +53,7 @@ class ColdDownload:
             self.sealed_bytes = self.received_bytes
             if not source.sealed.has_failed:
                 return
-        await self._servers.persist(attempt, self._servers.timeouts.transfer_patience_s)
+        await self._servers.persist(attempt, self._servers.timeouts.transfer_patience_s, source.named)
 
     async def _fetch_the_rest(self, address: Callable[[str], str]) -> None:
         self._give_up_on_a_begun_bundle()
