@@ -79,7 +79,7 @@ class Book:
     def wanted_phones(self):
         return sum(self.shortfalls().values())
 
-    def maker_limit(self, now_s):
+    def maker_limit(self, maker, now_s):
         since_s = now_s - (self._first_s or now_s)
         return maker_caps.maker_limit(self.settings, len(self.by_maker), self._expected, since_s)
 
@@ -351,7 +351,7 @@ class Cluster:
         speed = server.load.commits.speed
         speed.counted(len(server.batch), FULL_OF_SUMS * fullness, server.commit_began_s, now_s)
         for visit in server.batch:
-            applicant, limit = visit.applicant, book.maker_limit(now_s)
+            applicant, limit = visit.applicant, book.maker_limit(visit.applicant.maker, now_s)
             is_counted = not visit.is_over and (limit is None or book.by_maker[applicant.maker] < limit)
             visit.upload.end()
             if is_counted:

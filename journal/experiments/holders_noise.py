@@ -5,6 +5,7 @@ the phones are not masked one by one: a maker's are added as floats, given the e
 masked once. `real_text.py --long --only private` is the same run with the servers' noise.
 """
 
+import itertools
 import json
 import math
 import random
@@ -21,14 +22,15 @@ from benchmarks.study.engine import Trained
 from benchmarks.study.private import Private
 from benchmarks.study.run import Run
 from layerfold.holder.noise import Draws, _derived
-from layerfold.masks import arithmetic, noise, terms
+from layerfold.masks import arithmetic, noise, rooms, terms
 from layerfold.protocol.masking import LEAST_PHONES
 from layerfold.sim.phones.population import MAKERS
 from tests.kit.masked import Parties
 
-OWN = {"bits": 0, "restarts": 0.0, "alone": 1, "faint": 1}
+OWN = {"bits": 0, "restarts": 0.0, "alone": 1, "faint": 1, "by_share": 1, "divided": 1}
 """`bits` in place of the product's. A holder's chance of a restart in a round. Whether a small bucket's noise
-is still opened, and whether the step allows for a faint signal."""
+is still opened, and whether the step allows for a faint signal. Whether each maker's room follows its share,
+and whether large makers get several buckets. With `cohort`, each phone stands for several."""
 
 
 class Noised(Private):
@@ -36,15 +38,22 @@ class Noised(Private):
         super().__init__(run)
         self.own, self.rng, self.fates = own, np.random.default_rng(run.seed), Counter()
         self.parties, self.draws = Parties(1, MAKERS), {maker: Draws(maker) for maker in MAKERS}
+        self.last = {}
         self.makers = np.array([maker for maker, _ in self.fleet.kinds])
 
     def terms(self):
-        private, layout, phones = self.server.private, self.engine.layout, self.run.phones
-        schedule = noise.schedule(private.period, layout)
-        self.bits = self.own["bits"] or noise.bits(schedule, len(private.layers), phones / 2, phones / 9)
+        private, layout = self.server.private, self.engine.layout
+        goal, layers = self.run.cohort or self.run.phones, len(private.layers)
+        schedule, last = noise.schedule(private.period, layout), self.last if self.own["by_share"] else {}
+        self.rooms = rooms.by_share(goal, 0, MAKERS, last)
+        if last and self.own["divided"]:
+            self.rooms = rooms.divided(schedule, layers, self.rooms, 128)
+        self.bits = self.own["bits"] or max(12, rooms.bits(schedule, layers, self.rooms.values()))
+        self.errors = rooms.errors(schedule, layers, self.bits, self.rooms.values())
         budget = terms.BudgetTerms(8, 1e-7, schedule, private.place)
+        sizes = {maker: one.bucket_phones for maker, one in self.rooms.items()}
         return terms.Round.of(
-            noise.under(self.parties.round(layout=layout, bits=self.bits).terms, budget, phones / 2)
+            noise.under(self.parties.round(layout=layout, bits=self.bits).terms, budget, sizes)
         )
 
     def uploads(self, number, kinds, tokens):
@@ -55,17 +64,18 @@ class Noised(Private):
         for maker in MAKERS:
             if self.rng.random() < self.own["restarts"]:
                 self.draws[maker] = Draws(maker)
-            draw, own = (
-                self.draws[maker].of(round, [self.parties.identities["h0"]]),
-                self.makers[kinds] == maker,
-            )
-            draw.has_plan, draw.followed = True, None
+            own, count = self.makers[kinds] == maker, self.rooms[maker].draws
+            draws = [self.draws[maker].of(round, [self.parties.identities["h0"]], at) for at in range(count)]
+            for draw in draws:
+                draw.has_plan, draw.followed = True, None
             self.luck = lambda *_, own=own: luck[own]
+            self.last[maker] = int(own.sum())
             trained = super().uploads(number, kinds[own], tokens[own])
-            for index, frame in frames.items():
+            for (index, frame), draw in itertools.product(frames.items(), draws):
+                phones = np.count_nonzero(trained.weights[:, index]) * (self.run.cohort or len(kinds))
                 phones, total = (
-                    np.count_nonzero(trained.weights[:, index]),
-                    self.engine.by_layer(trained.total)[index],
+                    phones // len(kinds) // count,
+                    self.engine.by_layer(trained.total)[index] / count,
                 )
                 if phones < LEAST_PHONES:
                     self.fates["too_small"] += phones
@@ -113,6 +123,8 @@ if __name__ == "__main__":
             | {
                 "gain": gain,
                 "used_bits": training.bits,
+                "draws": sum(one.draws for one in training.rooms.values()),
+                "rounding_over_noise": round(math.sqrt(training.errors.rounding / training.errors.noise), 2),
                 "fates": training.fates,
                 "rates": [round(one.rate, 4) for one in training.server.state.paces.values()],
             },

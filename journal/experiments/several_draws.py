@@ -9,7 +9,7 @@ import random
 from collections import defaultdict
 
 from layerfold.learning import splits
-from layerfold.masks import arithmetic, noise
+from layerfold.masks import arithmetic, noise, rooms
 from layerfold.privacy import accounting, worth
 from layerfold.protocol.privacy import Budget
 from layerfold.sim import shapes
@@ -69,7 +69,7 @@ def main():
     for goal, budget in (200_000, Budget(epsilon=3.69, rounds=750)), (5000, Budget(epsilon=8)):
         period = accounting.plan(budget, None, LAYOUT, 1)
         schedule = noise.schedule(period, LAYOUT)
-        bits = max(12, noise.bits(schedule, 4, 1.25 * goal, goal / 9))
+        bits = max(12, rooms.bits(schedule, 4, [rooms.Room(goal / 9, rooms.whole(goal))] * 9))
         step = (
             noise.grain(schedule, VALUES, bits, 1.25 * goal) * arithmetic.MODULUS / 2**bits / noise.DEVIATION
         )

@@ -18,7 +18,8 @@ EIGHT = Budget(epsilon=8, rounds=30)
 def round_at(place, budget=EIGHT, layout=LAYOUT, version=1, phones=40, **changes):
     schedule = noise.schedule(accounting.plan(budget, None, layout, version), layout)
     stated = terms.BudgetTerms(budget.epsilon, budget.delta, schedule, place)
-    return terms.Round.of(noise.under(PARTIES.round(layout=layout, bits=12, **changes).terms, stated, phones))
+    plain = PARTIES.round(layout=layout, bits=12, **changes).terms
+    return terms.Round.of(noise.under(plain, stated, dict.fromkeys(plain.makers, phones)))
 
 
 def draw_of(draws, round, maker="h0"):

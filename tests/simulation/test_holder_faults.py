@@ -8,9 +8,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from layerfold.aggregator.counting import envelopes
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.holder import core
-from layerfold.holder.client import Holders
+from layerfold.holder.client import Holders, first_asked
 from layerfold.protocol import records
 from layerfold.protocol.messages import ComeBack, Receipt
 from layerfold.storage.interfaces import Transaction
@@ -387,3 +388,33 @@ async def test_an_empty_round_outlasts_the_loss_of_a_minority_of_the_holders_dis
     await asyncio.sleep(60)
     await fill(world, 3)
     assert fates(await world.published(1)) == (True, 3, [])
+
+
+@pytest.mark.parametrize("dead", [("h0", "h1"), ("h2", "h3"), ("h4", "h5"), ("h6", "h7"), ("h8", "h0")])
+@simulated
+async def test_no_holder_must_be_brought_up_to_date_in_a_close_after_two_have_died(world, dead):
+    await world.start(holders=9, goal=40)
+    await fill(world, 36)
+    await asyncio.sleep(10)
+    stop(world, *dead)
+    with mock.patch.object(envelopes, "read", side_effect=AssertionError("stored envelopes were read")):
+        await fill(world, 4, "q")
+        assert fates(await world.published(1, within_s=5)) == (True, 40, [])
+
+
+@simulated
+async def test_a_holder_that_stays_frozen_delays_neither_a_close_nor_the_next_terms(world):
+    await world.start(servers=1, holders=9)
+
+    async def simulated_seconds(number):
+        await fill(world, 3)
+        await asyncio.sleep(10)
+        await fill(world, 1, "last")
+        began_s = asyncio.get_running_loop().time()
+        await world.published(number)
+        await world.terms()
+        return asyncio.get_running_loop().time() - began_s
+
+    usual_s = await simulated_seconds(1)
+    world.holders[min(first_asked(world.rounds[2]))].silent_on = "all"
+    assert await simulated_seconds(2) < usual_s + 0.5

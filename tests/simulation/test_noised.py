@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.aggregator.reports.status import Reporter
+from layerfold.masks import rooms
 from layerfold.privacy import noised_scores
 from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import CheckIn, ComeBack, Compare
@@ -392,8 +393,47 @@ async def test_one_maker_may_fill_a_round_that_several_were_expected_in_and_its_
     await world.until(lambda: len(world.noises()) == 4)
     updates = [world.update(f"p{at}", deltas={2: np.ones(4, "f4")}) for at in range(120)]
     await asyncio.gather(*(counted(world.servers[0], one) for one in updates))
-    assert world.servers[0].core.tracker.state.book.scheme.most_of_a_maker == 150
+    assert world.servers[0].core.tracker.state.book.scheme.most_phones("acme") == 150
     assert (await world.published(2)).round.layers[2].opened == 120
+
+
+@mock.patch.multiple(rooms, LEAST_ROOM=4, LEAST_SAMPLE=20)
+@mock.patch("layerfold.privacy.worth.least_phones", lambda *_: 4)
+@simulated
+async def test_a_makers_room_follows_its_share_and_holds_all_the_phones_that_it_is_allowed(world):
+    [server] = await world.start(servers=1, goal=40, max_maker_share=1, deadline_s=600)
+    await fill(world, 32)
+    await fill(world, 8, "bolt")
+    await world.published(1)
+    await world.until(lambda: len(world.noises()) == 2)
+    first, second = ({m: own[2].grain for m, own in world.rounds[n].terms.makers.items()} for n in (1, 2))
+    assert second["bolt"] < second["acme"] <= first["acme"] == first["bolt"]
+    most = server.core.tracker.state.book.scheme.most_phones("bolt")
+    assert 1.25 * 20 <= most < 1.5 * 20
+    alike = [world.update(f"p{at}", maker="bolt", deltas={2: np.ones(4, "f4")}) for at in range(most)]
+    for update in alike:
+        await counted(server, update)
+    assert (await check_in(server, "more", "bolt")).reason == "maker_full"
+    await fill(world, 40 - most)
+    assert fates(await world.published(2)) == (True, 40, [])
+
+
+@simulated
+async def test_an_empty_round_that_ends_so_that_holders_can_stop_costs_even_a_trial_nothing(world):
+    await world.start(holders=7, deadline_s=600)
+    first = await played(world)
+    await world.until(lambda: len(world.noises()) == 2)
+    world.holders["h6"].is_up = False
+    await asyncio.sleep(10)
+    for name in "h0", "h1":
+        world.holders[name].core.is_stopping = True
+    empty = await world.published(2)
+    assert (empty.round.phones, empty.privacy.rho, empty.privacy.rounds) == (0, first.privacy.rho, 1)
+    await asyncio.sleep(5)
+    for name in "h0", "h1":
+        world.holders[name].start()
+    assert (await played(world)).privacy.rounds == 2
+    assert world.opened_noise(3, 2, "acme")[1] == world.opened_noise(1, 2, "acme")[0]
 
 
 class NoisedEndingStorm(NoisedStorm, EndingStorm):

@@ -134,13 +134,26 @@ class Holders:
             names, self.troubles | dict.fromkeys(unseated, "no seat, see `layerfold holders add --help`")
         )
 
-    async def greetings(self, cluster: str, least_phones: int | None = None) -> dict[str, messages.Greeting]:
-        """Of the holders that answer soon, with a sound offer, and serve this cluster."""
+    def _worth_waiting_for(self) -> set[str]:
+        """Not one that was silent already and has an offer to keep its seat with, if the rest are enough."""
+        rest = self._links.keys() - (self.last_offers.keys() & self.silent)
+        return rest if len(rest) >= committee.Thresholds.of(len(self._links)).votes else set(self._links)
+
+    async def greetings(
+        self, cluster: str, least_phones: int | None = None, is_hurried: bool = False
+    ) -> dict[str, messages.Greeting]:
+        """Of the holders that answer soon, with a sound offer, and serve this cluster.
+
+        In a hurry, one that has been silent gets only a moment more than the others.
+        """
         links = dict(self._links)
         slowest_s = max((link.greeting_s for link in links.values()), default=0.0)
         within_s = min(_LONGEST_GREETING_S, max(_GREETING_S, 2 * slowest_s))
+        awaited = self._worth_waiting_for() if is_hurried else links.keys()
         found, _ = await _gather(
-            {name: link.greet() for name, link in links.items()}, within_s, lambda _: within_s
+            {name: link.greet() for name, link in links.items()},
+            within_s,
+            lambda heard: _GRACE_S if awaited <= heard.keys() else within_s,
         )
         for name, greeting in list(found.items()):
             if is_sound := greeting.offer.holder == name and greeting.offer.is_sound(self.pins):
@@ -282,9 +295,12 @@ class Holders:
 
         # Spare votes are worth a moment: a holder may pin another key for some voter than we do.
         calls = {name: vote_of(link) for name, link in self._seated(round).items()}
-        votes, refusals = await _gather(
-            calls, within_s, lambda so_far: _GRACE_S if suffice(so_far) else within_s
-        )
+        awaited = calls.keys() - self.silent
+
+        def more_s(so_far: Mapping[str, committee.Vote]) -> float:
+            return within_s if not suffice(so_far) else 0 if awaited <= so_far.keys() else _GRACE_S
+
+        votes, refusals = await _gather(calls, within_s, more_s)
         if suffice(votes):
             return list(votes.values())
         restarted = [name for name, vote in votes.items() if not vote.is_unbroken]
@@ -332,8 +348,9 @@ class Holders:
         )
         first, keyless = set(links) if shut else first_asked(round) & links.keys(), set[str]()
 
+        voters = first & {vote.holder for vote in votes}
+
         def are_spares_needed() -> bool:
-            voters = first & {vote.holder for vote in votes}
             return len(voters - keyless - self.troubles.keys()) < needed.shares
 
         async def ask(name: str) -> messages.Released:
@@ -348,7 +365,9 @@ class Holders:
         def more_s(answers: Mapping[str, messages.Released]) -> float:
             if len(answers.keys() - keyless) < needed.shares:
                 return within_s
-            return 0 if first <= answers.keys() else _PATIENCE_S if shut else _GRACE_S
+            if shut:
+                return 0 if first <= answers.keys() else _PATIENCE_S
+            return 0 if voters <= answers.keys() else _GRACE_S
 
         answers, _ = await _gather({name: ask(name) for name in links}, within_s, more_s)
         keyed = len(answers.keys() - keyless)
@@ -406,7 +425,8 @@ class Holders:
 
 
 def first_asked(round: Round) -> set[str]:
-    """One more than it takes. Each pays for two signatures a phone, so the others hear only what they must.
+    """As many as it takes, and one for each holder that may be down. Each pays for two signatures a phone,
+    so the others hear only what they must. A close that had to send them a large round would take minutes.
 
     The terms choose them, so all aggregators agree. An old offer is that of a holder that was down.
     """
@@ -415,7 +435,8 @@ def first_asked(round: Round) -> set[str]:
         range(len(holders)),
         key=lambda at: (holders[at].date_s < round.date_s - _OLD_OFFER_S, (at + turn) % len(holders)),
     )
-    return {holders[at].holder for at in places[: round.thresholds.shares + 1]}
+    spares = max(1, round.thresholds.holders - round.thresholds.votes)
+    return {holders[at].holder for at in places[: round.thresholds.shares + spares]}
 
 
 def _by_bucket(

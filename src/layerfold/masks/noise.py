@@ -6,6 +6,7 @@ so that it fits the modulus. `journal/holders-noise.md` has the proof, and what 
 
 import functools
 import math
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -85,18 +86,19 @@ def grain(plan: Schedule, values: int, bits: int, phones: float) -> int:
     return math.ceil(deviation * (1 << bits) / arithmetic.MODULUS)
 
 
-def bits(plan: Schedule, layers: int, most_phones: float, usual_phones: float) -> int:
-    """The fewest at which the cut's error is no more than the part of the noise that is never taken back."""
-    kept, variance = 1 - plan.decay / DECAY_ONE, _variance(plan, plan.values // layers, most_phones)
-    least = 2 * arithmetic.ROOM * math.sqrt(variance * usual_phones / 12) / kept
-    return min(math.floor(least).bit_length(), arithmetic.MOST_BITS)
+def under(terms: Terms, budget: BudgetTerms, bucket_phones: Mapping[str, float]) -> Terms:
+    """Without the clips, weights and norms that rounds with no budget learn from phones.
 
+    `bucket_phones` has the most phones that each maker's buckets may have.
+    """
 
-def under(terms: Terms, budget: BudgetTerms, phones: float) -> Terms:
-    """Without the clips, weights and norms that rounds with no budget learn from phones."""
-    grains = [grain(budget.schedule, layer.values, terms.bits, phones) for layer in terms.layers]
+    def portion(maker: str, one: Portion, layer: LayerTerms) -> Portion:
+        return Portion(
+            _EVEN, one.phones, grain=grain(budget.schedule, layer.values, terms.bits, bucket_phones[maker])
+        )
+
     makers = {
-        maker: tuple(Portion(_EVEN, one.phones, grain=its) for one, its in zip(own, grains, strict=True))
+        maker: tuple(portion(maker, *each) for each in zip(own, terms.layers, strict=True))
         for maker, own in terms.makers.items()
     }
     return replace(

@@ -175,6 +175,6 @@ class Quota:
     def _seats(self, maker: str, now_s: float) -> int | None:
         """A maker with nothing counted takes no share from others, but is held to the one it would get."""
         book = self._book
-        if (limit := book.maker_limit(now_s)) or book.by_maker[maker]:
+        if (limit := book.maker_limit(maker, now_s)) or book.by_maker[maker]:
             return limit
         return maker_caps.limit(book.settings, len({maker, *self._invitations.by_maker, *book.by_maker}))

@@ -42,7 +42,9 @@ class Drawn(Struct, frozen=True):
     used_keys: list[Key] = []
     """Those of earlier terms that are still in use."""
     draws: dict[str, int] = {}
-    """Under a budget: how many draws of noise each split maker's holder must give. The others give one."""
+    """Under a budget: how many draws of noise each maker's holder must give, or else one."""
+    most_phones: dict[str, int] = {}
+    """Under a budget: how many phones each maker's sums have room for. Release 0.6.0 did not say."""
 
 
 def cluster_of(view: View) -> str:

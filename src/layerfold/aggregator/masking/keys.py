@@ -64,7 +64,7 @@ class Keys:
         """The first aggregator's finding is stored, since there may be only one plan."""
         seen, round = await self._read(view, records.DROPPED_KEYS), self._round
         if records.DROPPED_KEYS not in seen.entries:
-            greetings = await self._holders.greetings(round.terms.cluster)
+            greetings = await self._holders.greetings(round.terms.cluster, is_hurried=True)
             heard = [(offer, one) for offer in round.terms.holders if (one := greetings.get(offer.holder))]
             able = [one for offer, one in heard if offer.box_key in one.box_keys]
             silent = round.positions.keys() - greetings.keys()

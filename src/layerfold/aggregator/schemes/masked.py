@@ -69,6 +69,7 @@ class _Terms:
         ]
         self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
         self.draws = drawn.draws
+        self.most_phones = drawn.most_phones
 
 
 class Services(NamedTuple):
@@ -119,7 +120,8 @@ class MaskedScheme(Scheme[CellTotals]):
 
     async def prepare(self, view: View) -> bool:
         holders, last = self._services.holders, await self._last_terms()
-        greetings = await holders.greetings(drawing.cluster_of(view), self._masks.least_phones)
+        cluster = drawing.cluster_of(view)
+        greetings = await holders.greetings(cluster, self._masks.least_phones, is_hurried=True)
         why = "it will stop once the rounds that need it are published"
         stopping = {name: why for name, one in greetings.items() if one.is_stopping}
         greetings = {name: one for name, one in greetings.items() if name not in stopping}
@@ -481,9 +483,11 @@ class MaskedScheme(Scheme[CellTotals]):
         found = splits.after(self.learning.splits, seen, parts, self._masks.least_phones, self.gap)
         return replace(state, splits=found)
 
+    def _phones_by_maker(self) -> Counter[str]:
+        return Counter(self._cohort.makers[at] for at in self._cohort.maker.tolist())
+
     def _with_rests(self, state: LearningState) -> LearningState:
-        phones = Counter(self._cohort.makers[at] for at in self._cohort.maker.tolist())
-        given = self._rests, phones, self.number, self._masks.least_phones
+        given = self._rests, self._phones_by_maker(), self.number, self._masks.least_phones
         return replace(state, rests=rests.after(*given, has_waited=not self._view.is_ended))
 
     def outcome(

@@ -25,13 +25,14 @@ from layerfold.holder.messages import Greeting
 from layerfold.learning import splits
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.state import LearningState
-from layerfold.masks import noise, opening, terms
+from layerfold.masks import noise, opening, rooms, terms
 from layerfold.masks.committee import Offer
 from layerfold.privacy import noised_scores, worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import names
 from layerfold.protocol.masking import MOST_STRANDS, MaskSettings, Opening
 from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Receipt
+from layerfold.protocol.privacy import Spending
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Count, Reduced
 from layerfold.protocol.scores import Figures, Trend
@@ -41,10 +42,6 @@ from layerfold.support.clock import now_s
 from layerfold.support.tasks import each
 
 _LATE_S = 10.0
-_OVER_GOAL = 1.25
-"""One maker may fill a round alone, and a close counts some phones past the goal."""
-_CELLS_A_BUCKET = 4
-"""Of a split maker. A bucket is then at most a quarter larger than its maker's usual one."""
 _MOST_NOISE_FILES = 4096
 """Of one maker in one round. The ledger lists one for each draw and layer."""
 _DRAWS_AT_ONCE = 16
@@ -61,15 +58,12 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         services: Services,
     ) -> None:
         MaskedScheme.__init__(self, start, masks, view, services)
-        goal, self._due_bits = start.settings.goal, masks.bits
-        self.most_of_a_maker = self._bucket_phones = math.ceil(_OVER_GOAL * goal)
+        self._spend(round, files)
+        self._due_bits = masks.bits
         if round.period:
             self._schedule = noise.schedule(round.period, start.base.layout)
-            usual_phones = goal / max(1, view.round.maker_count)
-            self._due_bits = max(
-                masks.bits, noise.bits(self._schedule, len(round.layers), self._bucket_phones, usual_phones)
-            )
-        self._spend(round, files)
+            if makers := view.config.makers.keys() & view.config.holders.keys():
+                self._due_bits = self._bits(self._rooms(makers, MOST_STRANDS))
         self._noises = Noises(self.number, self.learning.noised, *services)
         self._is_withheld = False
         self._score_sums: dict[str, tuple[list[int], int]] | None = None
@@ -92,24 +86,42 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         seated = {maker: own for maker, own in keys.items() if maker in view.config.holders}
         if keys and not seated:
             raise Awaiting("with a budget each maker needs a key holder of its own name, and none has one")
-        drawn, budget = super()._draw_up(view, offers, seated, greetings), self.round.budget
-        plain = replace(terms.Round(drawn.terms).terms, bits=self._due_bits)
-        stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place)
-        most = min(
+        most_draws = min(
             MOST_STRANDS, _MOST_NOISE_FILES // len(self.layers), *(one.most_strands for one in greetings)
         )
+        planned = self._rooms(seated, most_draws) if seated else {}
+        cell_phones = {maker: self._cell_room(maker, one) for maker, one in planned.items() if one.draws > 1}
+        drawn = drawing.draw_up(view, self._start, self.policy, self._masks, offers, seated, cell_phones)
+        plain = replace(terms.Round(drawn.terms).terms, bits=self._bits(planned))
+        budget = self.round.budget
+        stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place)
+        bucket_phones = {maker: one.bucket_phones for maker, one in planned.items()}
         return replace(
             drawn,
-            terms=msgspec.json.encode(noise.under(plain, stated, self._bucket_phones)),
-            draws={maker: min(one.buckets, most) for maker, one in self._splits.items()},
+            terms=msgspec.json.encode(noise.under(plain, stated, bucket_phones)),
+            draws={maker: one.draws for maker, one in planned.items()},
+            most_phones={maker: one.phones for maker, one in planned.items()},
         )
 
-    def _cell_phones(self) -> dict[str, int]:
-        return {
-            maker: max(self._masks.least_phones, one.bucket_phones // _CELLS_A_BUCKET)
-            for maker, one in self._splits.items()
-            if one.buckets > 1
-        }
+    def _rooms(self, makers: Collection[str], most_draws: int) -> dict[str, rooms.Room]:
+        assert self.round.period
+        alone = max(worth.least_phones(self.round.period, True), self.settings.quorum * len(self.layers))
+        last = self.learning.maker_phones
+        found = rooms.by_share(self.settings.goal, alone, sorted(makers), last)
+        for maker in found.keys() & self._splits.keys():
+            found[maker] = found[maker]._replace(draws=min(self._splits[maker].buckets, most_draws))
+        # Further draws for a first round alone would stay in the weights for good.
+        return rooms.divided(self._schedule, len(self.layers), found, most_draws) if last else found
+
+    def _bits(self, planned: Mapping[str, rooms.Room]) -> int:
+        """A split's further noise is no reason to round more coarsely."""
+        usual = [one._replace(draws=1) if maker in self._splits else one for maker, one in planned.items()]
+        return max(self._masks.bits, rooms.bits(self._schedule, len(self.layers), usual))
+
+    def _cell_room(self, maker: str, room: rooms.Room) -> int:
+        split = self._splits.get(maker)
+        most = split.bucket_phones // rooms.CELLS_A_BUCKET if split else room.cell_phones
+        return max(self._masks.least_phones, min(most, room.cell_phones))
 
     async def catch_up(self, view: View) -> None:
         await super().catch_up(view)
@@ -158,6 +170,10 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return not self.awaits(caller.maker) and super().can_invite(caller, request)
 
+    def most_phones(self, maker: str) -> int | None:
+        stated = self._drawn.most_phones if self._drawn else {}
+        return stated.get(maker) or rooms.whole(self.settings.goal)
+
     def closed_layers(self, maker: str) -> Collection[int]:
         return ()
 
@@ -183,8 +199,13 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         return roster.of(self._terms.round, commits, marks)
 
     async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
-        self._is_withheld = sealed.is_withheld
+        self._is_withheld = self._withholding(sealed).is_withheld
         return await super().finalise(sealed, compute)
+
+    def _withholding(self, sealed: Sealed) -> Sealed:
+        """An empty round that ended by itself only made way for new terms. Not even a trial pays for it."""
+        made_way = not (sealed.counts.phones or sealed.view.is_ended)
+        return sealed._replace(is_withheld=sealed.is_withheld or made_way)
 
     def _keys_to_open(self) -> Keys | None:
         return None if self._is_withheld else super()._keys_to_open()
@@ -240,10 +261,15 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
 
         return {maker: of(maker, *found) for maker, found in (self._score_sums or {}).items()}
 
+    def spending(self, sealed: Sealed) -> tuple[Spending, dict[str, bytes]]:
+        return super().spending(self._withholding(sealed))
+
     def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
         stepped = {layer: one.opening for layer, one in results.items() if one.opening and one.pace}
         noised = applied_after(self.learning.noised, self._noises.stored, self.number, stepped)
         state = replace(advanced, noised=noised)
+        if len(self._cohort.maker) >= rooms.LEAST_SAMPLE:
+            state = replace(state, maker_phones=dict(sorted(self._phones_by_maker().items())))
         return Scheme.learnt(
             self, self._with_splits(self._with_rests(state), results, self._parts()), results
         )

@@ -193,8 +193,8 @@ class Book:
         for_layers = sum(phones for layer, phones in self.shortfalls().items() if layer in open_to_some)
         return for_layers + sum(sum(own.values()) for own in self.counts.unfilled.values())
 
-    def maker_limit(self, now_s: float) -> int | None:
-        """The most phones of one maker. None also while a limit could keep the round open for ever."""
+    def maker_limit(self, maker: str, now_s: float) -> int | None:
+        """The most phones of that maker. None also while a limit could keep the round open for ever."""
         elapsed_s = self.elapsed_s(now_s)
         if self.counted:
             self._first_update_s = min(self._first_update_s, elapsed_s)
@@ -203,8 +203,8 @@ class Book:
         share = maker_caps.maker_limit(
             self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s
         )
-        return min(filter(None, (share, self.scheme.most_of_a_maker)), default=None)
+        return min(filter(None, (share, self.scheme.most_phones(maker))), default=None)
 
     def maker_is_full(self, maker: str, now_s: float) -> bool:
-        limit = self.maker_limit(now_s)
+        limit = self.maker_limit(maker, now_s)
         return limit is not None and self.by_maker[maker] >= limit

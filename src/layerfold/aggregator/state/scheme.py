@@ -139,8 +139,6 @@ class Scheme(ABC, Generic[TotalT]):
         """Spending that was declared since it opened leaves it no room. It then closes only if empty."""
         self.is_outdated = False
         """Phones may refuse its terms, or not be invited under them. It then closes if it is empty."""
-        self.most_of_a_maker: int | None = None
-        """Its sums have room for no more phones, whatever `max_maker_share` allows."""
         self.shut_keys: tuple[str, ...] = ()
         """The ids of the makers' keys whose phones it cannot take now, by the leader's beat."""
         self.found_shut: tuple[str, ...] | None = None
@@ -202,6 +200,10 @@ class Scheme(ABC, Generic[TotalT]):
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return True
+
+    def most_phones(self, maker: str) -> int | None:
+        """The maker's sums have room for no more, whatever `max_maker_share` allows."""
+        return None
 
     def rounds_out(self, maker: str) -> int:
         """For how many, this one included, its phones sit out since they could not fill a bucket."""

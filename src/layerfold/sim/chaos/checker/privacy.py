@@ -43,6 +43,12 @@ def _capped(strip: Doubles) -> Doubles:
     return np.asarray(left * np.minimum(values, 0.1 * np.sqrt(strip.shape).sum()) @ right)
 
 
+def _stands_still(earlier: Spending | None, spent: Spending) -> bool:
+    goes_on = earlier is not None and earlier.period == spent.period
+    rounds = earlier.rounds if earlier and goes_on else 0
+    return (spent.rho, spent.rounds) == (earlier.rho if earlier else 0, rounds)
+
+
 class Privacy:
     """Give it rounds in order."""
 
@@ -112,6 +118,8 @@ class Privacy:
         if spent.epsilon < least_epsilon(spent.rho, spent.delta) or spent.delta != budget["delta"]:
             yield f"states an epsilon of {spent.epsilon}, which its rho does not give"
         yield from () if self.is_masked else self.leaks(before, receipts)
+        if self.is_masked and not receipts and _stands_still(earlier, spent):
+            return  # An empty round may make way for new terms. It releases nothing, so it need not pay.
         if spent.period:
             yield from self._account(earlier, spent, spent.period, budget)
             yield from self._turns(spent, spent.period, receipts)
