@@ -221,6 +221,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Tickets that a backup cannot forge](private-tickets.md)
 - [Refusing a budget that cannot teach](useless-budgets.md)
 - [A maker whose bucket was spoiled gets several draws of noise](several-draws.md)
+- [Each maker's sums have room for its share](room-by-share.md)
 - [What a server sees of a turn](what-a-server-sees-of-a-turn.md)
 
 ### Operating
