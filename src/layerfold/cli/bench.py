@@ -36,8 +36,10 @@ Senders = Annotated[int, typer.Option(min=1, help="How many phones send at once,
 Processes = Annotated[int, typer.Option(min=1, help="Load processes.")]
 NoChurn = Annotated[bool, typer.Option("--no-churn", help="No phone vanishes, is late or retries.")]
 Model = Annotated[
-    Literal["tallow", "uneven", "large", "small"],
-    typer.Option(help="24 layers of 1,875,000 values; 100 times apart; ten times that; a hundredth."),
+    Literal["tallow", "uneven", "large", "tenth", "small"],
+    typer.Option(
+        help="24 layers of 1,875,000 values; 100 times apart; ten times that; a tenth; a hundredth."
+    ),
 ]
 Tls = Annotated[bool, typer.Option("--tls", help="TLS for phones and inside the cluster.")]
 AggregatorSet = Annotated[
@@ -45,11 +47,40 @@ AggregatorSet = Annotated[
     typer.Option("--aggregator-set", metavar="NAME=VALUE", help="Such as commit_interval_s=2."),
 ]
 
+Models = Annotated[
+    int | None,
+    typer.Option(
+        min=1,
+        max=MOST_MODELS,
+        help="Share the phones among this many models of very different sizes. Other defaults then "
+        "change: 200,000 small, lean updates, paced, in waves, with TLS, no downloads and 4 + 3 servers.",
+    ),
+]
+Seconds = Annotated[
+    float,
+    typer.Option(min=1, help="Play this much of --paced's ten minutes: fewer phones, at the same rate."),
+]
+Crest = Annotated[float, typer.Option(min=1, help="Come in waves of this times the mean rate.")]
+Masked = Annotated[
+    bool,
+    typer.Option(
+        "--masked",
+        help="A masked round, with nine key holders. With --models, each model that is large enough has a "
+        "privacy budget too, and --restart is on.",
+    ),
+]
+RoundSet = Annotated[
+    list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a round setting.")
+]
+
+_ROUND_S = 600.0
+_LEAST_WAVES = 5
 _FOR_MODELS: dict[str, Any] = {
     "phones": 200_000,
     "population": 50_000_000,
     "model": "small",
     "processes": 10,
+    "crest": 1.5,
 }
 _FOR_MODELS |= {"aggregators": 4, "storage_nodes": 3} | dict.fromkeys(
     ("paced", "lean", "tls", "reconnect"), True
@@ -70,9 +101,14 @@ def _say(text: str) -> None:
 
 def _finish(result: dict[str, Any], as_json: bool) -> None:
     from layerfold.sim.bench.figures import rounded
+    from layerfold.sim.bench.timeline.table import markdown
 
-    result = rounded(result)
-    print(json.dumps(result) if as_json else "\n".join(f"{name:32}{value}" for name, value in result.items()))
+    if as_json:
+        print(json.dumps(rounded(result)))
+    elif "timeline" in result:
+        print(markdown(result))
+    else:
+        print("\n".join(f"{name:32}{value}" for name, value in rounded(result).items()))
     if result.get("verified") is False:
         raise typer.Exit(1)
 
@@ -95,7 +131,7 @@ def _load(options: dict[str, Any], seed: int) -> "Load":
         quota=None if paced else phones,
         check_ins_per_s=options["check_ins"] * speed if paced else None,
         speed=speed if paced else None,
-        waves=Waves(options.get("crest", 1.0)),
+        waves=Waves(options.get("crest", 1.0), min(Waves().period_s, _ROUND_S / _LEAST_WAVES / speed)),
         shares_lines=not options.get("reconnect"),
         downloads=precision if (paced or options["downloads"]) and not options["cdn"] else None,
     )
@@ -108,14 +144,38 @@ def _load(options: dict[str, Any], seed: int) -> "Load":
     )
 
 
-def _with_defaults_for_models(context: typer.Context) -> dict[str, Any]:
+def _options(context: typer.Context) -> dict[str, Any]:
+    """With the defaults that --models changes, and shortened by --seconds."""
     options = context.params
-    if options["warm_up"] or options["flood"]:
-        raise LayerfoldError("--models takes neither --warm-up nor --flood")
-    sources = {name: context.get_parameter_source(name) for name in options}
-    given = {name: options[name] for name, source in sources.items() if source and source.name != "DEFAULT"}
-    options = options | _FOR_MODELS | {"cdn": not options["downloads"]} | given
-    return options | {"check_ins": options["phones"] / _PHONES_FOR_A_CHECK_IN_A_S} | given
+    if options["models"]:
+        if options.get("warm_up") or options.get("flood"):
+            raise LayerfoldError("--models takes neither --warm-up nor --flood")
+        sources = {name: context.get_parameter_source(name) for name in options}
+        given = {
+            name: options[name] for name, source in sources.items() if source and source.name != "DEFAULT"
+        }
+        implied = {"cdn": not options.get("downloads"), "restart": options.get("masked")}
+        options = (
+            options | _FOR_MODELS | implied | ({"aggregators": 6} if options.get("dark") else {}) | given
+        )
+        options = options | {"check_ins": options["phones"] / _PHONES_FOR_A_CHECK_IN_A_S} | given
+    if (share := options["seconds"] / _ROUND_S) != 1 and not options["paced"]:
+        raise LayerfoldError("--seconds needs --paced or --models")
+    return options | {
+        "phones": max(1, round(share * options["phones"])),
+        "check_ins": share * options["check_ins"],
+        "speed": options["speed"] / share,
+    }
+
+
+def _rules(options: dict[str, Any]) -> dict[str, Any]:
+    """The round settings that differ from a bench's usual ones."""
+    from layerfold.support.config import assignments, merged
+
+    speed = options["speed"]
+    spread = {"invite_s": 480 / speed, "phone_s": 120 / speed} if options["models"] else {}
+    masks: dict[str, Any] = {"masks": {}} if options["masked"] else {}
+    return merged(masks | spread, assignments(options["round_settings"] or []))
 
 
 @bench.callback(invoke_without_command=True)
@@ -124,15 +184,9 @@ def local(
     phones: Phones = 5000,
     population: PopulationSize = 2_000_000,
     model: Model = "tallow",
-    models: Annotated[
-        int | None,
-        typer.Option(
-            min=1,
-            max=MOST_MODELS,
-            help="Share the phones among this many models of very different sizes. Other defaults then "
-            "change: 200,000 small, lean updates, paced, with TLS, no downloads and 4 + 3 servers.",
-        ),
-    ] = None,
+    models: Models = None,
+    seconds: Seconds = _ROUND_S,
+    crest: Crest = 1.0,
     lean: Lean = False,
     wire: WireType = None,
     layers: Layers = "skewed",
@@ -144,22 +198,40 @@ def local(
     check_ins: CheckIns = 100.0,
     kill: Annotated[
         Literal["none", "aggregator", "leader", "storage"] | None,
-        typer.Option(help="Kill this server halfway. Default: an aggregator with --paced, else none."),
+        typer.Option(
+            help="Kill this server halfway, at a crest. Default: an aggregator with --paced, else none."
+        ),
     ] = None,
+    blow: Annotated[
+        Literal["kill", "freeze", "slow"],
+        typer.Option(
+            help="What --kill does: kill it for 2 s, or for 12 s freeze it or run it a tenth of the time."
+        ),
+    ] = "kill",
+    at_close: Annotated[
+        bool, typer.Option("--at-close", help="Hold --kill back until a round closes.")
+    ] = False,
+    dark: Annotated[
+        bool, typer.Option("--dark", help="One site of three is silent. --models then has 6 + 3 servers.")
+    ] = False,
+    restart: Annotated[
+        bool, typer.Option(help="Kill every server at nine phones in ten, and start them again.")
+    ] = False,
+    timeline: Annotated[
+        bool, typer.Option("--timeline", help="Print where the time went, beside this hardware's limits.")
+    ] = False,
     aggregators: Aggregators = 2,
     storage_nodes: Annotated[int, typer.Option(min=1, help="How many storage nodes to start.")] = 5,
     warm_up: Annotated[
         bool, typer.Option("--warm-up", help="Play two rounds. The first is reported as first_round.")
     ] = False,
     tls: Tls = False,
-    masked: Annotated[bool, typer.Option("--masked", help="A masked round, with nine key holders.")] = False,
+    masked: Masked = False,
     sealed_files: Annotated[
         bool,
         typer.Option("--sealed-files", help="Download files that are encrypted once, from a plain port."),
     ] = False,
-    round_settings: Annotated[
-        list[str] | None, typer.Option("--set", metavar="NAME=VALUE", help="Change a round setting.")
-    ] = None,
+    round_settings: RoundSet = None,
     aggregator_settings: AggregatorSet = None,
     aggregator_cores: Annotated[
         int, typer.Option(min=0, help="Give each aggregator only this many cores, to overload it.")
@@ -181,13 +253,11 @@ def local(
     if context.invoked_subcommand:
         return
     from layerfold.sim.bench import several
+    from layerfold.sim.bench.faults import Faults
     from layerfold.sim.bench.local import Bench, run
-    from layerfold.support.config import assignments, merged
+    from layerfold.support.config import assignments
 
-    seed, options = random.randrange(1 << 31) if seed is None else seed, context.params
-    if models:
-        options = _with_defaults_for_models(context)
-    spread = {"invite_s": 480 / speed, "phone_s": 120 / speed} if models else {}
+    seed, options = random.randrange(1 << 31) if seed is None else seed, _options(context)
     plan = Bench(
         phones=options["phones"],
         load=_load(options, seed),
@@ -198,16 +268,41 @@ def local(
         tls=options["tls"],
         warm_up=warm_up,
         kill=kill or ("aggregator" if options["paced"] else "none"),
-        round_settings=merged(({"masks": {}} if masked else {}) | spread, assignments(round_settings or [])),
+        round_settings=_rules(options),
         aggregator_settings=assignments(aggregator_settings or []),
         directory=directory,
         timeout_s=timeout,
         aggregator_cores=aggregator_cores,
         flood_per_s=flood,
         sealed_files=sealed_files,
+        faults=Faults(blow=blow, at_close=at_close, dark=dark, restart=options["restart"]),
+        has_timeline=timeline,
     )
-    playing = several.run(plan, models, speed == 1, _say) if models else run(plan, _say)
+    has_idle = options["speed"] == 1 and not (timeline or dark or masked)
+    playing = several.run(plan, models, has_idle, _say) if models else run(plan, _say)
     _finish({"seed": seed} | run_stoppably(playing), as_json)
+
+
+@bench.command()
+def add_models(
+    context: typer.Context,
+    models: Annotated[int, typer.Argument(min=1, max=MOST_MODELS - 1, help="How many.")],
+    config: ConfigOption = None,
+    phones: Phones = _FOR_MODELS["phones"],
+    model: Model = _FOR_MODELS["model"],
+    seconds: Seconds = _ROUND_S,
+    speed: Speed = 1.0,
+    masked: Annotated[bool, typer.Option("--masked", help="With masks, and budgets where they fit.")] = False,
+    round_settings: RoundSet = None,
+    seed: Annotated[int, typer.Option(min=0, help="It decides the models' sizes.")] = 0,
+) -> None:
+    """Give an existing test cluster the paused models m0, m1 and so on, for `bench slice --models`."""
+    from layerfold.operator import settings
+    from layerfold.sim.bench import remote
+
+    options = _options(context)
+    planned = remote.plan(models, options["phones"], seed)
+    run_stoppably(remote.add_models(settings.load(config), planned, model, options["speed"], _rules(options)))
 
 
 @bench.command("slice")
@@ -235,7 +330,11 @@ def one_slice(
     seed: Annotated[int, typer.Option(min=0, help="It decides the phones and their updates.")] = 0,
     cdn: Cdn = False,
     start_at: Annotated[float, typer.Option(help="Hold the load until this Unix time.")] = 0,
-    crest: Annotated[float, typer.Option(min=1, help="Come in waves of this times the mean rate.")] = 1,
+    crest: Crest = 1,
+    models: Annotated[
+        int | None, typer.Option(min=1, help="Play the models of `bench add-models`, with its defaults.")
+    ] = None,
+    seconds: Seconds = _ROUND_S,
     reconnect: Annotated[bool, typer.Option("--reconnect", help="A connection for each request.")] = False,
 ) -> None:
     """Send one machine's share of a round to an existing test cluster, whose goal must be --phones.
@@ -245,14 +344,17 @@ def one_slice(
     import msgspec
 
     from layerfold.operator import settings
-    from layerfold.sim.bench import figures, slices
+    from layerfold.sim.bench import figures, remote
 
     if index >= count:
         raise LayerfoldError(f"{count} slices are numbered from 0 to {count - 1}")
-    load = _load(context.params, seed).share(index, count)
-    record = run_stoppably(slices.send(settings.load(config), load, processes, start_at))
-    out.write(msgspec.json.encode(record))
-    _finish(figures.of_round(record), as_json=True)
+    options = _options(context)
+    planned = remote.plan(models, options["phones"], seed) if models else []
+    load, machine = _load(options, seed), (index, count)
+    sending = remote.send(settings.load(config), load, planned, machine, options["processes"], start_at)
+    for record in run_stoppably(sending).values():
+        out.write(msgspec.json.encode(record) + b"\n")
+        _finish(figures.of_round(record), as_json=True)
 
 
 @bench.command()
@@ -261,12 +363,18 @@ def verify(
     killed_at: Annotated[
         float | None, typer.Option(help="The Unix time at which you killed a server.")
     ] = None,
+    logs: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--log", exists=True, dir_okay=False, help="Each aggregator's log, to print a timeline."
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Recompute a round's totals from its slices' records. This needs no cluster."""
-    from layerfold.sim.bench.slices import verify_files
+    from layerfold.sim.bench.remote import verify_files
 
-    _finish(run_stoppably(verify_files(records, killed_at)), as_json)
+    _finish(run_stoppably(verify_files(records, logs or [], killed_at)), as_json)
 
 
 @bench.command()

@@ -3,13 +3,14 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 from layerfold.sim.bench.load import Generator, Record
 from layerfold.sim.phones.outcomes import Outcome
 
 Figures = dict[str, Any]
+FOR_RECEIPT = "from the last byte to the receipt"
 _KILL_FELT_S = 60.0
 
 
@@ -21,12 +22,39 @@ def percentile(values: Iterable[float], share: float) -> float | None:
 def rounded(value: Any) -> Any:
     if isinstance(value, dict):
         return {key: rounded(inner) for key, inner in value.items()}
+    if isinstance(value, list):
+        return list(map(rounded, value))
     return round(value, 3) if isinstance(value, float) else value
 
 
 def _waits(outcomes: Iterable[Outcome]) -> list[float]:
     """From the first time that a phone finished sending, so a second attempt counts as waiting."""
     return [one.ended_at - one.last_byte_at for one in outcomes if one.receipt and one.last_byte_at]
+
+
+def of_waits(outcomes: Iterable[Outcome], until: float | None = None) -> dict[str, list[float | None]]:
+    """The median, the p99 and the longest. Waits are cut off at `until`."""
+    end = until or math.inf
+    counted = [one for one in outcomes if one.receipt]
+    spans: dict[str, list[tuple[float | None, float | None]]] = {
+        FOR_RECEIPT: [(one.last_byte_at, one.ended_at) for one in counted],
+        "from the first try to the first byte": [(one.began_at, one.first_byte_at) for one in counted],
+    }
+    waits = {
+        name: [min(ended, end) - began for began, ended in some if began and ended and began < end]
+        for name, some in spans.items()
+    }
+    return {name: [percentile(some, share) for share in (0.5, 0.99, 1)] for name, some in waits.items()}
+
+
+def of_restart(records: Mapping[str, Record], killed_at: float) -> Figures:
+    """From the death of every server to the receipt of an upload that began later."""
+    anew = (
+        [one.ended_at for one in record.outcomes if one.receipt and (one.first_byte_at or 0) > killed_at]
+        for record in records.values()
+    )
+    firsts = [min(ends) - killed_at for ends in anew if ends]
+    return {"first_model_seconds": min(firsts, default=None), "last_model_seconds": max(firsts, default=None)}
 
 
 def of_round(record: Record) -> Figures:

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 
@@ -98,6 +98,14 @@ def merge(records: list[Record]) -> Record:
     )
 
 
+def by_model(records: Iterable[Record]) -> dict[str, Record]:
+    """Each model's merged, under its name."""
+    found = defaultdict[str, list[Record]](list)
+    for record in records:
+        found[model_ids.name_of(record.manifest.model or "")].append(record)
+    return {name: merge(some) for name, some in found.items()}
+
+
 class RunningLoad:
     def __init__(self, processes: list[Child], models: set[str]) -> None:
         self._processes, self._unpublished = processes, models
@@ -111,11 +119,8 @@ class RunningLoad:
 
     async def run_all(self) -> dict[str, Record]:
         """The same for several models, by name."""
-        by_model = defaultdict[str, list[Record]](list)
-        for some in await asyncio.gather(*(child.run(list[Record], self._note) for child in self._processes)):
-            for record in some:
-                by_model[model_ids.name_of(record.manifest.model or "")].append(record)
-        return {name: merge(records) for name, records in by_model.items()}
+        results = await asyncio.gather(*(child.run(list[Record], self._note) for child in self._processes))
+        return by_model(itertools.chain(*results))
 
     async def reaches(self, phones: int) -> None:
         """Wait until so many are counted, or the round is over."""

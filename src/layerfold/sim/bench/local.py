@@ -1,15 +1,16 @@
 """A measured round on a fresh local cluster."""
 
 import asyncio
+import math
 import os
 import shutil
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -20,16 +21,18 @@ from layerfold.protocol.names import Bundle
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.bench import figures, overload
-from layerfold.sim.bench.load import Load, RunningLoad, prepare
+from layerfold.sim.bench.faults import Faults, Struck, Victim, lit_nodes, strike
+from layerfold.sim.bench.faults import choose as choose
+from layerfold.sim.bench.load import Load, Record, RunningLoad, prepare
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.bench.slices import verify
+from layerfold.sim.bench.timeline.watch import Watch
+from layerfold.sim.phones.arrivals import Waves
 from layerfold.sim.phones.payloads import write_pool
 from layerfold.sim.phones.population import MAKERS
+from layerfold.storage.sites import USUAL_SITES
 from layerfold.support import config, descriptors
 from layerfold.support.wire import openssl
-
-Victim = Literal["none", "aggregator", "leader", "storage"]
-_RESTART_S = 2.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,6 +54,8 @@ class Bench:
     aggregator_cores: int = 0
     flood_per_s: float = 0
     sealed_files: bool = False
+    faults: Faults = field(default_factory=Faults)
+    has_timeline: bool = False
 
 
 def round_settings(phones: int, speed: float | None, changes: Mapping[str, Any]) -> RoundSettings:
@@ -95,12 +100,10 @@ def _set_cores_aside(bench: Bench) -> dict[str, Placement]:
 
 
 async def run(bench: Bench, say: Callable[[str], object]) -> figures.Figures:
-    if bench.kill == "aggregator" and bench.aggregators < 2:
-        raise LayerfoldError("the only aggregator is the leader: use --kill leader, or more aggregators")
     if bench.flood_per_s and not bench.load.fleet.speed:
         raise LayerfoldError("--flood needs --paced")
-    async with fresh_cluster(bench, say) as (cluster, pool):
-        return await _rounds(bench, cluster, pool, say)
+    async with fresh_cluster(bench, say) as (cluster, pool), lit_nodes(cluster, bench.faults) as lit:
+        return await _rounds(bench, cluster, lit, pool, say)
 
 
 @asynccontextmanager
@@ -108,6 +111,10 @@ async def fresh_cluster(
     bench: Bench, say: Callable[[str], object]
 ) -> AsyncIterator[tuple[LocalCluster, Path]]:
     """With its first round open, and the folder of its phones' payloads."""
+    if bench.kill == "aggregator" and bench.aggregators < 2:
+        raise LayerfoldError("the only aggregator is the leader: use --kill leader, or more aggregators")
+    if bench.faults.dark and min(bench.aggregators, bench.storage_nodes) < USUAL_SITES:
+        raise LayerfoldError("--dark needs at least three aggregators and three storage nodes")
     settings = round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
     descriptors.raise_limit()
     with tempfile.TemporaryDirectory(prefix="layerfold-bench-", dir=bench.directory) as scratch:
@@ -135,14 +142,14 @@ async def fresh_cluster(
 
 
 async def _rounds(
-    bench: Bench, cluster: LocalCluster, pool: Path, say: Callable[[str], object]
+    bench: Bench, cluster: LocalCluster, lit: Sequence[Node], pool: Path, say: Callable[[str], object]
 ) -> figures.Figures:
     compares = bench.kill != "none" and not bench.load.fleet.speed
     if not (compares or bench.warm_up):
-        return await _round(bench, cluster, pool, bench.kill, say)
+        return await _round(bench, cluster, lit, pool, say)
     say("An undisturbed round first")
-    first = await _round(bench, cluster, pool, "none", say)
-    result = await _round(bench, cluster, pool, bench.kill, say)
+    first = await _round(replace(bench, kill="none", faults=Faults()), cluster, lit, pool, say)
+    result = await _round(bench, cluster, lit, pool, say)
     if compares:
         # Second halves are compared, because the first round's first half pays for a cold start.
         result["kill"]["round_delay_seconds"] = result["second_half_seconds"] - first["second_half_seconds"]
@@ -156,12 +163,15 @@ async def in_time(bench: Bench, cluster: LocalCluster) -> AsyncIterator[None]:
         async with asyncio.timeout(bench.timeout_s):
             yield
     except TimeoutError:
-        why = (await cluster.status()).waiting_for
+        try:
+            why = (await cluster.status()).waiting_for
+        except LayerfoldError as error:
+            why = str(error)
         raise LayerfoldError(f"no version after {bench.timeout_s:g} s: {why}") from None
 
 
 async def _round(
-    bench: Bench, cluster: LocalCluster, pool: Path, kill: Victim, say: Callable[[str], object]
+    bench: Bench, cluster: LocalCluster, lit: Sequence[Node], pool: Path, say: Callable[[str], object]
 ) -> figures.Figures:
     operator, fleet = operator_settings.load(cluster.config_path), bench.load.fleet
     round_s = round_settings(bench.phones, fleet.speed, bench.round_settings).deadline_s
@@ -170,24 +180,13 @@ async def _round(
         overload.prepare(operator, bench.flood_per_s, round_s) as overloading,
         prepare(operator, pool, bench.load, bench.processes) as load,
     ):
-        meter = Meter(cluster)
 
         async def probe() -> figures.Figures:
             is_wanted = bench.flood_per_s or bench.aggregator_cores
             return {"overload": await overloading.run(bundle, load.published)} if is_wanted else {}
 
-        async def measure() -> figures.Figures:
-            await load.published.wait()
-            return meter.read()
-
-        killer = asyncio.create_task(kill_halfway(cluster, kill, load, bench.phones))
-        others = [asyncio.create_task(job) for job in (meter.watch(), narrate(load, bench.phones, say))]
-        try:
-            async with in_time(bench, cluster):
-                record, used, killed_at, probed = await asyncio.gather(load.run(), measure(), killer, probe())
-        finally:
-            for task in killer, *others:
-                task.cancel()
+        (records, used), probed = await asyncio.gather(measured(bench, cluster, lit, load, say), probe())
+    (record,) = records.values()
     result = (
         figures.of_round(record)
         | used
@@ -201,10 +200,46 @@ async def _round(
         result["masked_layers"] = {"opened": sum(summary.by_layer), **summary.dropped}
     if bench.load.fleet.speed:
         result |= figures.of_timeliness(record.outcomes)
-    if killed_at:
-        result["kill"] = {"victim": kill, **figures.of_kill(record.outcomes, killed_at)}
     say("Recomputing the totals from what was sent")
     return result | await verify(record, pool)
+
+
+async def measured(
+    bench: Bench, cluster: LocalCluster, lit: Sequence[Node], load: RunningLoad, say: Callable[[str], object]
+) -> tuple[dict[str, Record], figures.Figures]:
+    """Play the load through its faults. Return each model's record, and the servers' figures."""
+    meter, watch = Meter(cluster), Watch(cluster, lit) if bench.has_timeline else None
+
+    async def measure() -> figures.Figures:
+        await (watch.until(load.published) if watch else load.published.wait())
+        return meter.read()
+
+    striking = strike(cluster, lit, bench.kill, bench.faults, load, bench.phones, bench.load.fleet.waves)
+    striker, measuring = asyncio.create_task(striking), asyncio.create_task(measure())
+    others = [asyncio.create_task(job) for job in (meter.watch(), narrate(load, bench.phones, say))]
+    try:
+        async with in_time(bench, cluster):
+            records, used, struck = await asyncio.gather(load.run_all(), measuring, striker)
+    finally:
+        for task in striker, measuring, *others:
+            task.cancel()
+    used |= _of_faults(bench, records, struck)
+    return records, used | ({"timeline": await watch.timeline(records, struck)} if watch else {})
+
+
+def _of_faults(bench: Bench, records: Mapping[str, Record], struck: Struck) -> figures.Figures:
+    found: figures.Figures = {}
+    if struck.at:
+        end = struck.all_killed_at or math.inf
+        outcomes = [one for record in records.values() for one in record.outcomes if one.ended_at < end]
+        found["kill"] = {
+            "victim": bench.kill,
+            "blow": bench.faults.blow,
+            **figures.of_kill(outcomes, struck.at),
+        }
+    if struck.all_killed_at:
+        found["restart"] = {"at": struck.all_killed_at} | figures.of_restart(records, struck.all_killed_at)
+    return found
 
 
 async def close_seconds(cluster: LocalCluster, version: int) -> float:
@@ -220,20 +255,5 @@ async def narrate(load: RunningLoad, phones: int, say: Callable[[str], object]) 
 
 
 async def kill_halfway(cluster: LocalCluster, victim: Victim, load: RunningLoad, phones: int) -> float | None:
-    """Kill a server when half the cohort is counted, and start it again as a service manager would."""
-    if victim == "none":
-        return None
-    await load.reaches(phones // 2)
-    node = await choose(cluster, victim)
-    killed_at = time.time()
-    await node.kill()
-    await asyncio.sleep(_RESTART_S)
-    await node.start()
-    return killed_at
-
-
-async def choose(cluster: LocalCluster, victim: Victim) -> Node:
-    if victim == "storage":
-        return cluster.storage[0]
-    leaders = {one.name for one in (await cluster.status()).aggregators if one.leader}
-    return max(cluster.aggregators, key=lambda node: (node.name in leaders) == (victim == "leader"))
+    """Return when it was killed."""
+    return (await strike(cluster, cluster.nodes, victim, Faults(), load, phones, Waves())).at

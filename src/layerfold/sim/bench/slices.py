@@ -1,25 +1,18 @@
-"""Load on an existing cluster from several machines, each with a slice of the phones."""
+"""Reads a cluster's manifests, and verifies a round against the record of its phones."""
 
-import asyncio
-import tempfile
-import time
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
-
 from layerfold.client import Client
-from layerfold.errors import LayerfoldError
 from layerfold.masks.terms import Round
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.settings import OperatorSettings
-from layerfold.protocol import formats
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Manifest
 from layerfold.sim.bench import figures
-from layerfold.sim.bench.load import RECORD_FORMAT, Load, Record, merge, prepare
+from layerfold.sim.bench.load import Record
 from layerfold.sim.phones.outcomes import Outcome, applied, check_round
-from layerfold.sim.phones.payloads import open_pool, write_pool
+from layerfold.sim.phones.payloads import open_pool
 
 _PROBLEMS_SHOWN = 10
 
@@ -33,16 +26,6 @@ async def latest_manifest(cluster: OperatorSettings, model: str = "") -> Manifes
     pins = await OperatorClient(cluster.aggregators, token, trust).pins()
     async with Client(cluster.aggregators, token, ca=trust, **pins) as client:
         return await client.manifest(await client.latest(model))
-
-
-async def send(cluster: OperatorSettings, load: Load, processes: int, start_at: float) -> Record:
-    """Play the open round. `start_at`, in Unix seconds, lines this machine up with the others."""
-    layout = await current_layout(cluster)
-    with tempfile.TemporaryDirectory(prefix="layerfold-pool-") as pool:
-        write_pool(Path(pool), layout, load.wire, load.seed)
-        async with prepare(cluster, Path(pool), load, processes) as running:
-            await asyncio.sleep(start_at - time.time())
-            return await running.run()
 
 
 def steady_mb_per_second(outcomes: Sequence[Outcome]) -> float | None:
@@ -63,22 +46,3 @@ async def verify(record: Record, pool: Path) -> figures.Figures:
         "totals_recomputed": not record.manifest.is_private,
         "problems": problems[:_PROBLEMS_SHOWN],
     }
-
-
-async def verify_files(paths: Sequence[Path], killed_at: float | None) -> figures.Figures:
-    record = merge([_read(path) for path in paths])
-    result = figures.of_round(record) | figures.of_timeliness(record.outcomes)
-    result["steady_mb_per_second"] = steady_mb_per_second(record.outcomes)
-    if killed_at:
-        result["kill"] = figures.of_kill(record.outcomes, killed_at)
-    with tempfile.TemporaryDirectory(prefix="layerfold-pool-") as pool:
-        write_pool(Path(pool), record.manifest.layout, record.wire, record.seed)
-        return result | await verify(record, Path(pool))
-
-
-def _read(path: Path) -> Record:
-    try:
-        data = path.read_bytes()
-        return formats.decode(data, Record, RECORD_FORMAT, str(path))
-    except (OSError, msgspec.DecodeError) as error:
-        raise LayerfoldError(f"cannot read the slice {path}: {error}") from None

@@ -24,6 +24,11 @@ class Waves(Struct, frozen=True):
         turn = math.tau / self.period_s
         return (1 - 1 / self.crest) * (1 + math.sin(turn * at)) / turn
 
+    def until_crest_s(self, at: float) -> float:
+        """An even stream is always at its crest."""
+        crest_at = self.period_s / 2 + self.delay_s(self.period_s / 2)
+        return (crest_at - at) % self.period_s if self.crest > 1 else 0.0
+
 
 class Arrivals:
     """Every phone comes once, and after that when it is due."""

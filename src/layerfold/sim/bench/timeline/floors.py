@@ -1,0 +1,149 @@
+"""The least that a round's work could cost on this machine.
+
+Each price is that of a library's bare primitive, on data in the cache, at the best of several tries. None
+uses the servers' code, so the floor stays put when they change.
+"""
+
+import os
+import socket
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from nacl.signing import SigningKey
+
+from layerfold.support.pages import huge_buffer
+
+_PIECE_BYTES = 64 << 10
+_WRITE_BYTES = 1 << 20
+_TRIES = 7
+_VERSION_BYTES_A_VALUE = 12
+"""A weight and the optimiser's two moments."""
+_STEP_PASSES = 12
+"""The arithmetic operations of one Adam step, for each value."""
+
+
+class Prices(NamedTuple):
+    """In core-seconds for each byte, value or time."""
+
+    cipher: float
+    send: float
+    receive: float
+    digest: float
+    write: float
+    add: float
+    connection: float
+    check: float
+    sign: float
+    sync_wait_s: float
+    """By the clock, for a megabyte."""
+
+
+class Work(NamedTuple):
+    downloaded_bytes: float
+    uploaded_bytes: float
+    uploaded_values: float
+    committed_bytes: float
+    parameters: float
+    copies: float
+    """Bytes stored for each byte that is saved."""
+    connections: float
+    check_ins: float
+    receipts: float
+
+
+def _least_s(work: Callable[[], object], times: int, clock: Callable[[], float] = time.thread_time) -> float:
+    def one_try() -> float:
+        began_s = clock()
+        for _ in range(times):
+            work()
+        return (clock() - began_s) / times
+
+    return min(one_try() for _ in range(_TRIES))
+
+
+def _socket_prices(piece: bytes) -> tuple[float, float, float]:
+    """Of sending a byte, of receiving one, and of the server's end of a connection."""
+    inbox, spent_s = bytearray(len(piece)), []
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        for _ in range(_TRIES * 10):
+            with socket.create_connection(listener.getsockname()) as near:
+                began_s = time.thread_time()
+                far = listener.accept()[0]
+                connection_s = time.thread_time() - began_s
+                far.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * len(piece))
+                far.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                send_s = receive_s = 0.0
+                for _ in range(times := 32):
+                    began_s = time.thread_time()
+                    far.sendall(piece)
+                    sent_s = time.thread_time()
+                    near.recv_into(inbox, len(inbox), socket.MSG_WAITALL)
+                    send_s += sent_s - began_s
+                    receive_s += time.thread_time() - sent_s
+                began_s = time.thread_time()
+                far.close()
+                connection_s += time.thread_time() - began_s
+                spent_s.append((send_s / times / len(piece), receive_s / times / len(piece), connection_s))
+    send, receive, connection = map(min, zip(*spent_s, strict=True))
+    return send, receive, connection
+
+
+def _disk_prices(folder: Path) -> tuple[float, float]:
+    data = huge_buffer(2 * _WRITE_BYTES)[:_WRITE_BYTES]
+    with tempfile.NamedTemporaryFile(dir=folder) as file:
+        descriptor = os.open(file.name, os.O_WRONLY | os.O_DSYNC)
+        try:
+            write_s = _least_s(lambda: os.write(descriptor, data), 4)
+            return write_s / _WRITE_BYTES, _least_s(lambda: os.write(descriptor, data), 4, time.monotonic)
+        finally:
+            os.close(descriptor)
+
+
+def measure(folder: Path) -> Prices:
+    """It takes about a second. `folder` is on the servers' disk."""
+    piece, cipher, signer = os.urandom(_PIECE_BYTES), AESGCM(bytes(16)), SigningKey.generate()
+    signed, own = signer.sign(bytes(200)), ec.generate_private_key(ec.SECP256R1())
+    public, values = own.public_key(), np.zeros((2, _PIECE_BYTES // 4), np.int32)
+    total, term = values
+
+    def handshake() -> None:
+        ec.generate_private_key(ec.SECP256R1()).exchange(ec.ECDH(), public)
+        own.sign(bytes(130), ec.ECDSA(hashes.SHA256()))
+
+    send, receive, connection = _socket_prices(piece)
+    write, sync_wait_s = _disk_prices(folder)
+    return Prices(
+        cipher=_least_s(lambda: cipher.encrypt(bytes(12), piece, None), 200) / len(piece),
+        send=send,
+        receive=receive,
+        digest=_least_s(lambda: xxhash.xxh3_128_digest(piece), 200) / len(piece),
+        write=write,
+        add=_least_s(lambda: np.add(total, term, out=total), 200) / len(total),
+        connection=connection + _least_s(handshake, 30),
+        check=_least_s(lambda: signer.verify_key.verify(signed), 30),
+        sign=_least_s(lambda: signer.sign(bytes(200)), 30),
+        sync_wait_s=sync_wait_s,
+    )
+
+
+def core_seconds(work: Work, prices: Prices) -> dict[str, float]:
+    """With TLS on every connection. The ledger, coding, masks and idling count as nothing."""
+    sent, received = prices.cipher + prices.send, prices.receive + prices.cipher
+    saved = prices.cipher + prices.digest + work.copies * (sent + received + prices.write)
+    return {
+        "downloads": work.downloaded_bytes * sent,
+        "uploads": work.uploaded_bytes * (received + prices.digest) + work.uploaded_values * prices.add,
+        "commits": work.committed_bytes * saved,
+        "requests": work.connections * prices.connection
+        + work.check_ins * prices.check
+        + work.receipts * prices.sign,
+        "closes": work.parameters * (_STEP_PASSES * prices.add + _VERSION_BYTES_A_VALUE * saved),
+    }
