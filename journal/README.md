@@ -102,6 +102,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Inviting only what can finish](capacity.md)
 - [Telling each phone when it is wanted](come-back-times.md)
 - [Admitting by the slowest stage](slowest-stage.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A phone that keeps asking](nagging.md)
 - [A rate at the door of commits](door-of-commits.md)
 - [Longer commits before a smaller round](longer-commits-first.md)
