@@ -14,7 +14,7 @@ from layerfold.aggregator.bodies import receiving, scratch
 from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.aggregator.uploads.path import _check
+from layerfold.aggregator.state.scheme import Scheme
 from layerfold.protocol import names
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import pages
@@ -41,7 +41,7 @@ async def bodies(tmp_path):
 
 async def receive(bodies, body):
     async with bodies.receive(Reader(body), (1, "acme/a", names.digest(body)), 0, len(body)) as received:
-        _check(Mock(check=lambda *_: (None, ())), None, names.digest(body), received)
+        Scheme.check_sent(Mock(), None, names.digest(body), received)
         assert received == body
 
 

@@ -6,12 +6,14 @@ import os
 
 import numpy as np
 import pytest
+from xxhash import xxh3_128
 
 from layerfold.learning import _kernel, _passes, fixed_point
 from layerfold.learning.sums import OwnSum, RunningSum, Summed, squeezed, unsqueezed
 from layerfold.learning.total import Total
 from layerfold.protocol import _codes, codes
 from layerfold.protocol.reasons import Refusal
+from layerfold.support.xxh3 import Hashing
 
 RUNS = int(os.environ.get("LAYERFOLD_FUZZ_RUNS", 40))
 NO_PROBE = b"", b"", b""
@@ -65,8 +67,9 @@ def test_every_width_of_vector_folds_to_the_same_total():
         assert len(totals) == 1, seed
 
 
+@pytest.mark.parametrize("many", [False, True])
 @np.errstate(all="ignore")
-def test_a_commits_own_sum_is_the_total_of_its_updates_at_every_width_of_vector():
+def test_a_commits_own_sum_is_the_total_of_its_updates_at_every_width_of_vector(many):
     whole = 0
     for seed in range(2 * RUNS):
         rng, updates = np.random.default_rng(seed), []
@@ -78,17 +81,33 @@ def test_a_commits_own_sum_is_the_total_of_its_updates_at_every_width_of_vector(
                 updates += fixed_point.scale_each([unscaled])
         for bits in (0, 256, 512):
             _kernel.limit_vectors(bits)
-            live, own, replayed = RunningSum(sum(sizes), seed % 2), OwnSum(), RunningSum(sum(sizes))
+            live, own, replayed = RunningSum(sum(sizes), seed % 2), OwnSum(many), RunningSum(sum(sizes))
             for running in (live, replayed):
                 running.add(*updates[:1])
             live.add(*updates[1:4], own=own)
             live.add(*updates[4:], own=own)
+            live.settle(own)
             assert digest_of([live], sum(sizes)) == (wanted := total_of([updates], sum(sizes))), seed
             if not own.has_overflowed:
                 replayed.add_summed(Summed(0, 0, 0, own.shift, own.peak, own.data))
                 assert digest_of([replayed], sum(sizes)) == wanted, seed
                 whole += own.peak > 0
     assert whole > 3 * RUNS
+
+
+@np.errstate(all="ignore")
+def test_measuring_hashes_the_whole_body_wherever_its_tensors_lie():
+    for seed in range(RUNS):
+        rng = np.random.default_rng(seed)
+        apart = [tensor(rng, odd_size(rng) * int(rng.choice([1, 40]))) for _ in range(rng.integers(1, 6))]
+        pieces = [rng.bytes(rng.integers(300)) + data for data, _, _ in apart]
+        body, ends = memoryview(b"".join(pieces) + rng.bytes(seed % 3)), np.cumsum(list(map(len, pieces)))
+        inside = [(body[end - len(one[0]) : end], *one[1:]) for one, end in zip(apart, ends, strict=True)]
+        mixed = [[*inside, apart[0]][at] for at in rng.permutation(len(inside) + 1)]
+        with Hashing(body) as hashing:
+            found = _kernel.examine(((mixed, *NO_PROBE),), hashing.native)
+            assert hashing.hexdigest() == xxh3_128(body).hexdigest(), seed
+        assert repr(found) == repr(_kernel.examine(((mixed, *NO_PROBE),))), seed
 
 
 def test_a_second_sum_that_is_malformed_is_refused():
@@ -100,6 +119,8 @@ def test_a_second_sum_that_is_malformed_is_refused():
             _kernel.fold(np.zeros(size, np.int32), terms, (before, 0, 0, 0, into))
         with pytest.raises(ValueError, match="not a squeezed sum"):
             _kernel.unsqueeze(before, bytearray(4 * size), 0)
+        with pytest.raises(ValueError, match="not a squeezed sum"):
+            _kernel.growth(np.zeros(size, np.int32), before, 0, 0, into)
     for second in (
         (sound, 31, 0, 0, into),
         (sound, 0, -31, 0, into),

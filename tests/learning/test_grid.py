@@ -127,8 +127,25 @@ def test_peaks_that_never_meet_need_no_wide_part_unless_that_would_show(is_priva
     assert (sum(np.frombuffer(part.data, part.dtype) for part in running.whole()) == 2**24).all()
 
 
-def test_the_length_of_a_private_sum_does_not_depend_on_its_values():
-    sums = OwnSum(), OwnSum()
+def test_an_own_sum_from_the_running_sums_growth_is_the_one_that_was_folded():
+    rng, found = np.random.default_rng(0), set()
+    _, _, updates = counted([delta(rng, norm) for norm in (1e-2, *[1] * 70, 1e-4, 1, 1)])
+    for is_for_many_folds in False, True:
+        (running := RunningSum(SIZE)).add(*updates[:10])
+        for some in updates[10:70], updates[70:]:  # The second has a finer update in its middle.
+            own = OwnSum(is_for_many_folds)
+            running.add(some[0], own=own)
+            assert (own.start is not None) == is_for_many_folds
+            running.add(*some[1:], own=own)
+            running.settle(own)
+            found.add((own.shift, own.peak, bytes(own.data), bytes(running.whole()[0].data)))
+    assert len(found) == 2
+
+
+@pytest.mark.parametrize("is_for_many_folds", [False, True])
+def test_the_length_of_a_private_sum_does_not_depend_on_its_values(is_for_many_folds):
+    sums = OwnSum(is_for_many_folds), OwnSum(is_for_many_folds)
     for own, places in zip(sums, ([0, 0, 0], [0, 300, 600]), strict=True):
-        RunningSum(1024, True).add(*map(spike, places), own=own)
+        (running := RunningSum(1024, True)).add(*map(spike, places), own=own)
+        running.settle(own)
     assert len(sums[0].data) == len(sums[1].data) < 4 * 1024

@@ -313,6 +313,25 @@ static Py_ssize_t fold_twice(int32_t *sum, const Layer *layers, int updates, con
     return before == end ? used : -1;
 }
 
+VECTORISED static void take_from(int32_t *restrict earlier, const int32_t *restrict sum, Py_ssize_t size, int shift) {
+    for (Py_ssize_t i = 0; i < size; i++) earlier[i] = (int32_t)((uint32_t)sum[i] - earlier[i]) >> shift;
+}
+
+/* What was added to a sum since `before` was squeezed from it. Returns its bytes, or -1 if `before` is malformed. */
+static Py_ssize_t squeeze_growth(const int32_t *sum, Py_ssize_t size, const Second *second) {
+    int32_t chunk[4 * RUN] __attribute__((aligned(64)));
+    const uint8_t *before = second->before.buf, *end = before + second->before.len;
+    Py_ssize_t used = 0;
+    for (Py_ssize_t start = 0; start < size; start += 4 * RUN) {
+        Py_ssize_t count = Py_MIN(4 * RUN, size - start);
+        for (int i = 0; i < 4 * RUN; i += 16) __builtin_prefetch(sum + start + 4 * RUN + i, 0, 2);
+        if (!(before = unsqueeze_runs(before, end, (uint8_t *)chunk, count))) return -1;
+        take_from(chunk, sum + start, count, second->shift);
+        used += squeeze_runs((uint8_t *)chunk, count, (uint8_t *)second->into.buf + used, second->least_bits);
+    }
+    return before == end ? used : -1;
+}
+
 static void release(Layer *layer) {
     while (layer->count) {
         PyBuffer_Release(&layer->tensors[--layer->count].data);
@@ -407,11 +426,26 @@ static float typical_value(const Layer *layer) {
     return sorted[count / 2];
 }
 
-static double measure_layer(const Layer *layer, float *highest) {
+/* A library's hash of the body in which the tensors lie. It takes each just after it is measured, so that the
+ * two share one read from memory. Measuring has enough arithmetic to hide that read, and hashing has not. */
+typedef struct {
+    int (*update)(void *state, const void *data, size_t size);
+    void *state;
+    const char *next, *end;
+} Hashing;
+
+static void hash_up_to(Hashing *hashing, const char *end) {
+    if (end <= hashing->next || end > hashing->end) return;
+    hashing->update(hashing->state, hashing->next, end - hashing->next);
+    hashing->next = end;
+}
+
+static double measure_layer(const Layer *layer, float *highest, Hashing *hashing) {
     double squares = 0;
     float peak;
     for (Py_ssize_t index = 0; index < layer->count; index++) {
         squares += measure_tensor(&layer->tensors[index], &peak);
+        hash_up_to(hashing, (char *)layer->tensors[index].data.buf + layer->tensors[index].data.len);
         *highest = peak > *highest ? peak : *highest;
     }
     return squares;
@@ -425,7 +459,7 @@ static PyObject *measure(PyObject *module, PyObject *args) {
     int valid = PyArg_ParseTuple(args, "O!", &PyList_Type, &list) && borrow(&layer, list);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
-        squares = measure_layer(&layer, &highest);
+        squares = measure_layer(&layer, &highest, &(Hashing){0});
         Py_END_ALLOW_THREADS
     }
     release(&layer);
@@ -479,6 +513,25 @@ static PyObject *squeeze(PyObject *module, PyObject *args) {
     return valid ? PyLong_FromSsize_t(used) : NULL;
 }
 
+static PyObject *growth(PyObject *module, PyObject *args) {
+    Py_buffer sum;
+    Second second = {0};
+    if (!PyArg_ParseTuple(args, "y*y*iiw*", &sum, &second.before, &second.shift, &second.least_bits, &second.into))
+        return NULL;
+    Py_ssize_t used = 0;
+    int valid = ((unsigned)second.shift <= 30 && second.least_bits <= 32) || refuse("bad shift");
+    if ((valid = valid && has_room(&second.into, sum.len / 4))) {
+        Py_BEGIN_ALLOW_THREADS
+        used = squeeze_growth(sum.buf, sum.len / 4, &second);
+        Py_END_ALLOW_THREADS
+        valid = used >= 0 || refuse(NOT_SQUEEZED);
+    }
+    PyBuffer_Release(&sum);
+    PyBuffer_Release(&second.before);
+    PyBuffer_Release(&second.into);
+    return valid ? PyLong_FromSsize_t(used) : NULL;
+}
+
 static PyObject *unsqueeze(PyObject *module, PyObject *args) {
     Py_buffer squeezed, plain;
     int shift = -1;
@@ -512,10 +565,13 @@ typedef struct {
 /* A thread waits for the GIL each time that it wants it back, so a whole update gives it up once. */
 static PyObject *examine(PyObject *module, PyObject *args) {
     PyObject *layers, *list, *found = NULL;
-    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &layers)) return NULL;
+    Py_buffer body = {0};
+    unsigned long long update = 0, state = 0;
+    if (!PyArg_ParseTuple(args, "O!|(KKy*)", &PyTuple_Type, &layers, &update, &state, &body)) return NULL;
+    Hashing hashing = {(void *)(uintptr_t)update, (void *)(uintptr_t)state, body.buf, (char *)body.buf + body.len};
     Py_ssize_t count = PyTuple_GET_SIZE(layers);
     Examined *all = PyMem_Calloc(count, sizeof *all), *one;
-    if (!all) return PyErr_NoMemory();
+    if (!all) return PyBuffer_Release(&body), PyErr_NoMemory();
     int valid = 1;
     for (one = all; valid && one < all + count; one++)
         valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(O!y*y*y*)", &PyList_Type, &list, &one->runs,
@@ -525,11 +581,12 @@ static PyObject *examine(PyObject *module, PyObject *args) {
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
         for (one = all; one < all + count; one++) {
-            one->squares = measure_layer(&one->layer, &one->highest);
+            one->squares = measure_layer(&one->layer, &one->highest, &hashing);
             one->typical = typical_value(&one->layer);
             one->product = probe_layer(&one->layer, one->runs.buf, one->signs.buf, one->runs.len / 4);
             one->recent_product = probe_layer(&one->layer, one->runs.buf, one->recent_signs.buf, one->runs.len / 4);
         }
+        hash_up_to(&hashing, hashing.end);
         Py_END_ALLOW_THREADS
         found = PyList_New(count);
     }
@@ -544,6 +601,7 @@ static PyObject *examine(PyObject *module, PyObject *args) {
         PyBuffer_Release(&one->recent_signs);
     }
     PyMem_Free(all);
+    PyBuffer_Release(&body);
     return found;
 }
 
@@ -551,6 +609,7 @@ static PyMethodDef methods[] = {
     {"examine", examine, METH_VARARGS, NULL},
     {"measure", measure, METH_VARARGS, NULL},
     {"squeeze", squeeze, METH_VARARGS, NULL},
+    {"growth", growth, METH_VARARGS, NULL},
     {"unsqueeze", unsqueeze, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"limit_vectors", limit_vectors, METH_VARARGS, NULL},

@@ -19,15 +19,23 @@ def fold(
     """
 
 def examine(
-    layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes, bytes], ...], /
+    layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes, bytes], ...],
+    hashing: tuple[int, int, bytes | bytearray | memoryview] = ...,
+    /,
 ) -> list[tuple[float, float, tuple[float, float], float]]:
     """For each layer, its runs and two sets of signs: what `measure` gives, two products, a typical value.
 
     A product is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
+    `hashing` is the addresses of a hash's update function and its state, and a body, which it gets whole.
     """
 
 def squeeze(plain: memoryview, into: memoryview, /) -> int:
     """Write 32-bit integers with only the bits that each run of them needs. Return the bytes used."""
+
+def growth(
+    total: NDArray[np.int32], before: memoryview, shift: int, least_bits: int, into: memoryview, /
+) -> int:
+    """Squeeze `(total - before) >> shift`, where `before` is squeezed. Return the bytes used."""
 
 def unsqueeze(squeezed: memoryview, plain: memoryview, shift: int = ..., /) -> None:
     """With a shift, the values are added to those of `plain`."""

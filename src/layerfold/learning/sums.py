@@ -82,9 +82,22 @@ def _blank(values: list[Values]) -> list[Values]:
 class OwnSum:
     """One commit's sum of one layer, which its log can hold in place of the bodies. It stays squeezed."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_for_many_folds: bool = False) -> None:
+        """Each fold would unsqueeze and squeeze it. For many, it is found from the running sum's growth."""
         self.shift = self.peak = 0
-        self.data = memoryview(b"")
+        self.data, self.is_for_many_folds = memoryview(b""), is_for_many_folds
+        self.start: memoryview | None = None
+        """The running sum as this began, squeezed. While there is one, `data` waits for `settle`."""
+
+    def note(self, group: Sequence[Scaled]) -> int:
+        """Count these in the shift and the peak. Return by how many bits the shift has become finer."""
+        finest = min(one.counted.shift for one in group)
+        before = self.shift if self.peak else finest
+        self.shift = shift = min(before, finest)
+        self.peak = (self.peak << before - shift) + sum(
+            one.peak << one.counted.shift - shift for one in group
+        )
+        return before - shift
 
     @property
     def has_overflowed(self) -> bool:
@@ -119,11 +132,26 @@ class RunningSum:
         group = list[Scaled]()
         for update in updates:
             if update.peak:
-                if len(group) == _UPDATES_A_PASS or not self._fits(update.peak, update.counted.shift):
+                fits = self._fits(update.peak, update.counted.shift)
+                if len(group) == _UPDATES_A_PASS or not fits:
                     self._fold(group, own)
+                if own and not fits:
+                    self.settle(own)
                 self._make_room(update.peak, update.counted.shift)
                 group.append(update)
         self._fold(group, own)
+
+    def settle(self, own: OwnSum) -> None:
+        """Make its `data` whole. Since it began, only its own updates were added, and each of them fitted."""
+        if (start := own.start) is not None:
+            terms = own.shift - self._shift, self._least_bits(own)
+            own.data = _squeezed_by(
+                lambda into: _kernel.growth(self._narrow, start, *terms, into), 4 * self._size
+            )
+            own.start = None
+
+    def _least_bits(self, own: OwnSum) -> int:
+        return own.peak.bit_length() + 1 if self._hides_lengths else 0
 
     def add_summed(self, summed: Summed) -> None:
         if summed.peak:
@@ -174,22 +202,17 @@ class RunningSum:
             )
             for counted, values, _ in group
         ]
-        if group and not (own and self._fold_twice(group, terms, own)):
+        if group and own and own.is_for_many_folds and not own.peak:
+            own.start = squeezed(self._narrow.data.cast("B"))
+        if group and not (own and self._fold_twice(own.note(group), terms, own)):
             _kernel.fold(self._narrow, terms)
         group.clear()
 
-    def _fold_twice(
-        self, group: list[Scaled], terms: list[tuple[list[Values], float, int]], own: OwnSum
-    ) -> bool:
-        """False, with nothing folded, if `own` overflows."""
-        finest = min(one.counted.shift for one in group)
-        before = own.shift if own.peak else finest
-        own.shift = shift = min(before, finest)
-        own.peak = (own.peak << before - shift) + sum(one.peak << one.counted.shift - shift for one in group)
-        if own.has_overflowed:
+    def _fold_twice(self, finer_bits: int, terms: list[tuple[list[Values], float, int]], own: OwnSum) -> bool:
+        """False, with nothing folded, if `own` overflows or waits for `settle`."""
+        if own.has_overflowed or own.start is not None:
             return False
-        least_bits = own.peak.bit_length() + 1 if self._hides_lengths else 0
-        second = own.data, before - shift, self._shift - shift, least_bits
+        second = own.data, finer_bits, self._shift - own.shift, self._least_bits(own)
         own.data = _squeezed_by(
             lambda into: _kernel.fold(self._narrow, terms, (*second, into)), 4 * self._size
         )

@@ -105,6 +105,15 @@ class Sums:
             jobs[functools.partial(add, *updates)] = self.sizes_bytes[layer] + read_bytes
         await compute_each(self._me, jobs, operator.call)
 
+    async def settle(self, own: Mapping[int, OwnSum]) -> None:
+        def settle(layer: int) -> None:
+            running = self.layers[layer]
+            assert isinstance(running, RunningSum)
+            running.settle(own[layer])
+
+        if waiting := {layer: self.sizes_bytes[layer] for layer, one in own.items() if one.start is not None}:
+            await compute_each(self._me, waiting, settle)
+
     async def replay(self, logged: Sequence[Scaled | Summed]) -> None:
         """The records of one log, which has at most one sum of a layer."""
         jobs = Jobs()

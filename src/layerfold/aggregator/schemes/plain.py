@@ -1,5 +1,6 @@
 """A round with no privacy budget. `learning/` has its decisions."""
 
+import contextlib
 import dataclasses
 import functools
 from collections.abc import Mapping, Sequence
@@ -17,11 +18,13 @@ from layerfold.learning.total import Total
 from layerfold.protocol import scores
 from layerfold.protocol.messages import Invitation, LayerOutcome, Receipt
 from layerfold.protocol.names import Bytes
+from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Reduced
 from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.tickets import Ticket
 from layerfold.protocol.weights import Floats
+from layerfold.support import xxh3
 
 
 class PlainScheme(IntegerScheme):
@@ -31,7 +34,20 @@ class PlainScheme(IntegerScheme):
         prices = self.policy.prices(guest.maker, guest.profile, guest.by_layer, guest.short is not None)
         return replace(draft, prices=prices, usual_norms=self.policy.usual_norms(guest.maker))
 
-    def check(self, ticket: Ticket, digest: str, body: Bytes) -> tuple[Receipt, list[fixed_point.Scaled]]:
+    def check_sent(
+        self, ticket: Ticket, digest: str, body: Bytes
+    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
+        """A sound body is hashed and measured in one read. Any other is judged again, the hash first."""
+        if len(digest) == xxh3.DIGITS:
+            with contextlib.suppress(Refusal), xxh3.Hashing(body) as hashing:
+                checked = self.check(ticket, digest, body, hashing)
+                if hashing.hexdigest() == digest:
+                    return checked
+        return super().check_sent(ticket, digest, body)
+
+    def check(
+        self, ticket: Ticket, digest: str, body: Bytes, hashing: xxh3.Hashing | None = None
+    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
         update, policy = self.format.parse(body), self.policy
         unscaled = [
             fixed_point.Unscaled(
@@ -44,7 +60,7 @@ class PlainScheme(IntegerScheme):
             )
             for layer, values in update.layers.items()
         ]
-        layers = fixed_point.scale_each(unscaled)
+        layers = fixed_point.scale_each(unscaled, hashing)
         counted = tuple(layer.counted for layer in layers)
         receipt = Receipt(
             self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted

@@ -23,8 +23,9 @@ from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
 from layerfold.privacy import worth
 from layerfold.protocol.messages import CheckIn, Invitation, LayerOutcome, Manifest, Profile, Receipt
-from layerfold.protocol.names import Bytes
+from layerfold.protocol.names import Bytes, matches
 from layerfold.protocol.privacy import Spending
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Kit, Reduced
 from layerfold.protocol.scores import Figures, Trend
@@ -233,6 +234,12 @@ class Scheme(ABC, Generic[TotalT]):
         """Add what the phone is to train, and how. The ticket comes later, and names `private_layers`."""
 
     # Check
+
+    def check_sent(self, ticket: Ticket, digest: str, body: Bytes, /) -> tuple[Receipt, list[Scaled]]:
+        """As `check`, of a body not yet hashed. The hash comes first, since other refusals are final."""
+        if not matches(digest, body):
+            raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
+        return self.check(ticket, digest, body)
 
     @abstractmethod
     def check(self, ticket: Ticket, digest: str, body: Bytes, /) -> tuple[Receipt, list[Scaled]]:

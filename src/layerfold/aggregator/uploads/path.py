@@ -59,10 +59,7 @@ def _extent(offset: str | None, size_bytes: int | None, most_bytes: int) -> tupl
 
 
 def _check(book: Book, ticket: Ticket, digest: str, body: names.Bytes) -> Checked:
-    """The hash comes first, since the book's refusals are final for this digest."""
-    if not names.matches(digest, body):
-        raise Refusal(Reason.DIGEST_MISMATCH, "the body's hash is not the digest in the address")
-    return Checked(*book.check(ticket, digest, body), body)
+    return Checked(*book.scheme.check_sent(ticket, digest, body), body)
 
 
 def _log_a_failure(work: asyncio.Task[Receipt]) -> None:
