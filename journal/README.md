@@ -267,6 +267,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A thin client of the ledger](thin-ledger-client.md)
 - [gRPC to etcd, by hand](grpc-to-etcd.md)
 - [Confirming a write without a barrier](confirming-at-once.md)
+- [A claim that its commit confirms](provisional-claims.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)
 
 ### Checking

@@ -93,8 +93,8 @@ async def cost(world, servers, check_ins_per_s):
 @pytest.mark.parametrize(
     ("servers", "check_ins_per_s", "pinned", "leeway"),
     [
-        (2, 26, {"calls": 0.210, "keys_written": 3.82, "written_bytes": 1255, "read_bytes": 1885}, 0.02),
-        (6, 26, {"calls": 0.739, "keys_written": 6.50, "written_bytes": 1960, "read_bytes": 7460}, 0.05),
+        (2, 26, {"calls": 0.210, "keys_written": 3.71, "written_bytes": 1110, "read_bytes": 1070}, 0.02),
+        (6, 26, {"calls": 0.739, "keys_written": 6.50, "written_bytes": 1720, "read_bytes": 4520}, 0.05),
         (2, 0, {"calls": 1.90, "keys_written": 2.85, "written_bytes": 355, "read_bytes": 7430}, 0.02),
     ],
     ids=["two aggregators", "six, of which three read the digest", "no phones"],

@@ -4,9 +4,11 @@ import asyncio
 import itertools
 from types import SimpleNamespace
 
+import pytest
+
 from layerfold.errors import Unanswered, Unavailable
 from layerfold.protocol.records import StorageMap
-from layerfold.storage import checksums, gateway, messages
+from layerfold.storage import checksums, gateway, messages, transactions
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peers import Rejected
 from layerfold.storage.interfaces import Transaction
@@ -72,3 +74,14 @@ async def test_a_write_counts_only_when_three_members_that_serve_have_it():
 
 async def test_members_that_have_the_write_confirm_it_without_waking_the_others():
     assert await check(["applied"] * 4) == 0
+
+
+async def test_only_a_provisional_write_is_answered_on_one_members_word():
+    members, write = Members(), Transaction("", {}, {"key": b"new"})
+    client = LedgerClient(members, deadline_s=0.1)
+    members.states |= dict.fromkeys("1234", "missed it")
+    provisional = transactions.provisionally(write, "stub")
+    assert (await client.read(after=provisional)).applied
+    for confirmed in transactions.together(provisional, write), transactions.together(write, provisional):
+        with pytest.raises(Unanswered):
+            await client.read(after=confirmed)

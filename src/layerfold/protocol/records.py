@@ -171,6 +171,10 @@ class Round(Struct, frozen=True, kw_only=True):
         bucket = f"{zlib.crc32(phone.encode()) % BUCKETS:02x}/" if self.first_format >= 5 else ""
         return claims_of(self.number) + bucket + phone
 
+    def stub_key(self, incarnation: str, number: int) -> str:
+        """Of one batch of claims. It is the claim of a phone with no maker, so it goes wherever they go."""
+        return self.claim_key(f"/{incarnation}/{number}")
+
 
 def decode_round(data: bytes) -> Round:
     """Read this before any other key: its format is that of the whole ledger."""

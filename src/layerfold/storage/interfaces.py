@@ -69,6 +69,11 @@ class Transaction:
     deletes: Sequence[str | Span] = ()
     witness: str = ""
     """A key to which nobody else would put the same bytes, so that it shows whether this has landed."""
+    is_provisional: bool = False
+    """The read that follows it may be one member's word, which a damaged member gets wrong.
+
+    So nothing may rest on that answer, but for a later transaction that compares a key of this one's own.
+    """
 
 
 class Ledger(Protocol):

@@ -10,9 +10,9 @@
 | leave | | deletes its own member and beat; notes its absence |
 | lead | me; leader | leader |
 | seats | me; round; my request | how many of a maker's phones I may count |
-| claim | me; round; each claim | claims |
+| claim | me; round; each claim | claims, and a stub if a commit is to confirm them |
 | sweep | | deletes some claims of published rounds |
-| commit | me; round; storage; my sequence | receipts, counts, new shares, log, sequence; deletes old logs |
+| commit | me; round; storage; my sequence; stub | receipts, counts, shares, log, sequence; drops old logs |
 | replay | me; round; storage; the owner's last log | the owner's shares; deletes its logs |
 | plan | me | the reducers that the leader means to name |
 | terms | round; the name of the last terms | a masked round's terms, and their name |
@@ -99,6 +99,7 @@ def together(first: Transaction, rider: Transaction) -> Transaction:
         guards={**rider.guards, **first.guards},
         puts={**rider.puts, **first.puts},
         deletes=[*first.deletes, *rider.deletes],
+        is_provisional=first.is_provisional and rider.is_provisional,
     )
 
 
@@ -199,6 +200,11 @@ def claim(seen: Seen, me: Guards, holder: tuple[str, int], replaces: Mapping[str
     """`replaces` gives the revision of each claim, by its key."""
     guards = me | unchanged(seen, records.ROUND) | dict(replaces)
     return Transaction("claim", guards, dict.fromkeys(replaces, encode(holder)))
+
+
+def provisionally(claims: Transaction, stub: str) -> Transaction:
+    """Only these claims can write `stub`, so a commit that compares it lands only where they have."""
+    return dataclasses.replace(claims, puts={**claims.puts, stub: b""}, is_provisional=True)
 
 
 def sweep(end: str) -> Transaction:

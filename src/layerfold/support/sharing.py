@@ -13,6 +13,8 @@ T = TypeVar("T")
 
 _CROWD = 12
 _TICK_S = 0.001
+_STRETCH = 7 / 6
+"""Of callers' patience, while a read is about to be made elsewhere."""
 
 
 def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -114,6 +116,7 @@ class SharedRead(Generic[T]):
         self._runner: asyncio.Task[None] | None = None
         self._changed = asyncio.Event()
         self._ended_s = -math.inf
+        self._stretch = 1.0
 
     async def __call__(self, spacing_s: float = 0.0, crowd: int = _CROWD) -> T:
         """Let up to `spacing_s` pass since the last read, or less once `crowd` callers share this one."""
@@ -132,6 +135,10 @@ class SharedRead(Generic[T]):
         if self._waiting:
             self._shorten(self._waiting[-1], 0.0)
 
+    def expect_one(self) -> None:
+        """A read will begin elsewhere in a moment, so one that falls due just before it waits for it."""
+        self._stretch = _STRETCH
+
     def beside(self) -> Callable[[T], None]:
         """Call this as a read begins elsewhere. Give its result, if any, to what this returns."""
         served, self._newest = list(self._waiting), None
@@ -143,7 +150,7 @@ class SharedRead(Generic[T]):
         return serve
 
     def _end(self, served: list[_Callers[T]]) -> list[asyncio.Future[T]]:
-        self._ended_s = asyncio.get_running_loop().time()
+        self._ended_s, self._stretch = asyncio.get_running_loop().time(), 1.0
         self._waiting = [callers for callers in self._waiting if callers not in served]
         return [callers.result for callers in served if not callers.result.done()]
 
@@ -155,7 +162,7 @@ class SharedRead(Generic[T]):
     async def _run(self) -> None:
         loop = asyncio.get_running_loop()
         while self._waiting:
-            patience_s = min(callers.patience_s for callers in self._waiting)
+            patience_s = self._stretch * min(callers.patience_s for callers in self._waiting)
             if (left_s := self._ended_s + patience_s - loop.time()) > _TICK_S:
                 self._changed.clear()
                 await wait_for_event(self._changed, left_s)

@@ -1,7 +1,14 @@
-"""Claims stop two servers from folding the same phone, which a sum could not undo."""
+"""Claims stop two servers from folding the same phone, which a sum could not undo.
+
+In the middle of a paced round, claims that a commit follows at once are *provisional*: they carry no beat and
+no poll, and no second member of the ledger confirms them. They write a stub, which that commit compares, and
+the commit is confirmed. So if the one member's word was wrong, the commit cannot land, and the incarnation
+retires with its sums. See journal/provisional-claims.md.
+"""
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -13,7 +20,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import paging, transactions
-from layerfold.storage.interfaces import Ledger, Span
+from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import Gathering, spawn
 
@@ -43,6 +50,10 @@ class Claims:
         self._tracker, self._me, self._round, self.patience_s = tracker, me, round_number, patience_s
         self._finder = Finder(tracker.ledger)
         self._batch: _Batch | None = None
+        self._provisional: _Batch | None = None
+        self._stub_numbers = itertools.count(1)
+        self.stubs: dict[str, int] = {}
+        """The next commit must compare these, and removes them once it has landed."""
 
     @property
     def waiting(self) -> int:
@@ -51,6 +62,14 @@ class Claims:
     def send_now(self) -> None:
         if self._batch:
             self._batch.gathering.shorten(0.0)
+
+    def send_before_a_commit(self) -> None:
+        """Only one batch at a time is provisional, so a commit has room for its stub."""
+        has_one = self.stubs or (self._provisional and not self._provisional.claimed.done())
+        if self._tracker.can_wait_for_a_commit and not has_one:
+            self._provisional = self._batch
+            self._tracker.fresh.expect_one()
+        self.send_now()
 
     async def claim(
         self, phone: str, now: bool = False, on_contested: Callable[[], object] = lambda: None
@@ -82,8 +101,9 @@ class Claims:
         if self._batch and self._batch.phones is phones:
             self._batch = None
         hoped: Sequence[str] = phones
+        is_provisional = bool(self._provisional and self._provisional.phones is phones)
         while hoped:
-            tried = await self._write(await self._tracker.recent(), dict.fromkeys(hoped, 0))
+            tried = await self._write(await self._tracker.recent(), dict.fromkeys(hoped, 0), is_provisional)
             if tried.has_landed:
                 break
             # A claim stays until the round is published, so a write that met one can never land.
@@ -119,17 +139,27 @@ class Claims:
         """A closing round still takes what arrived while it was open."""
         return view.round.number == self._round and view.round.phase != "sealed"
 
-    async def _write(self, state: State, replaces: Mapping[str, int]) -> _Tried:
+    async def _write(self, state: State, replaces: Mapping[str, int], is_provisional: bool = False) -> _Tried:
         """`replaces` gives the revision of each phone's claim. One that has not landed still may."""
         (view, book), me = state, self._me
         keys = {view.round.claim_key(phone): revision for phone, revision in replaces.items()}
         transaction = transactions.claim(view, me.guard, (me.id, book.sequences[me.id] + 1), keys)
+        send = self._write_provisionally if is_provisional else self._tracker.write_and_read
         if self._is_open(view):
             with contextlib.suppress(Unavailable):
-                after = await self._tracker.write_and_read(transaction, list(keys))
+                after = await send(transaction, list(keys))
                 pairs = zip(replaces, keys, strict=True)
                 return _Tried(after.applied, [phone for phone, key in pairs if key not in after.entries])
         return _Tried(False)
+
+    async def _write_provisionally(self, claims: Transaction, keys: Sequence[str]) -> Snapshot:
+        """A refusal needs no confirming either: it only chooses which phones are looked into."""
+        view, _ = await self._tracker.recent()
+        stub = view.round.stub_key(self._me.id, next(self._stub_numbers))
+        after = await self._tracker.ledger.read(*keys, after=transactions.provisionally(claims, stub))
+        if after.applied:
+            self.stubs[stub] = after.revision
+        return after
 
 
 async def sweep(ledger: Ledger, opened: records.Round, rest_s: float) -> None:

@@ -8,7 +8,7 @@ from layerfold.aggregator.counting.pending import Miscount
 from layerfold.aggregator.state.durable import DurableBlobs
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.tracker import Tracker
-from layerfold.aggregator.state.view import View
+from layerfold.aggregator.state.view import View, round_in
 from layerfold.errors import Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.receipt_table import Table
@@ -19,7 +19,11 @@ from layerfold.storage.interfaces import Transaction
 class Committer:
     """The commits of one incarnation in one round, one after another."""
 
-    def __init__(self, tracker: Tracker, me: Incarnation, round_number: int, layers: int) -> None:
+    def __init__(
+        self, tracker: Tracker, me: Incarnation, round_number: int, layers: int, stubs: dict[str, int]
+    ) -> None:
+        """`stubs` is that of its `Claims`."""
+        self._stubs = stubs
         self._tracker, self._me, self._round = tracker, me, round_number
         self.sequence = 0
         self.parts: dict[PartKey, records.Part] = {}
@@ -64,22 +68,34 @@ class Committer:
         if counted != list(folded):
             raise Miscount("the phones and weights in the sums are not those of the receipts")
         holds = transactions.holds(me.id, counted, shares, stored, min(logs, default=name.sequence + 1))
+        stubs = dict(self._stubs)
 
         def transaction(view: View) -> Transaction:
             return transactions.commit(
-                view, me.guard, name, self._sequence_revision, receipts, holds, log_name, list(envelopes)
+                view,
+                me.guard | stubs,
+                name,
+                self._sequence_revision,
+                receipts,
+                holds,
+                log_name,
+                list(envelopes),
             )
 
-        revision = await self._land(DurableBlobs(self._tracker.blobs, blobs), transaction)
+        revision = await self._land(DurableBlobs(self._tracker.blobs, blobs), transaction, stubs)
         if revision is None:
             return None
+        for stub in stubs:
+            del self._stubs[stub]
         needless = [self.parts[key].name for key in sums if key in self.parts]
         needless += [old for sequence, old in self.logs.items() if sequence not in logs]
         self.sequence, self.parts, self.logs, self._sequence_revision = name.sequence, parts, logs, revision
         self._shares, self._counted = shares, counted
         return needless
 
-    async def _land(self, blobs: DurableBlobs, transaction: Callable[[View], Transaction]) -> int | None:
+    async def _land(
+        self, blobs: DurableBlobs, transaction: Callable[[View], Transaction], stubs: Mapping[str, int]
+    ) -> int | None:
         """Every try carries the same updates and replaces the same revision, so at most one lands."""
         tracker = self._tracker
         async for attempt in self._me.attempts("commit", stage=lambda: len(blobs.epochs)):
@@ -91,7 +107,15 @@ class Committer:
                     return view.revision_of(records.SEQUENCE + self._me.id)
                 if view.round.phase == "sealed" or self._me.is_fenced(view):
                     break
+                if attempt and stubs and await self._are_false(stubs):
+                    self._me.retire("one member of the ledger granted claims that the others lack")
+                    break
                 await blobs.store(view)
                 if revision := await tracker.write(transaction(view)):
                     return revision
         return None
+
+    async def _are_false(self, stubs: Mapping[str, int]) -> bool:
+        """Those of a published round are swept."""
+        seen = await self._tracker.ledger.read(*stubs, records.ROUND)
+        return round_in(seen).number == self._round and transactions.unchanged(seen, *stubs) != stubs

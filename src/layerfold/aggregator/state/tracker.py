@@ -158,6 +158,14 @@ class Tracker:
         """Just now. Its phones have waited long already, so what is put off to save work is done sooner."""
         return now_s() < self._lost_member_s + _LOST_FOR_S
 
+    @property
+    def can_wait_for_a_commit(self) -> bool:
+        """To beat and to poll. If this server dies, a close waits for its phones once it has invited any."""
+        if not (self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s):
+            return False
+        said = self.state.view.beats.get(self.my_id)
+        return bool(said and said.invited and said.round == self.state.book.number)
+
     async def fresh_in_time(self, phone: str | None = None) -> Fresh:
         """As `fresh_soon`, for a phone. In a round that invites for minutes, it waits for the next poll.
 

@@ -6,6 +6,7 @@ as a client does on failover anyway. See journal/several-models.md.
 """
 
 import asyncio
+import dataclasses
 import math
 from collections import defaultdict, deque
 from collections.abc import Sequence
@@ -38,7 +39,9 @@ class _Joint:
     def __init__(self) -> None:
         self.calls: dict[str, _Call] = {}
         self.keys: dict[str | Span, None] = {}
-        self.transaction, self._size_bytes = transactions.nothing(), 0
+        self.transaction = dataclasses.replace(transactions.nothing(), is_provisional=True)
+        """It is provisional only while every call in it is."""
+        self._size_bytes = 0
 
     def take(self, scope: str, call: _Call) -> bool:
         """False if it does not fit."""

@@ -79,7 +79,12 @@ class LedgerClient:
         # version is the latest, so their read goes through the log, as part of a write that may be empty.
         if under(records.LIVE) in keys and not (after and after.puts):
             request.success.append(gateway.Operation(request_delete_range=gateway.Range(NEVER_WRITTEN)))
-        return await self._confirmed_answer(*await self._first_answer(request, str), request, after)
+        url, answer = await self._first_answer(request, str)
+        return (
+            answer
+            if after and after.is_provisional
+            else await self._confirmed_answer(url, answer, request, after)
+        )
 
     async def write(self, transaction: Transaction) -> int | None:
         copies, request = list[str](), gateway.write_request(transaction)

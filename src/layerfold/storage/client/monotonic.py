@@ -34,6 +34,8 @@ class MonotonicLedger:
         self._rescue_id = rescue_id
 
     async def read(self, *keys: str | Span, after: Transaction | None = None) -> Snapshot:
+        if after and after.is_provisional:  # Its revision may be one that no sound member has.
+            return await self._usable().read(*keys, after=after)
         seen = self._revision
         for _ in range(_READS):
             snapshot = await self._usable().read(*keys, after=after)
