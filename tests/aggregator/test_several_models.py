@@ -21,36 +21,19 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import Placement
 from layerfold.operator import models
 from layerfold.operator.client import OperatorClient
-from layerfold.operator.initialise import first_config, initialise
 from layerfold.protocol import model_ids, receipts, tickets, tokens
 from layerfold.protocol.keyring import is_signed
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim import shapes
-from layerfold.storage import connect, scopes
+from layerfold.storage import connect
 from layerfold.support.fair_room import FairRoom
 from tests.aggregator.connection import begun
+from tests.aggregator.fleet import Fleet
 from tests.aggregator.phones import Phones, Upload, until
 
 LAYERS = [(0, 1), (1, 2), (0, 3), (2, 3)]
-
-
-class Fleet:
-    def __init__(self, cluster, storage, checkpoint, settings):
-        self.cluster, self.storage, self.checkpoint, self.settings = cluster, storage, checkpoint, settings
-        self.first = Phones(cluster, checkpoint.layout)
-
-    async def add(self, name, checkpoint=None, **changes):
-        checkpoint, scope = checkpoint or self.checkpoint, await models.add(self.storage.ledger, name)
-        config = first_config(self.settings, self.cluster.operator_key, self.cluster.maker_keys)
-        own, model = scopes.of(self.storage.ledger, self.storage.blobs, scope), model_ids.of(name, scope)
-        await initialise(*own, checkpoint, replace(config, **changes), model=model)
-        return Phones(self.cluster, checkpoint.layout, model)
-
-    async def invited_to(self, token, *offered):
-        invitation = await self.first.invitation(token, models=[{"model": one} for one in offered])
-        return model_ids.name_of(invitation["base"].get("model", ""))
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from collections.abc import Callable, Mapping
@@ -24,6 +25,7 @@ from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.masking.relief import relieve_a_cut_off_leader
 from layerfold.aggregator.patience import Patience
 from layerfold.aggregator.peers.exchange import Exchange, Transport
+from layerfold.aggregator.placement.residence import Residence
 from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
@@ -111,6 +113,11 @@ class Aggregator:
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
         self._news = asyncio.Event()
+        self.residence = Residence(settings.name, 2 * settings.fence_after_s)
+        self.residence.on_wanted = self.tracker.fresh.hasten
+        self.on_visit: Callable[[], None] = lambda: None
+        self._free_since_s = math.inf
+        """Since when it could have moved out."""
         self._first: Aggregator = beside or self
         self._dozing_deeply: set[Tracker] = beside._dozing_deeply if beside else set()
         """The server's models that leave it to the first to notice an outage."""
@@ -118,6 +125,11 @@ class Aggregator:
     @property
     def me(self) -> Incarnation | None:
         return self._presence.me
+
+    @property
+    def is_serving(self) -> bool:
+        """It is a member that could count an update now."""
+        return bool(self.me and not self.me.retired.is_set() and not self.why_unready)
 
     def _foresee(self, changes: Mapping[str, object]) -> Book | None:
         if not (state := self.tracker.state):
@@ -139,6 +151,8 @@ class Aggregator:
     async def _serve(self) -> None:
         while not self._ledger.has_gone_back:
             try:
+                if self is not self._first and not self.residence.is_wanted(now_s()):
+                    await self._visit()
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
                 member = replace(member, memory_bytes=self.settings.memory_bytes)
                 await self._live(await self._presence.join(self._seal_key.fingerprint, member))
@@ -146,6 +160,38 @@ class Aggregator:
                 self._report(error)
             await asyncio.sleep(self.settings.poll_s / 2)
         raise Fatal(f"{GONE_BACK}: start this aggregator again")
+
+    async def _visit(self) -> None:
+        """Follow the model without joining it, until this server is wanted."""
+        tracker, spacing_s = self.tracker, 0.0
+        await self._presence.move_out()
+        await self._presence.qualify(self._seal_key.fingerprint)
+        tracker.is_visiting = True
+        self._dozing_deeply.add(tracker)
+        try:
+            while not (self.residence.is_wanted(now_s()) or self._ledger.has_gone_back):
+                _keep_time(state := await tracker.fresh(spacing_s), was_absent=True)
+                self._report(None)
+                self.residence.note_visit(state.view, now_s())
+                self.on_visit()
+                tracker.doze(doze_s := polling.doze_s(self.settings, is_deep=True))
+                for clock in state.book.clock, state.book.served:
+                    clock.wind(doze_s, now_s())
+                spacing_s = 0.0 if tracker.is_catching_up(state.view) else until_tick_s(doze_s)
+        finally:
+            tracker.is_visiting = False
+            self._dozing_deeply.discard(tracker)
+            tracker.rouse(0.0)
+
+    def _move_out_if_free(self, me: Incarnation, view: View) -> None:
+        """Its beats say for a while that it holds no body, so that no close waits for its phones."""
+        is_free = self is not self._first and not self.entrance.open
+        is_free = is_free and self.residence.may_leave(view, me.id, now_s())
+        self._free_since_s = min(self._free_since_s, now_s()) if is_free else math.inf
+        if now_s() - self._free_since_s >= 2 * self.settings.fence_after_s:
+            logs.event(logger, "moved_out", incarnation=me.id)
+            self._free_since_s = math.inf
+            me.retired.set()
 
     def drain(self) -> None:
         self.fitness.note(Ailment.DRAINING, "this server is stopping; use another")
@@ -286,6 +332,7 @@ class Aggregator:
                 # A read that another caller asks for sooner serves as the poll.
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
+                self._move_out_if_free(me, state.view)
                 is_any_well = not all(beat.trouble for beat in state.view.beats.values())
                 await self._presence.police(me, state.view, self.fitness.may_lead(is_any_well))
                 spacing_s = polling.spacing_s(self.settings, state, state.view.leader == me.id, now_s())
@@ -384,6 +431,7 @@ class Aggregator:
                 name for name in self.tracker.holders.silent if awaits or scheme.awaits(name)
             ),
             open_uploads=self.entrance.open,
+            is_leaving=self._free_since_s < math.inf and not self.entrance.open,
             trouble=self.fitness.told,
             date=time.time(),
         )

@@ -12,6 +12,8 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.peers.exchange import Transport
 from layerfold.aggregator.peers.lines import Lines
+from layerfold.aggregator.placement.contacts import Announcing
+from layerfold.aggregator.placement.steward import Steward
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import Fatal, Unavailable
 from layerfold.protocol import model_ids, records
@@ -41,13 +43,17 @@ class Host:
         self.served: dict[str, Aggregator] = {}
         """By scope."""
         self.first = self.served[FIRST_SCOPE] = self._new(FIRST_SCOPE)
+        self.steward = Steward(self.served, key)
+        self.on_placed: Callable[[], None] = lambda: None
+        """Is called when the table of placement or the list of servers may have changed."""
+        self.on_visit: Callable[[str, Aggregator], None] = lambda scope, aggregator: None
         self.equip: Equip = lambda scope, aggregator: contextlib.nullcontext()
         """What the server gives each model beside the first, for as long as it is served."""
         self.listed, self._listed_revision = records.Models(), -1
         self._scopes: dict[str, str] = {}
         """By name, the first model's too."""
         self._running: dict[str, asyncio.Task[None]] = {}
-        self._ending = set[asyncio.Task[None]]()
+        self._ending, self._has_begun_one = set[asyncio.Task[None]](), asyncio.Event()
         self._news, self._read = asyncio.Event(), SharedRead(self._follow_list, settings.poll_s)
 
     def known(self, name_or_id: str) -> str | None:
@@ -94,13 +100,13 @@ class Host:
 
     async def run(self) -> None:
         """Until it is cancelled, or the first model's aggregator finds that this process must end."""
-        watching = asyncio.create_task(
-            self.first.supervisor.keep_for_good("following the models", self._watch)
-        )
+        keep = self.first.supervisor.keep_for_good
+        watching = asyncio.create_task(keep("following the models", self._watch))
+        placing = asyncio.create_task(keep("placing the models", self._place))
         try:
             await self.first.run()
         finally:
-            tasks = watching, *self._running.values(), *self._ending
+            tasks = watching, placing, *self._running.values(), *self._ending
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
@@ -112,9 +118,11 @@ class Host:
         ledger = scopes.ledger_of(self._calls.ledger_for(scope), scope)
         blobs = scopes.ScopedBlobs(self.blobs, scope, put)
         beside = self.served.get(FIRST_SCOPE)
-        aggregator: Aggregator = Aggregator(
-            self.settings, ledger, blobs, self._lines.of(scope), self._key, beside=beside
-        )
+        peers = self._lines.of(scope)
+        peers = peers if beside else Announcing(peers, self.settings, self._key)
+        aggregator: Aggregator = Aggregator(self.settings, ledger, blobs, peers, self._key, beside=beside)
+        aggregator.on_visit = lambda: self.on_visit(scope, aggregator)
+        aggregator.desk.servers_for = lambda maker, subject: self.steward.urls(scope, maker, subject)
         aggregator.tracker.on_read = partial(self._notice, scope)
         aggregator.desk.desk_of = self._desk_of
         aggregator.desk.every_desk = lambda: [one.desk for one in self.served.values()]
@@ -139,9 +147,20 @@ class Host:
             with contextlib.suppress(Unavailable):
                 await self.fresh()
 
+    async def _place(self) -> None:
+        while True:
+            if len(self.served) > 1 or self.steward.is_placing:
+                await self.first.tracker.pause(self.settings.poll_s)
+                await self.steward.step()
+                self.on_placed()
+            else:
+                self._has_begun_one.clear()
+                await self._has_begun_one.wait()
+
     async def _follow_list(self) -> records.Models:
         ledger = self.first.tracker.ledger
-        seen = await ledger.read(records.MODELS, records.ROUND, records.RESCUE, after=transactions.nothing())
+        keys = records.MODELS, records.ROUND, records.RESCUE, records.PLACEMENT
+        seen = await ledger.read(*keys, after=transactions.nothing())
         ledger.follow_rescue(seen)
         if records.ROUND not in seen.entries:  # A restore brings the first model last.
             raise Unavailable(records.NO_MODEL)
@@ -155,12 +174,14 @@ class Host:
             self._end(scope)
         for key in filter(opened.__contains__, new):
             self._begin(new[key])
+        self.steward.follow(seen.decoded(records.PLACEMENT, records.Placement) or {}, seen.revision)
         return listed
 
     def _begin(self, scope: str, after_s: float = 0.0) -> None:
         name = next(name for name, its in self._scopes.items() if its == scope)
         context = logs.context_with(model=name)
         aggregator = self.served[scope] = self._new(scope)
+        self._has_begun_one.set()
         context.run((stack := contextlib.ExitStack()).enter_context, self.equip(scope, aggregator))
         self._running[scope] = asyncio.create_task(self._serve(scope, aggregator, after_s), context=context)
         self._running[scope].add_done_callback(lambda _: stack.close())

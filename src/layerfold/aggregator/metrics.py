@@ -22,6 +22,7 @@ def _histogram(name: str, meaning: str) -> Histogram:
 
 
 check_ins = _counter("check_ins", "Check-ins, by answer.", "answer")
+passed_on = _counter("passed_on", "Requests that were passed on to the home of their model.", "kind")
 refusals = _counter("refusals", "Answers that were not a success, by reason.", "reason")
 updates = _counter("updates", "Updates that this aggregator committed.")
 upload_bytes = _counter("upload_bytes", "Bytes of whole upload bodies received.")

@@ -93,15 +93,15 @@ class Presence:
         """A dozing member and its beat's revision -> its silence when this one first had work for it."""
         self._leads_after_s = self._led_s = 0.0
         self._beaten_s, self._said = 0.0, records.Beat()
-        self._excuse_at_s = 0.0
+        self._excuse_at_s, self._has_qualified = 0.0, False
         tracker.take_beat, tracker.on_beat_lost = self._take_beat, self.beat_now.set
 
-    async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
-        """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
+    async def qualify(self, fingerprint: str) -> View:
+        """Raises unless this server could serve the model. A visitor may have to at any moment."""
         settings, view = self._settings, await self._first_view()
         # One that has served goes on, so that no change of a round's settings can stop a whole cluster.
         why = None
-        if (state := self._tracker.state) and not self.me:
+        if (state := self._tracker.state) and not self._has_qualified:
             await self._tracker.budget.wait_for_turn()
             why = self._tracker.budget.shortage(state.book, self._tracker.kit_bytes())
             if not why:
@@ -125,13 +125,19 @@ class Presence:
             view = (await self._tracker.fresh()).view
         if settings.is_public:
             await self._make_public()
+        self._has_qualified = True
+        self._fitness.note(Ailment.BARRED, None)
+        return view
+
+    async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
+        """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
+        settings, view = self._settings, await self.qualify(fingerprint)
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
         said = self._describe(await self._tracker.recent()) if self.me else records.Beat()
         joining = transactions.join(view, new_id, member, former, fingerprint, said)
         if (revision := await self._tracker.ledger.write(joining)) is None:
             raise Unavailable("the ledger did not confirm this server's registration")
-        self._fitness.note(Ailment.BARRED, None)
         self._tracker.my_id = new_id
         metrics.incarnations.inc()
         logs.event(logger, "joined", incarnation=new_id)
@@ -175,6 +181,15 @@ class Presence:
             leaving = transactions.leave(self._former_ids, absences.of(self._settings.name, why))
         with contextlib.suppress(Unavailable):
             await self._tracker.ledger.write(leaving)
+
+    async def move_out(self) -> None:
+        """The model lives on other servers now, so nobody is to miss this one. A failure is tried again."""
+        if self._former_ids:
+            await self._tracker.ledger.write(
+                transactions.leave_drained(self._former_ids, self._settings.name)
+            )
+            members = (await self._tracker.fresh()).view.members
+            self._former_ids = [known for known in self._former_ids if known in members]
 
     async def police(self, me: Incarnation, view: View, may_lead: bool) -> None:
         """Fence the silent, and lead if nobody does."""

@@ -25,10 +25,13 @@ from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.aggregator.http.app import make_app
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Downloads
+from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.aggregator.http.quick_routes import SHUTDOWN_S, QuickRoutes
 from layerfold.aggregator.http.switchboard import Switchboard
+from layerfold.aggregator.http.taking_in import TakingIn
 from layerfold.aggregator.peers.sockets import Sockets
+from layerfold.aggregator.placement.tunnels import Tunnels
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state import workers
 from layerfold.errors import LayerfoldError, Unavailable
@@ -169,7 +172,7 @@ def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> No
         raise LayerfoldError(f"cannot listen on {address}: {error.strerror}") from None
 
 
-async def _drain(host: Host) -> None:
+async def _drain(host: Host, passing: PassingOn) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
     served = host.served.values()
     host.drain()
@@ -180,7 +183,7 @@ async def _drain(host: Host) -> None:
         while now_s() < deadline_s and any(map(is_busy, served)):
             await asyncio.sleep(0.02)
 
-    await wait_while(lambda one: one.entrance.open, host.settings.drain_s)
+    await wait_while(lambda one: one.entrance.open + passing.open_bodies, host.settings.drain_s)
     await wait_while(lambda one: one.entrance.received, host.settings.give_up_s)
 
 
@@ -195,7 +198,7 @@ async def _share_memory(aggregator: Aggregator, phones: PhoneRoutes) -> None:
             phones.bodies.resize(plan.parts.transfers_bytes)
             phones.downloads.forget_the_unasked()
             metrics.least_memory_bytes.set(tracker.budget.least_bytes(plan))
-            if aggregator.me:
+            if aggregator.me or tracker.is_visiting:
                 tracker.budget.take(plan)
                 if why:
                     raise Unavailable(why)
@@ -216,14 +219,18 @@ def _keeping(aggregator: Aggregator, loops: dict[str, Callable[[], Awaitable[Non
 class _Outfitter:
     """Gives each model what it needs of the process to serve phones."""
 
-    def __init__(self, host: Host, door: Door, open_files: int) -> None:
+    def __init__(self, host: Host, door: Door, tunnels: Tunnels, open_files: int) -> None:
         self._door, self._most_files, self._served = door, _most_uploads(open_files), host.served
-        self.scratch, self.phones = ScratchDisk(_scratch_folder(host.settings)), Switchboard(host)
+        self.scratch = ScratchDisk(_scratch_folder(host.settings))
+        self.passing = PassingOn(host, tunnels)
+        self.phones = Switchboard(host, self.passing)
+        self.taking_in = TakingIn(host, self.phones.models, door, tunnels, self.passing)
 
     @contextlib.contextmanager
     def equip(self, scope: str, aggregator: Aggregator) -> Iterator[None]:
         door, uploads, models = self._door, aggregator.uploads, self.phones.models
-        uploads.hear_all, uploads.least_for_a_thread_bytes = door.hear_uploads, 128 << 10
+        uploads.hear_all = lambda: self.taking_in.hear_all(scope)
+        uploads.least_for_a_thread_bytes = 128 << 10
         aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
         aggregator.schemes.turn_files.disk = self.scratch
         room = self._most_files, self.phones.first.bodies.spools if scope else None
@@ -248,12 +255,11 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     require_safe(settings)
     _, port = _address(settings.listen)
     open_files = descriptors.raise_limit()
-    peers = Sockets(settings)
-    host = Host(
-        _fitted(settings, port, open_files), cluster.ledger, cluster.blobs, peers, _seal_key(settings)
-    )
+    peers, key = Sockets(settings), _seal_key(settings)
+    host = Host(_fitted(settings, port, open_files), cluster.ledger, cluster.blobs, peers, key)
     door = Door(settings, host.first.load, open_files)
-    outfitter = _Outfitter(host, door, open_files)
+    tunnels = Tunnels(host.settings, peers, key)
+    outfitter = _Outfitter(host, door, tunnels, open_files)
     host.equip = outfitter.equip
     runner = web.AppRunner(
         make_app(host, outfitter.phones),
@@ -291,7 +297,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
             running.add_done_callback(lambda _: stop.set())
             await stop.wait()
             if not running.done():
-                await _drain(host)
+                await _drain(host, outfitter.passing)
             running.cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await running
@@ -300,5 +306,8 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         peers.close()
         leaving = [one.leave() for one in host.served.values()]
         await asyncio.gather(*leaving, runner.cleanup(), quick.close())
+        outfitter.passing.close()
+        await outfitter.taking_in.close()
         await asyncio.gather(*(one.tracker.holders.close() for one in host.served.values()))
+        tunnels.close()
         door.close()

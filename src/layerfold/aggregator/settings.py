@@ -42,6 +42,13 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     peer_address: Annotated[str, described(_HOST_AND_PORT, "HOST:PORT")] = ""
     """`HOST:PORT` at which other aggregators fetch its sums. `certs` writes it. Change it behind a NAT. The
     default is its address toward storage, and 1,000 above the port of `listen`."""
+    url: Annotated[str, described(r"^$|^https?://[^/?#\s@]+(/[^?#\s]*)?$", "a URL with no ? or #")] = ""
+    """Where phones reach this very server, and no other. Invitations then send them straight to the servers
+    that [their model lives on](docs/operations.md#placement). Leave it empty if phones can reach only a load
+    balancer: the servers then pass uploads on to each other."""
+    site: Annotated[str, Meta(max_length=64)] = ""
+    """The name of its site or zone. A model's standby is in another site than its home. With none, the server
+    is taken to be alone in its site."""
     scratch_dir: str | None = None
     """For slow and cut uploads. The default is the system's temporary folder."""
     files_url: Annotated[

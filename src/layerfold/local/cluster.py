@@ -301,6 +301,7 @@ class LocalCluster:
             self._write_node(node, "storage", own)
         for node in aggregators:
             own = {"scratch_dir": str(node.data_dir), "storage": self.storage_urls}
+            own["url"] = node.url
             own["seal_key"] = str(seal.create_if_absent(self.directory / "keys" / seal.FILE_NAME))
             if self._has_plain_ports:
                 address = f"{self._placement(node.name).host}:{self.plan.ports[node.name] + 1}"

@@ -159,6 +159,8 @@ def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Aut
             "tls": _relative(tls),
             "cluster_tls": cluster_tls,
         }
+        if not hosts.public_names:  # Behind a balancer, phones may be unable to reach the host itself.
+            first["url"] = f"https://{address(host, hosts.aggregators[host])}"
         _write_settings(place / _AGGREGATOR_FILE, first, of_an_aggregator, old, hosts)
 
 

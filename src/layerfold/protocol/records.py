@@ -38,6 +38,7 @@ CLOCK = "live/clock"  # Clock
 DIGEST = "live/digest"  # the aggregator's digest.Digest, with more members than bookkeepers or one gone
 PLAN = "live/plan"  # Plan
 OVERDUE = "live/overdue"  # Overdue
+PLACEMENT = "live/placement"  # Placement. Only the first model has it, and it is of them all.
 DRAWN = "live/terms"  # the name of the file that TERMS holds, as a JSON string
 RESCUE = "live/rescue"  # Rescue, the last one
 ROSTER = "live/roster"  # nothing to read. It is rewritten whenever a member comes or goes.
@@ -374,6 +375,27 @@ class Member(Struct, frozen=True, omit_defaults=True):
     certified_name: str = ""
     """A name in the certificate that it shows there."""
     memory_bytes: int = 0
+    site: str = ""
+    url: str = ""
+    """Where phones reach this very server."""
+    voucher: str = ""
+    """The seal key's word for the addresses. Only the first model's members have these three."""
+
+
+class Place(Struct, frozen=True, array_like=True):
+    """The names of the servers that one model lives on."""
+
+    homes: tuple[str, ...]
+    standby: str = ""
+
+    @property
+    def servers(self) -> tuple[str, ...]:
+        return (*self.homes, self.standby) if self.standby else self.homes
+
+
+Placement = dict[str, Place]
+"""By scope. A model that is not in it lives on every server. It is only a hint, so no backup keeps it, and
+after a restore or a rescue the first model's leader writes it afresh."""
 
 
 class Clock(Struct, frozen=True):
@@ -442,6 +464,8 @@ class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
     invited: dict[str, int] = {}
     """Process/maker -> its invitations in `round`."""
     open_uploads: int = 0
+    is_leaving: bool = False
+    """The model has moved to other servers, and this one holds no body."""
     flushed: bool = False
     """The aggregator saw `round` closing, and has committed all that arrived before."""
     unsaved: tuple[str, ...] = ()

@@ -277,6 +277,11 @@ def overdue(seen: Seen, record: records.Overdue) -> Transaction:
     return Transaction("overdue", guards, {records.OVERDUE: encode(record)}, witness=records.OVERDUE)
 
 
+def place(seen: Seen, me: Guards, table: records.Placement) -> Transaction:
+    guards = me | unchanged(seen, records.PLACEMENT)
+    return Transaction("place", guards, {records.PLACEMENT: encode(table)}, witness=records.PLACEMENT)
+
+
 def plan(me: Guards, planned: records.Plan) -> Transaction:
     return Transaction("plan", me, {records.PLAN: encode(planned)})
 

@@ -5,6 +5,7 @@ unchecked. Neither that answer nor the time that it takes may tell a stranger an
 names. So that name's lot and past are looked at only once its token has proved genuine.
 """
 
+import asyncio
 import contextlib
 import functools
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
@@ -108,6 +109,8 @@ class Desk:
         self.desk_of: Callable[[str], Desk | None] = lambda name: None
         """That of any model that this server has."""
         self.every_desk: Callable[[], Iterable[Desk]] = tuple
+        self.servers_for: Callable[[str, str], tuple[str, ...]] = lambda maker, subject: ()
+        """The addresses for a phone's turn."""
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
         self._round, self._proven = 0, set[int]()
@@ -241,7 +244,12 @@ class Desk:
         return invitation
 
     async def _counted_in(self, phone: str) -> dict[str, Bound]:
-        found = {}
+        found, trackers = {}, [desk._tracker for desk in self.every_desk()]
+        # A visitor's last read may be of an earlier round.
+        visited = (
+            one for one in trackers if one.is_visiting and one.state and one.state.book.settings.budget
+        )
+        await asyncio.gather(*(one.fresh(self._settings.poll_s) for one in visited), return_exceptions=True)
         for desk in self.every_desk():
             if desk is not self and (state := desk._tracker.state) and (budget := state.book.settings.budget):
                 is_resting = await state.book.scheme.rounds_of_rest(phone)
@@ -281,6 +289,7 @@ class Desk:
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1, request), 3),
             compare=compare,
+            servers=self.servers_for(caller.maker, caller.subject) or UNSET,
             kit=self._notary.kit(view, book.scheme.kit(view)),
         )
         invitation = book.scheme.invite(draft, guest)

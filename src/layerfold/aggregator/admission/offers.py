@@ -1,10 +1,13 @@
 """Answers a check-in that offers several models, from the one that needs the phone most."""
 
+import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
 from layerfold.aggregator.admission.checkin import Candidate, Desk
+from layerfold.aggregator.admission.gate import Need
 from layerfold.errors import Unavailable
 from layerfold.protocol.messages import CheckIn, ComeBack, Invitation
 from layerfold.protocol.reasons import Refusal
@@ -14,6 +17,13 @@ Answer = Invitation | ComeBack
 Later = Callable[[], Awaitable[Answer]]
 
 
+class Away(NamedTuple):
+    """Asks the model's home."""
+
+    need: Callable[[Caller], Awaitable[Need | None]]
+    answer: Callable[[str, Caller | None], Awaitable[Answer]]
+
+
 class Offered(NamedTuple):
     name: str
     request: CheckIn
@@ -21,8 +31,12 @@ class Offered(NamedTuple):
     desk: Desk
     invite: Callable[[Candidate], Awaitable[Answer]]
     prove: Callable[[str], Awaitable[Caller]]
+    away: Away | None = None
+    """If the model lives on other servers."""
 
     def answer(self, token: str, caller: Caller | None = None) -> ComeBack | Later:
+        if self.away:
+            return partial(self.away.answer, token, caller)
         got = self.desk.check_in(token, self.request, caller)
         return got if isinstance(got, ComeBack) else partial(self.invite, got)
 
@@ -51,9 +65,32 @@ def answer(token: str, offers: Sequence[Offered]) -> ComeBack | Later:
 def _from_the_neediest(token: str, caller: Caller, offers: Sequence[Offered]) -> ComeBack | Later:
     allowed = [one for one in offers if caller.may_use(one.name)]
     allowed = [one for one in allowed if not one.desk.is_beyond(one.request)] or allowed
-    needs = [(need, one) for one in allowed if (need := one.desk.need(caller, one.request))]
-    if not needs or caller.role != "phone":
-        return (allowed or offers)[0].answer(token)
+    if len(allowed) < 2 or caller.role != "phone":
+        return (allowed or offers)[0].answer(token, caller if allowed and caller.role == "phone" else None)
+    if not any(one.away for one in allowed):
+        return _by_need(token, caller, allowed, [one.desk.need(caller, one.request) for one in allowed])
+
+    async def after_asking() -> Answer:
+        got = _by_need(token, caller, allowed, await asyncio.gather(*(_need(one, caller) for one in allowed)))
+        return got if isinstance(got, ComeBack) else await got()
+
+    return after_asking
+
+
+async def _need(offered: Offered, caller: Caller) -> Need | None:
+    if not offered.away:
+        return offered.desk.need(caller, offered.request)
+    with contextlib.suppress(Refusal):
+        return await offered.away.need(caller)
+    return None
+
+
+def _by_need(
+    token: str, caller: Caller, allowed: Sequence[Offered], found: Sequence[Need | None]
+) -> ComeBack | Later:
+    needs = [(need, one) for need, one in zip(found, allowed, strict=True) if need]
+    if not needs:
+        return allowed[0].answer(token)
     needs.sort(key=lambda pair: pair[0], reverse=True)
     soonest = max(needs, key=lambda pair: (pair[0].is_willing, pair[0].soonness))[1]
     rest = [one for need, one in needs[1:] if need.has_place or one is soonest]

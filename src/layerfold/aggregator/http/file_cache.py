@@ -103,6 +103,8 @@ class FileCache:
         is_known = bundle is None or (state and bundle.manifest in bundled(state))
         if bundle and not is_known and bundle.manifest not in bundled(await self._tracker.fresh_soon()):
             raise not_found()
+        if state and self._tracker.is_visiting and parsed.version > state.book.base.version:
+            await self._tracker.fresh_soon()  # Or the round's own files would get only the older ones' room.
         gather = partial(self._gather_once, caller=caller)
         files = self._recent[name][0] if name in self._recent else await self._gather(name, gather)
         self._keep(name, files)

@@ -148,6 +148,7 @@ class QuickRoutes:
     ) -> None:
         try:
             if not isinstance(found := await work(), Found):
+                self._turned_away += isinstance(found, ComeBack)
                 return connection.answer(plain.message(found, self._date, keeps_alive), keeps_alive)
             lines = plain.lines_of(found.headers) + self._date
             head = plain.head(found.status, lines, found.size_bytes, keeps_alive)

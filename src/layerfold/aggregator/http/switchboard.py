@@ -10,10 +10,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from layerfold.aggregator.admission import lots, offers
+from layerfold.aggregator.admission.offers import Offered
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import decoded
 from layerfold.aggregator.http.download import caller_of
 from layerfold.aggregator.http.file_cache import not_found
+from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.protocol import model_ids, tickets
@@ -42,8 +44,8 @@ def _is_replaced(name_or_id: str, scope: str) -> bool:
 
 
 class Switchboard:
-    def __init__(self, host: Host) -> None:
-        self._host, self._promptly = host, host.first.patience().run
+    def __init__(self, host: Host, passing: PassingOn) -> None:
+        self._host, self._passing, self._promptly = host, passing, host.first.patience().run
         self.models: dict[str, PhoneRoutes] = {}
         """By scope."""
 
@@ -91,10 +93,16 @@ class Switchboard:
                 )
             case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
                 """For a ticket: takes an update, or with `PATCH` the rest of one, and gives its `Receipt`."""
-                work = (its := self._of_ticket(token)).upload(call, digest, connection)
+                its = self.models[scope := self._of_ticket(token)]
+                if not self._passing.counts_here(scope):
+                    return Routed(self._passing.upload(its, scope, call, digest, connection), Counter())
+                work = its.upload(call, digest, connection)
             case "GET", "", "v1", "updates", digest if digest:
                 """For a ticket: the `Receipt`. `HEAD` works too."""
-                work = partial((its := self._of_ticket(token)).look_up, token, digest)
+                its = self.models[scope := self._of_ticket(token)]
+                if not self._passing.counts_here(scope):
+                    return Routed(partial(self._passing.look_up, its, scope, token, digest), Counter())
+                work = partial(its.look_up, token, digest)
             case "GET", "", "v1", "files", *folder, file if file and len(folder) < 2:
                 """For anyone: a file, a part of one, or a bundle. The status may be 206 or 304."""
                 its = self._of_files(*folder)
@@ -146,17 +154,26 @@ class Switchboard:
             raise _Unserved(not_found())
         return self.models[scope]
 
-    def _of_ticket(self, text: str) -> PhoneRoutes:
+    def _of_ticket(self, text: str) -> str:
         scope = ticket.scope if (ticket := tickets.peek(text)) else FIRST_SCOPE
         if scope not in self._host.served:
             if not self._host.may_have_had(scope):
                 raise _Unserved(Refusal(Reason.BAD_TICKET, "the ticket is altered, or from another cluster"))
             raise _Unserved(Refusal(Reason.NO_LONGER_KNOWN, "this ticket's model was deleted or lost"))
-        return self.models[scope]
+        return scope
+
+    def _offered(self, scope: str, name: str, request: CheckIn) -> Offered:
+        return self._passing.offered(scope, self.models[scope], self.models[scope].offered(name, request))
+
+    def _answered(self, token: str, offered: dict[str, Offered]) -> Routed:
+        """The server that refuses a check-in counts that itself."""
+        scope, first = next(iter(offered.items()))
+        refusals = Counter[str]() if first.away else self.models[scope].refusals
+        return Routed(offers.answer(token, list(offered.values())), refusals)
 
     def _check_in(self, token: str, request: CheckIn, has_read: bool) -> Routed:
         if not request.models:
-            return Routed(self.first.offered("", request).answer(token), self.first.refusals)
+            return self._answered(token, {FIRST_SCOPE: self._offered(FIRST_SCOPE, "", request)})
         offered, known = {}, {self._host.known(offer.model or model_ids.UNNAMED) for offer in request.models}
         others = request.models if len(known - {None}) > 1 else ()
         for offer in request.models:
@@ -165,7 +182,7 @@ class Switchboard:
                 alone = replace(
                     request, profile=offer.profile or request.profile, seen_version=seen, models=others
                 )
-                offered[scope] = self.models[scope].offered(offer.model, alone)
+                offered[scope] = self._offered(scope, offer.model, alone)
         if None in known and not offers.allows_any(token, list(offered.values())):
             unknown = (
                 one.model
@@ -175,5 +192,4 @@ class Switchboard:
             refusal = min(map(self._host.refusal, unknown), key=lambda one: one.reason.final)
             if not (offered and has_read and refusal.reason.final):
                 raise _Unserved(refusal)
-        got = offers.answer(token, list(offered.values()))
-        return Routed(got, self.models[next(iter(offered))].refusals)
+        return self._answered(token, offered)

@@ -23,6 +23,7 @@ from layerfold.support import logs
 from layerfold.support.sharing import spawn
 from layerfold.support.spill import beyond_the_pool
 from layerfold.support.threads import Pool
+from layerfold.support.wire._wire import Link
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
 
@@ -37,6 +38,7 @@ _KEPT_S = 2.0
 _UNREAD_S = 30.0
 _WORKING = struct.pack("<q", -1)
 _WORKING_EVERY_S = 0.75
+_TUNNEL = b"tunnel"
 _MAX_FRAMES = 16
 _MAX_REQUEST_BYTES = 1 << 16
 _MAX_ANSWER_BYTES = 1 << 36
@@ -90,6 +92,8 @@ class Sockets:
         self._address, self._opening = "", asyncio.Lock()
         self._idle: dict[Stream, tuple[str, asyncio.TimerHandle]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+        self.on_tunnel: Callable[[Bytes, Link], None] | None = None
+        """Is given the hello and the connection of a caller of `open_tunnel`."""
 
     async def listen(self, name: str, answer: Answerer) -> Member:
         async with self._opening:
@@ -134,6 +138,12 @@ class Sockets:
         self._idle[stream] = member.address, closing
         return frames
 
+    async def open_tunnel(self, member: Member, hello: Bytes) -> Link:
+        """After the hello, the connection is the caller's to use as it likes."""
+        stream = await self._connect(member)
+        await _on_thread(self._calling, stream, lambda: _send(stream, [_TUNNEL, hello]))
+        return stream.hand_over()
+
     async def _connect(self, member: Member) -> Stream:
         connecting = self._calling.submit(
             socket.create_connection, addresses.split(member.address), CONNECT_S
@@ -172,6 +182,9 @@ class Sockets:
         """False for a caller who gets no answer."""
         async with asyncio.timeout(REQUEST_S):
             request = await _on_thread(self._serving, stream, lambda: _receive(stream, is_answer=False))
+        if len(request) == 2 and request[0] == _TUNNEL and self.on_tunnel:
+            self.on_tunnel(request[1], stream.hand_over())
+            return False
         answering = spawn(answer(b"".join(request)))
         try:
             while not (await asyncio.wait([answering], timeout=_WORKING_EVERY_S))[0]:

@@ -87,6 +87,8 @@ class Tracker:
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
         self._is_public = settings.is_public
         self.my_id = ""
+        self.is_visiting = False
+        """The model lives on other servers, so only requests and a rare look read it."""
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
         self.on_beat_lost: Callable[[], None] = lambda: None
@@ -194,6 +196,8 @@ class Tracker:
 
         The others may have been rescued or restored meanwhile, and would contradict an answer from memory.
         """
+        if self.is_visiting:
+            return Lately(*await self.fresh_soon())
         self.rouse()
         is_old = self._has_dozed or now_s() - self.read_at_s > self._settings.give_up_s
         return self._own(await self.fresh() if is_old else Lately(*await self.recent()))
@@ -261,9 +265,9 @@ class Tracker:
         raise Unavailable("rounds are being published faster than this server can read them")
 
     def is_bookkeeper(self, view: View) -> bool:
-        """One that has yet to join is, if there is room for it."""
+        """One that has yet to join is, if there is room for it. So is a visitor, if there is no digest."""
         most = self._settings.bookkeepers
-        is_senior = self.my_id in view.seniors[:most] or len(view.members) < most
+        is_senior = self.my_id in view.seniors[:most] or len(view.members) < most + self.is_visiting
         is_needed = view.round.phase != "open" and self.state and self.state.book.scheme.needs_all_receipts
         return is_senior or bool(is_needed) or now_s() < self._keeps_books_until_s
 

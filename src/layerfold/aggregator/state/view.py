@@ -2,6 +2,8 @@
 
 import functools
 
+from msgspec import json
+
 from layerfold.aggregator.state import digest
 from layerfold.aggregator.state.others import Others
 from layerfold.errors import Unavailable
@@ -67,6 +69,7 @@ class View:
         self.digest = told if told and told.round == self.round.number else None
         if self.digest and not is_whole:
             self.awaits_resends |= self.digest.awaits_resends
+        self._placement = snapshot.entries.get(records.PLACEMENT)
         self.seal = snapshot.decoded(records.SEAL, str)
         self.terms = snapshot.decoded(records.DRAWN, str)
         self.has_terms = (self.terms or "").startswith(f"v{self.round.number}-")
@@ -102,6 +105,10 @@ class View:
     @property
     def due_at_s(self) -> float | None:
         return self._clock.due_at_s
+
+    @property
+    def placement(self) -> records.Placement:
+        return json.decode(self._placement.value, type=records.Placement) if self._placement else {}
 
     @functools.cached_property
     def seniors(self) -> list[str]:

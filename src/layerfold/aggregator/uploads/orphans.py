@@ -46,7 +46,9 @@ class Orphans:
         self._note_who_is_in_time(view)
         watched = self._beats.keys() & self._in_time if view.is_booked else set()
         gone = (self._beats[one] for one in sorted(watched - view.members.keys()))
-        for beat in gone:  # One may have gone before its first beat of this round.
+        for beat in (
+            one for one in gone if not one.is_leaving
+        ):  # One may have gone before its first beat of this round.
             last = beat if beat.round == book.number else Beat(round=book.number, process=beat.process)
             self._last_beats.append((last, now_s + self._patience_s))
         self._beats, present = view.beats, {beat.process for beat in view.beats.values()}

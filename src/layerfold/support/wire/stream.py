@@ -44,6 +44,11 @@ class Stream(socket.socket):
     def has_peer_certificate(self) -> bool:
         return openssl.has_peer_certificate(self._link)
 
+    def hand_over(self) -> Link:
+        """For a `Connection`, which then owns the descriptor."""
+        self.detach()
+        return self._link
+
     def settimeout(self, value: float | None) -> None:
         self._silence_s = math.inf if value is None else value
 

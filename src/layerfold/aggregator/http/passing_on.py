@@ -1,0 +1,266 @@
+"""Passes a phone's request on to a server that its model lives on. `taking_in.py` is the other end."""
+
+import asyncio
+import contextlib
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from functools import partial
+from typing import cast
+
+from msgspec.structs import replace
+
+from layerfold.aggregator import metrics
+from layerfold.aggregator.admission import lots
+from layerfold.aggregator.admission.gate import Need
+from layerfold.aggregator.admission.offers import Answer, Away, Offered
+from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.fitness import Ailment
+from layerfold.aggregator.host import Host
+from layerfold.aggregator.http.answers import WithHeaders
+from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
+from layerfold.aggregator.http.plain_requests import Call
+from layerfold.aggregator.peers.exchange import OutOfReach
+from layerfold.aggregator.placement.bodies import Passage
+from layerfold.aggregator.placement.lines import Line
+from layerfold.aggregator.placement.messages import Admit, Ask, Hello, LookUp, Reply, Rouse, Upload, Weigh
+from layerfold.aggregator.placement.tunnels import Tunnels
+from layerfold.aggregator.uploads.path import RECEIPT_WAIT_S
+from layerfold.protocol import tickets
+from layerfold.protocol.messages import ComeBack, Receipt
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.protocol.tokens import Caller
+from layerfold.support.clock import now_s
+from layerfold.support.sharing import spawn
+from layerfold.support.wire.connection import Connection
+
+_SILENCE_IN_FENCINGS = 0.6
+_PASSED_HEADERS = b"content-length", b"expect", b"upload-offset", b"prefer"
+_MOST_OF_A_PHONE = 4
+"""Open at once. A phone whose link was cut silently leaves one behind for a moment."""
+_ROOMY_BODIES, _ROOMY_BYTES, _LEAST_ROOM_BYTES = 64, 1 << 20, 1 << 18
+_ROUSE_EVERY_S = 30.0
+_JOINING_LOOK_S = 0.05
+
+
+def _value(reply: Reply, kind: object) -> object:
+    if problem := reply.problem:
+        raise WithHeaders(Reason(problem.reason), problem.message, reply.headers, problem.retry_after_s or 0)
+    return reply.as_a(cast(type[object], kind))
+
+
+class PassingOn:
+    """A request tries the model's homes, then its standby. If none will have it, this server stands in."""
+
+    def __init__(self, host: Host, tunnels: Tunnels) -> None:
+        self._host, self._steward, self._tunnels = host, host.steward, tunnels
+        self.silence_s = _SILENCE_IN_FENCINGS * host.settings.fence_after_s
+        self.lines: dict[str, Line] = {}
+        """By name, to every other server, while any model is placed."""
+        self.lost_s: dict[str, float] = {}
+        """Since when each server that has just left the cluster had been out of reach."""
+        self.passages = defaultdict[str, set[Passage]](set)
+        """By scope."""
+        self._of_phones = Counter[str]()
+        self._roused_until_s: dict[str, float] = {}
+        self._rousing = set[asyncio.Task[None]]()
+        host.on_placed, host.on_visit = self._follow_servers, self._rouse_members
+
+    def _follow_servers(self) -> None:
+        me, at_s = self._steward.name, now_s()
+        others = {name: one for name, one in self._steward.servers.items() if name != me}
+        wanted = others if self._steward.is_placing else {}
+        for name in [name for name, line in self.lines.items() if line.server != wanted.get(name)]:
+            line = self.lines.pop(name)
+            self.lost_s[name] = at_s if line.is_up else line.down_since_s
+            line.close()
+        for name in wanted.keys() - self.lines.keys():
+            self.lines[name] = Line(self._tunnels, me, wanted[name], self.silence_s)
+        self.lost_s = {name: lost_s for name, lost_s in self.lost_s.items() if at_s - lost_s < RECEIPT_WAIT_S}
+
+    def close(self) -> None:
+        for line in self.lines.values():
+            line.close()
+        for task in self._rousing:
+            task.cancel()
+
+    def _lines_to(self, names: list[str], aggregator: Aggregator) -> Iterator[Line]:
+        """It ends early where this server's own turn comes."""
+        for name in names:
+            if name == self._steward.name and aggregator.is_serving:
+                return
+            if line := self.lines.get(name):
+                yield line
+        lines = [self.lines.get(name) for name in names]
+        down_s = (math.inf if not line or line.is_up else line.down_since_s for line in lines)
+        aggregator.residence.note_unserved(max(down_s, default=math.inf), now_s())
+
+    async def _ask(self, names: list[str], ask: Ask) -> Reply | None:
+        """None if the request is this server's to answer."""
+        aggregator = self._aggregator(ask.scope)
+        for line in self._lines_to(names, aggregator):
+            with contextlib.suppress(OutOfReach):
+                if not (reply := await line.ask(ask)).is_unfit:
+                    aggregator.residence.note_served()
+                    return reply
+        return None
+
+    def _aggregator(self, scope: str) -> Aggregator:
+        if scope not in self._host.served:
+            raise Refusal(Reason.UNAVAILABLE, "the model has just been deleted")
+        return self._host.served[scope]
+
+    def _rouse_members(self, scope: str, aggregator: Aggregator) -> None:
+        """An operator's command at a visitor writes to the ledger, which a dozing member would read late."""
+
+        async def rouse(ask: Rouse) -> None:
+            with contextlib.suppress(Refusal):
+                await self._ask(self._steward.for_check_in(scope, ""), ask)
+
+        until_s = aggregator.tracker.awake_until_s
+        if self.lines and until_s > max(now_s(), self._roused_until_s.get(scope, 0.0) + _ROUSE_EVERY_S):
+            self._roused_until_s[scope] = until_s
+            self._rousing.add(task := spawn(rouse(Rouse(scope, until_s - now_s()))))
+            task.add_done_callback(self._rousing.discard)
+
+    # Check-ins
+
+    def offered(self, scope: str, routes: PhoneRoutes, here: Offered) -> Offered:
+        if not self._steward.is_placing:
+            return here
+        self._steward.glance(scope)
+        if self._host.served[scope].residence.is_home:
+            return here
+        away = Away(
+            lambda caller: routes.promptly(self._need, scope, here, caller),
+            lambda token, caller: routes.promptly(self._admit, scope, here, token, caller),
+        )
+        return here._replace(away=away)
+
+    async def _need(self, scope: str, here: Offered, caller: Caller) -> Need | None:
+        names = self._steward.for_check_in(scope, tickets.phone_key(caller.maker, caller.subject))
+        reply = await self._ask(names, Weigh(scope, here.request, caller))
+        return (
+            cast(Need | None, _value(reply, Need | None)) if reply else here.desk.need(caller, here.request)
+        )
+
+    async def _admit(self, scope: str, here: Offered, token: str, caller: Caller | None) -> Answer:
+        names = self._steward.for_check_in(scope, tickets.phone_key(*lots.claimed(token) or ("", "")))
+        if reply := await self._ask(names, Admit(scope, token, here.request, caller)):
+            metrics.passed_on.labels("check_in").inc()
+            return cast(Answer, _value(reply, Answer))
+        got = here.answer(token, caller)
+        return got if isinstance(got, ComeBack) else await got()
+
+    # Uploads
+
+    def counts_here(self, scope: str) -> bool:
+        """A standby does, since a phone comes to it when the home has failed. All have joined the first."""
+        aggregator = self._host.served[scope]
+        if not scope or aggregator.residence.place is None:
+            return True
+        return aggregator.residence.is_placed and aggregator.is_serving
+
+    async def _ticket(self, routes: PhoneRoutes, scope: str, text: str) -> tickets.Ticket | None:
+        """None if it is bad, so that this server refuses it as any other would."""
+        notary = self._aggregator(scope).notary
+        with contextlib.suppress(Refusal):
+            return notary.signed_ticket(text) or await routes.promptly(notary.ticket, text)
+        return None
+
+    async def look_up(self, routes: PhoneRoutes, scope: str, text: str, digest: str) -> Receipt:
+        """Any server could answer, but only the home can say how much it holds of a cut upload."""
+        if ticket := await self._ticket(routes, scope, text):
+            names = self._steward.for_turn(scope, ticket.maker, ticket.phone)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(2 * self._host.settings.answer_s):
+                    if reply := await self._ask(names, LookUp(scope, text, digest)):
+                        return cast(Receipt, _value(reply, Receipt))
+        return await routes.look_up(text, digest)
+
+    def upload(
+        self, routes: PhoneRoutes, scope: str, call: Call, digest: str, phone: Connection | None
+    ) -> Work:
+        waits = call.headers.get(b"expect", b"").lower() == b"100-continue"
+        passage = Passage(phone, call.body, int(call.headers.get(b"content-length") or 0), waits)
+        return partial(self._upload, routes, scope, replace(call, body=b""), digest, passage)
+
+    async def _upload(
+        self, routes: PhoneRoutes, scope: str, call: Call, digest: str, passage: Passage
+    ) -> object:
+        try:
+            if ticket := await self._ticket(routes, scope, call.token):
+                headers = {name: call.headers[name] for name in _PASSED_HEADERS if name in call.headers}
+                head = Upload(scope, call.method, call.token, digest, headers)
+                with self._room_for(ticket, passage):
+                    if reply := await self._pass(head, ticket, passage):
+                        metrics.passed_on.labels("upload").inc()
+                        return _value(reply, Receipt)
+                await self._joined(scope)
+            return await routes.upload(replace(call, body=passage.give_back()), digest, passage.phone)()
+        finally:
+            passage.end()
+
+    @contextlib.contextmanager
+    def _room_for(self, ticket: tickets.Ticket, passage: Passage) -> Iterator[None]:
+        room, phone = (
+            self._aggregator(ticket.scope).entrance.room,
+            tickets.phone_key(ticket.maker, ticket.phone),
+        )
+        if self._of_phones[phone] >= _MOST_OF_A_PHONE:
+            raise Refusal(Reason.IN_PROGRESS, "another upload by this phone is still arriving")
+        if not room.has(1):
+            raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
+        room.take(1)
+        self._of_phones[phone] += 1
+        self.passages[ticket.scope].add(passage)
+        try:
+            yield
+        finally:
+            room.take(-1)
+            self.passages[ticket.scope].discard(passage)
+            if left := self._of_phones.pop(phone) - 1:
+                self._of_phones[phone] = left
+
+    @property
+    def open_bodies(self) -> int:
+        return len(self._of_phones)
+
+    async def _pass(self, head: Upload, ticket: tickets.Ticket, passage: Passage) -> Reply | None:
+        aggregator = self._aggregator(head.scope)
+        aggregator.fitness.require_none(Ailment.DRAINING)
+        names = self._steward.for_turn(head.scope, ticket.maker, ticket.phone)
+        for line in self._lines_to(names, aggregator):
+            if tunnel := await self._accepted(line, head, passage):
+                aggregator.residence.note_served()
+                room_bytes = _ROOMY_BYTES if self.open_bodies <= _ROOMY_BODIES else _LEAST_ROOM_BYTES
+                try:
+                    async with line.while_it_lasts():
+                        return await passage.carry(tunnel, room_bytes, 2 * RECEIPT_WAIT_S)
+                except OutOfReach:
+                    raise Refusal(Reason.UNAVAILABLE, "the server that had this update has gone", 0) from None
+                finally:
+                    tunnel.close()
+        return None
+
+    async def _accepted(self, line: Line, head: Upload, passage: Passage) -> Connection | None:
+        with contextlib.suppress(OutOfReach), contextlib.ExitStack() as unless_taken:
+            await line.require_up()
+            hello = Hello(self._steward.name, line.server.name, head)
+            try:
+                tunnel = await self._tunnels.open(line.server, hello, self.silence_s)
+                unless_taken.callback(tunnel.close)
+                if await passage.is_accepted(tunnel, self.silence_s):
+                    unless_taken.pop_all()
+                    return tunnel
+            except OutOfReach:
+                line.suspect()
+        return None
+
+    async def _joined(self, scope: str) -> None:
+        """Or refuses. A body that a visitor read would be in nobody's beat, so no close would wait for it."""
+        aggregator, until_s = self._aggregator(scope), now_s() + self._host.settings.answer_s
+        while not aggregator.is_serving:
+            if now_s() > until_s or not aggregator.residence.is_wanted(now_s()):
+                raise Refusal(Reason.UNAVAILABLE, "no server that this model lives on answers")
+            await asyncio.sleep(_JOINING_LOOK_S)

@@ -1,0 +1,143 @@
+"""Answers what other servers pass on, and has them hand over the bodies that a close must count."""
+
+import asyncio
+import contextlib
+import math
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Mapping
+
+from layerfold.aggregator.host import Host
+from layerfold.aggregator.http.answers import WithHeaders, as_refusal
+from layerfold.aggregator.http.door import Door
+from layerfold.aggregator.http.passing_on import PassingOn
+from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
+from layerfold.aggregator.http.plain_requests import Call
+from layerfold.aggregator.peers.exchange import OutOfReach
+from layerfold.aggregator.placement import messages
+from layerfold.aggregator.placement.bodies import Inbound
+from layerfold.aggregator.placement.lines import Answering
+from layerfold.aggregator.placement.messages import Ask, Hello, Reply, Upload, giving
+from layerfold.aggregator.placement.tunnels import Tunnels
+from layerfold.protocol.messages import ComeBack
+from layerfold.protocol.reasons import Reason
+from layerfold.support.clock import now_s
+from layerfold.support.sharing import spawn
+from layerfold.support.wire._wire import Link
+from layerfold.support.wire.connection import Connection
+
+_UNFIT = Reply(is_unfit=True)
+_PASSER_S = 600.0
+"""A server that has passed no upload on for so long is taken to have had none when it was lost."""
+_RESENDS_IN_FLUSHES = 2
+
+
+class TakingIn:
+    def __init__(
+        self, host: Host, models: Mapping[str, PhoneRoutes], door: Door, tunnels: Tunnels, out: PassingOn
+    ) -> None:
+        self._host, self._models, self._door, self._tunnels, self._out = host, models, door, tunnels, out
+        self._passers_s = defaultdict[str, dict[str, float]](dict)
+        """Scope -> server -> when it last passed an upload on."""
+        self._handing_over = Counter[str]()
+        self._tasks = set[asyncio.Task[None]]()
+        self._lines = set[Connection]()
+        tunnels.on_hello = self._on_hello
+
+    def _on_hello(self, hello: Hello, link: Link) -> None:
+        if (head := hello.upload) is None:
+            self._lines = {one for one in self._lines if not one.is_closing()}
+            self._lines.add(line := self._tunnels.connection(link))
+            return line.attach(Answering(line, self._answer, self._out.silence_s))
+        tunnel = Inbound(link, self._door, lambda: bool(self._handing_over[head.scope]))
+        if not self._is_fit(head.scope):
+            return tunnel.end_with(_UNFIT)
+        self._passers_s[head.scope][hello.sender] = now_s()
+        self._tasks.add(task := spawn(self._take(head, tunnel)))
+        task.add_done_callback(self._tasks.discard)
+
+    async def close(self) -> None:
+        for line in self._lines:
+            line.close()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _is_fit(self, scope: str) -> bool:
+        return scope in self._models and bool((one := self._host.served.get(scope)) and one.is_serving)
+
+    async def _take(self, head: Upload, tunnel: Inbound) -> None:
+        def work() -> Awaitable[object]:
+            call = Call(head.method, "", {}, head.headers, head.ticket, b"", False)
+            return self._models[head.scope].upload(call, head.digest, tunnel)()
+
+        try:
+            tunnel.accept()
+            tunnel.end_with(await self._reply(head.scope, work))
+        finally:
+            tunnel.close()
+
+    async def _reply(self, scope: str, work: Work) -> Reply:
+        try:
+            return giving(await work())
+        except Exception as error:
+            return self._refusing(scope, error)
+
+    def _refusing(self, scope: str, error: Exception) -> Reply:
+        """`status` adds up the members' refusals, and the server that the phone hears it from may be none."""
+        refusal = as_refusal(error)
+        if refusal.reason is not Reason.NOT_RECEIVED and scope in self._models:
+            self._models[scope].refusals[refusal.problem.reason] += 1
+        return Reply(
+            problem=refusal.problem, headers=refusal.headers if isinstance(refusal, WithHeaders) else {}
+        )
+
+    def _answer(self, ask: Ask) -> Reply | Awaitable[Reply]:
+        if isinstance(ask, messages.HandOver):
+            return self._reply(ask.scope, lambda: self._hand_over(ask.scope))
+        if not self._is_fit(ask.scope):
+            return _UNFIT
+        routes, aggregator = self._models[ask.scope], self._host.served[ask.scope]
+        try:
+            match ask:
+                case messages.Admit():
+                    got = routes.offered("", ask.request).answer(ask.token, ask.caller)
+                    return giving(got) if isinstance(got, ComeBack) else self._reply(ask.scope, got)
+                case messages.Weigh():
+                    return giving(aggregator.desk.need(ask.caller, ask.request))
+                case messages.LookUp():
+                    return self._reply(ask.scope, lambda: routes.look_up(ask.ticket, ask.digest))
+                case messages.Rouse():
+                    aggregator.tracker.rouse(ask.awake_s)
+                    return Reply()
+        except Exception as error:
+            return self._refusing(ask.scope, error)
+
+    # A close counts every body that had reached any server's machine.
+
+    async def _hand_over(self, scope: str) -> None:
+        since_s = now_s()
+        await self._door.hear_uploads()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._host.settings.flush_s):
+                for passage in list(self._out.passages.get(scope, ())):
+                    await passage.caught_up(since_s)
+
+    async def hear_all(self, scope: str) -> None:
+        """As `Door.hear_uploads`, of every server. Uploads for the first model are never passed on."""
+        names = (self._out.lines.keys() | self._out.lost_s.keys()) if scope else ()
+        self._handing_over[scope] += 1
+        try:
+            await asyncio.gather(self._door.hear_uploads(), *(self._hear(scope, name) for name in names))
+        finally:
+            self._handing_over[scope] -= 1
+
+    async def _hear(self, scope: str, name: str) -> None:
+        """The phones of a server that has just been lost get the time to send their bodies again."""
+        lost_s = self._out.lost_s.get(name, -math.inf)
+        if line := self._out.lines.get(name):
+            try:
+                await line.ask(messages.HandOver(scope))
+            except OutOfReach:
+                lost_s = line.down_since_s
+        if lost_s - self._passers_s[scope].get(name, -math.inf) < _PASSER_S:
+            await asyncio.sleep(lost_s + _RESENDS_IN_FLUSHES * self._host.settings.flush_s - now_s())

@@ -1,0 +1,136 @@
+"""Both ends of the tunnel that brings one upload to its model's home.
+
+The body streams through, so the home treats it as any other: it may refuse it unread, keep the start of a cut
+one, and wait for it in a close. The home's first frame says that it will judge the upload. It then writes
+"100 Continue" if the phone asked for that, and at last its reply.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from layerfold.aggregator.peers.exchange import OutOfReach
+from layerfold.aggregator.placement.messages import Reply
+from layerfold.aggregator.placement.tunnels import framed, split_frames
+from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.clock import now_s
+from layerfold.support.wire._wire import Link
+from layerfold.support.wire.connection import Connection, Owner
+
+CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
+_GO_ON = framed(Reply())
+_LOOK_S = 0.25
+_replies = msgspec.msgpack.Decoder(Reply)
+
+
+class Inbound(Connection):
+    """The home's end. Some of the body may still be on the other server when a round begins to close."""
+
+    def __init__(self, link: Link, owner: Owner, may_be_held_up: Callable[[], bool]) -> None:
+        super().__init__(link, b"", owner)
+        self._may_be_held_up = may_be_held_up
+
+    def has_unread(self) -> bool:
+        return super().has_unread() or (self._may_be_held_up() and not self.has_ended)
+
+    def say(self, data: bytes) -> None:
+        assert data == CONTINUE
+        super().say(_GO_ON)
+
+    def accept(self) -> None:
+        self.write(_GO_ON)
+
+    def end_with(self, reply: Reply) -> None:
+        """How much of a refused body came here says nothing of how much the phone had sent."""
+        self.on_drained = None
+        self.write(framed(reply))
+        self.close()
+
+
+class Passage:
+    """The end at which the phone is."""
+
+    def __init__(self, phone: Connection | None, early: bytes, size_bytes: int, waits: bool) -> None:
+        """`early` is what came with the head. `waits` is for a phone that wants "100 Continue" first."""
+        self.phone, self._waits = phone, waits
+        self._early = early + phone.take_over() if phone else early
+        self._left_bytes = max(0, size_bytes - len(self._early))
+        self._frames, self._rest = list[bytes](), b""
+        self._passed_up_to_s = -1.0
+        """All that had reached this machine by then has gone into the tunnel, and it was not the whole."""
+        self._moved, self._has_ended = asyncio.Event(), False
+
+    def give_back(self) -> bytes:
+        """The start of the body, for this server to take the upload itself."""
+        early, self._early, self._left_bytes = self._early, b"", 0
+        self.end()
+        return early
+
+    async def is_accepted(self, tunnel: Connection, patience_s: float) -> bool:
+        """If not, nothing of the body has been used."""
+        self._frames, self._rest = [], b""
+        return not (await self._next(tunnel, patience_s)).is_unfit
+
+    async def carry(self, tunnel: Connection, room_bytes: int, patience_s: float) -> Reply:
+        """`patience_s` is for each of the home's frames."""
+        if self._waits:
+            if (reply := await self._next(tunnel, patience_s)) != Reply():
+                return reply
+            if self.phone:
+                self.phone.write(CONTINUE)
+        early, self._early = self._early, b""
+        if early:
+            await tunnel.send([early])
+        if self._left_bytes:
+            await self._pump(tunnel, memoryview(bytearray(min(room_bytes, self._left_bytes))))
+        return await self._next(tunnel, patience_s)
+
+    async def _pump(self, tunnel: Connection, room: memoryview) -> None:
+        """Until the body is whole or the home has replied. The home judges a phone that is too slow."""
+        while self._left_bytes and not self._has_a_frame(tunnel):
+            if not self.phone or self.phone.has_ended:
+                raise Refusal(Reason.SHORT_BODY, "the body ended before its Content-Length")
+            space, began_s = room[: self._left_bytes], now_s()
+            count = await self.phone.receive(space, self._left_bytes - len(space), _LOOK_S)
+            self._left_bytes -= count
+            if count:
+                await tunnel.send([space[:count]])
+            if count < len(space):
+                self._passed_up_to_s = began_s
+                self._moved.set()
+
+    def _has_a_frame(self, tunnel: Connection) -> bool:
+        if not (self._frames or tunnel.is_closing()):
+            tunnel.read()
+            self._take_frames(tunnel)
+        if not self._frames and tunnel.is_closing():
+            raise OutOfReach("the tunnel has ended")
+        return bool(self._frames)
+
+    def _take_frames(self, tunnel: Connection) -> None:
+        frames, self._rest = split_frames(self._rest + tunnel.held)
+        self._frames += frames
+        tunnel.held = b""
+
+    async def _next(self, tunnel: Connection, patience_s: float) -> Reply:
+        until_s = now_s() + patience_s
+        while not self._has_a_frame(tunnel):
+            if now_s() >= until_s:
+                raise OutOfReach("the home is silent")
+            await tunnel.read_more(min(until_s - now_s(), 4 * _LOOK_S))
+            self._take_frames(tunnel)
+        return _replies.decode(self._frames.pop(0))
+
+    def end(self) -> None:
+        """The phone may still be sending when it is answered."""
+        self._has_ended = True
+        self._moved.set()
+        if self.phone and self._left_bytes:
+            self.phone.linger()
+
+    async def caught_up(self, since_s: float) -> None:
+        """Returns once the body is known not to have been whole at that time, or has had its answer."""
+        while not self._has_ended and self._passed_up_to_s < since_s:
+            self._moved.clear()
+            await self._moved.wait()

@@ -1,0 +1,87 @@
+"""What a server asks of another for a phone, and the answers."""
+
+from typing import TypeVar
+
+from msgspec import Raw, Struct, msgpack
+
+from layerfold.protocol.messages import CheckIn
+from layerfold.protocol.reasons import Problem
+from layerfold.protocol.tokens import Caller
+
+T = TypeVar("T")
+
+
+class Admit(Struct, frozen=True, tag=True, array_like=True):
+    """Gives an `Invitation` or a `ComeBack`."""
+
+    scope: str
+    token: str
+    request: CheckIn
+    caller: Caller | None
+    """If the asker has found the token genuine."""
+
+
+class Weigh(Struct, frozen=True, tag=True, array_like=True):
+    """Gives the model's `Need` of a phone that offers several."""
+
+    scope: str
+    request: CheckIn
+    caller: Caller
+
+
+class LookUp(Struct, frozen=True, tag=True, array_like=True):
+    """Gives a `Receipt`."""
+
+    scope: str
+    ticket: str
+    digest: str
+
+
+class HandOver(Struct, frozen=True, tag=True, array_like=True):
+    """The round is closing. It is answered once the bodies that had reached the receiver are passed on."""
+
+    scope: str
+
+
+class Rouse(Struct, frozen=True, tag=True, array_like=True):
+    """The asker has had a request for a model that it only visits, so the members should not doze."""
+
+    scope: str
+    awake_s: float
+
+
+Ask = Admit | Weigh | LookUp | HandOver | Rouse
+
+
+class Reply(Struct, frozen=True, omit_defaults=True):
+    value: Raw = Raw(msgpack.encode(None))
+    problem: Problem | None = None
+    headers: dict[str, str] = {}
+    """Of the problem."""
+    is_unfit: bool = False
+    """The receiver cannot serve that model now, and has done nothing. Another may."""
+
+    def as_a(self, kind: type[T]) -> T:
+        return msgpack.decode(self.value, type=kind)
+
+
+def giving(value: object) -> Reply:
+    return Reply(Raw(msgpack.encode(value)))
+
+
+class Upload(Struct, frozen=True):
+    """The head of a phone's request. Its body follows in the tunnel."""
+
+    scope: str
+    method: str
+    ticket: str
+    digest: str
+    headers: dict[bytes, bytes]
+
+
+class Hello(Struct, frozen=True):
+    """Begins a tunnel, sealed. With no upload, the tunnel is a line for any number of asks."""
+
+    sender: str
+    receiver: str
+    upload: Upload | None = None

@@ -1,0 +1,81 @@
+"""Whether this server should be a member of one model, or only visit it. No I/O.
+
+A *visitor* reads the model's records when a request needs them, but it has no incarnation, so it neither
+beats nor counts. Nothing here guards an update: a server that is wrong about it only costs time.
+"""
+
+import math
+from collections.abc import Callable
+
+from layerfold.aggregator.state.view import View
+from layerfold.protocol import records
+
+STANDING_IN_S = 60.0
+"""After the last time that no placed server would take a request."""
+_DESERTED_S = 60.0
+"""More than two of the deepest dozes."""
+
+
+class Residence:
+    def __init__(self, name: str, patience_s: float) -> None:
+        """Placed servers have `patience_s` to mend their own trouble, or every visitor would rush in."""
+        self._name, self._patience_s = name, patience_s
+        self.place: records.Place | None = None
+        """With none, the model lives on every server."""
+        self.on_wanted: Callable[[], None] = lambda: None
+        self._stands_in_until_s = -math.inf
+        self._unserved_since_s = self._last_unserved_s = -math.inf
+        self._last_beat = -1, 0.0
+        """The newest revision of any member's beat, and when it was first seen."""
+
+    @property
+    def is_placed(self) -> bool:
+        return self.place is None or self._name in self.place.servers
+
+    @property
+    def is_home(self) -> bool:
+        return self.place is None or self._name in self.place.homes
+
+    def is_wanted(self, now_s: float) -> bool:
+        return self.is_placed or now_s < self._stands_in_until_s
+
+    def follow(self, place: records.Place | None) -> None:
+        was_placed, self.place = self.is_placed, place
+        if self.is_placed and not was_placed:
+            self.on_wanted()
+
+    def note_unserved(self, since_s: float, now_s: float) -> None:
+        """No placed server took a request. None has been in reach from `since_s`."""
+        if now_s - self._last_unserved_s > STANDING_IN_S:
+            self._unserved_since_s = now_s
+        self._last_unserved_s = now_s
+        if now_s - min(since_s, self._unserved_since_s) >= self._patience_s:
+            self._stand_in(now_s)
+
+    def note_served(self) -> None:
+        self._last_unserved_s = -math.inf
+
+    def note_visit(self, view: View, now_s: float) -> None:
+        """A round must close even if its servers are gone, nobody mends the table, and no phone calls."""
+        newest = max((view.revision_of(records.BEAT + one) for one in view.beats), default=0)
+        if newest != self._last_beat[0]:
+            self._last_beat = newest, now_s
+        if now_s - self._last_beat[1] >= (_DESERTED_S if view.members else self._patience_s):
+            self._stand_in(now_s)
+
+    def _stand_in(self, now_s: float) -> None:
+        was_wanted, self._stands_in_until_s = self.is_wanted(now_s), now_s + STANDING_IN_S
+        if not was_wanted:
+            self.on_wanted()
+
+    def may_leave(self, view: View, my_id: str, now_s: float) -> bool:
+        """One that has committed stays to the round's end, since its sums would have to be replayed."""
+        if (
+            self.place is None
+            or self.is_wanted(now_s)
+            or view.round.phase != "open"
+            or my_id in view.sequences
+        ):
+            return False
+        heirs = (one for one, member in view.members.items() if member.name in self.place.servers)
+        return any(not view.beats.get(one, records.Beat()).trouble for one in heirs)

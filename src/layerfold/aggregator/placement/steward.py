@@ -1,0 +1,140 @@
+"""Keeps a server's models in step with the table of placement, and mends the table where it leads."""
+
+import contextlib
+import logging
+import math
+from collections.abc import Mapping
+
+from layerfold.aggregator.core import Aggregator
+from layerfold.aggregator.placement import contacts, demand, plan, routes
+from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.view import View
+from layerfold.errors import Unavailable
+from layerfold.protocol import records, tickets
+from layerfold.protocol.messages import MOST_SERVERS
+from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.storage import transactions
+from layerfold.support import logs
+from layerfold.support.clock import now_s
+from layerfold.trust.seal import SealKey
+
+logger = logging.getLogger(__name__)
+
+_SETTLING_IN_POLLS = 20
+"""A change of load moves a model only after so long. The models' loads become known one after another."""
+_SAMPLE_PHONES = 256
+_PLANS_APART_IN_POLLS, _GLANCES_APART_IN_POLLS = 5, 6
+
+
+class Steward:
+    """The first model's leader writes the table, and every server reads it with that model's polls."""
+
+    def __init__(self, served: Mapping[str, Aggregator], key: SealKey) -> None:
+        self._served, self._key = served, key
+        self._first = served[FIRST_SCOPE]
+        self.name, self._poll_s = self._first.settings.name, self._first.settings.poll_s
+        self._table, self._table_revision = records.Placement(), 0
+        self._servers: dict[str, records.Member] = {}
+        self._roster_revision = -1
+        self._sizes: dict[str, tuple[int, dict[str, int]]] = {}
+        self._peaks = demand.Peaks()
+        self._planned_for: object = None
+        self._planned_s, self._outdated_s = -math.inf, math.inf
+
+    @property
+    def servers(self) -> dict[str, records.Member]:
+        """By name, this one included."""
+        state = self._first.tracker.state
+        if state and (revision := state.view.revision_of(records.ROSTER)) != self._roster_revision:
+            view = state.view
+            oldest_first = sorted(view.members, key=lambda one: view.revision_of(records.MEMBER + one))
+            self._servers = contacts.vouched(map(view.members.__getitem__, oldest_first), self._key)
+            self._roster_revision = revision
+        return self._servers
+
+    @property
+    def is_placing(self) -> bool:
+        return bool(self._table)
+
+    def follow(self, table: records.Placement, read_at_revision: int) -> None:
+        if read_at_revision >= self._table_revision:
+            self._table, self._table_revision = table, read_at_revision
+        for scope, aggregator in self._served.items():
+            aggregator.residence.follow(self._table.get(scope))
+
+    def for_check_in(self, scope: str, phone: str) -> list[str]:
+        """The servers to try, by name."""
+        if (place := self._served[scope].residence.place) is None:
+            return [self.name]
+        return [*routes.by_phone(place.homes, phone), *filter(None, [place.standby])]
+
+    def for_turn(self, scope: str, maker: str, subject: str) -> list[str]:
+        """The same for a phone's downloads and upload. Empty if any server is as good as another."""
+        aggregator, phone = self._served[scope], tickets.phone_key(maker, subject)
+        place, state = aggregator.residence.place, aggregator.tracker.state
+        if not (state and state.book.settings.masking):
+            return self.for_check_in(scope, phone) if place else []
+        place = place or records.Place(tuple(sorted(self.servers)))
+        homes = routes.by_maker(place.homes, maker, phone, self._maker_sizes(scope, state))
+        return [*homes, *filter(None, [place.standby])]
+
+    def _maker_sizes(self, scope: str, state: State) -> dict[str, int]:
+        """Taken once a round, so that the borders between homes stand still. At first all are alike."""
+        view, book = state
+        number, sizes = self._sizes.get(scope, (0, {}))
+        if number != book.number and book.counted >= _SAMPLE_PHONES:
+            self._sizes[scope] = book.number, (sizes := {name: n for name, n in book.by_maker.items() if n})
+        return dict.fromkeys(view.config.makers, 1) | sizes
+
+    def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
+        """For an invitation. The server that invites a phone takes it, so it can tell when it is full."""
+        names, state = self.for_turn(scope, maker, subject), self._served[scope].tracker.state
+        if not (names and state):
+            return ()
+        if not state.book.settings.masking:
+            names = [self.name, *names]
+        members, servers = {one.name for one in state.view.members.values()}, self.servers
+        urls = (servers[name].url for name in names if name in members and name in servers)
+        return tuple(dict.fromkeys(filter(None, urls)))[:MOST_SERVERS]
+
+    def glance(self, scope: str) -> None:
+        """A phone has asked for that model. Whoever writes the table must soon know how many do."""
+        tracker = self._served[scope].tracker
+        if self._leading_view() and now_s() - tracker.read_at_s > _GLANCES_APART_IN_POLLS * self._poll_s:
+            tracker.fresh.hasten()
+        self._first.tracker.rouse()
+
+    def _leading_view(self) -> View | None:
+        state, me = self._first.tracker.state, self._first.me
+        return state.view if state and me and state.view.leader == me.id else None
+
+    async def step(self) -> None:
+        """Call this after each poll of the first model."""
+        if state := self._first.tracker.state:
+            self.follow(state.view.placement, state.view.revision)
+        if (view := self._leading_view()) and (table := self._replanned(view)) is not None:
+            assert self._first.me
+            with contextlib.suppress(Unavailable):
+                if revision := await self._first.tracker.ledger.write(
+                    transactions.place(view, self._first.me.guard, table)
+                ):
+                    logs.event(logger, "placed", pairs=sum(len(one.servers) for one in table.values()))
+                    self.follow(table, revision)
+
+    def _replanned(self, view: View) -> records.Placement | None:
+        """None if the table should stay. It follows servers and models at once, and loads in a while."""
+        troubled = {view.members[one].name for one, beat in view.beats.items() if beat.trouble}
+        sites = {name: one.site for name, one in self.servers.items() if name not in troubled}
+        is_news = self._planned_for != (planning_for := (sites, set(self._served)))
+        if not is_news and now_s() - self._planned_s < _PLANS_APART_IN_POLLS * self._poll_s:
+            return None
+        if not all(one.tracker.state or one.fitness.trouble != "starting" for one in self._served.values()):
+            return None
+        loads = {scope: demand.load_of(one.tracker.state) for scope, one in self._served.items()}
+        table = plan.place(sites, self._peaks.after(loads, now_s()), self._table)
+        self._planned_s = now_s()
+        if table == self._table:
+            self._planned_for, self._outdated_s = planning_for, math.inf
+            return None
+        self._outdated_s = min(self._outdated_s, now_s())
+        return table if is_news or now_s() - self._outdated_s >= _SETTLING_IN_POLLS * self._poll_s else None

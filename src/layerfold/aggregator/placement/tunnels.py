@@ -1,0 +1,95 @@
+"""Connections between servers that begin on the port for peers, and then belong to the event loop."""
+
+import asyncio
+import os
+import struct
+from collections.abc import Callable
+from functools import cached_property
+
+import msgspec
+
+from layerfold.aggregator.peers.exchange import OutOfReach
+from layerfold.aggregator.peers.sockets import Sockets
+from layerfold.aggregator.placement.messages import Hello
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.errors import Lost
+from layerfold.protocol.names import Bytes
+from layerfold.protocol.records import Member
+from layerfold.support.wire._wire import Link
+from layerfold.support.wire.connection import Connection
+from layerfold.support.wire.hearing import Hearing
+from layerfold.support.wire.lanes import Lane
+from layerfold.trust.seal import Seal, SealKey, sealed_bytes
+
+_LENGTH = struct.Struct("<I")
+_MOST_FRAME_BYTES = 1 << 20
+_MOST_THREADS = 4
+
+
+def framed(message: object) -> bytes:
+    data = msgspec.msgpack.encode(message)
+    return _LENGTH.pack(len(data)) + data
+
+
+def split_frames(data: bytes) -> tuple[list[bytes], bytes]:
+    """The whole frames, and what is left."""
+    frames, start = [], 0
+    while len(data) - start >= _LENGTH.size:
+        [size_bytes] = _LENGTH.unpack_from(data, start)
+        if size_bytes > _MOST_FRAME_BYTES:
+            raise ValueError("the other end is no aggregator")
+        if (end := start + _LENGTH.size + size_bytes) > len(data):
+            break
+        frames.append(data[start + _LENGTH.size : end])
+        start = end
+    return frames, data[start:]
+
+
+class Tunnels:
+    """It owns their connections. The phones' door hears in batches, which would delay each hop again."""
+
+    def __init__(self, settings: AggregatorSettings, sockets: Sockets, key: SealKey) -> None:
+        self._sockets, self._name, self.idle_s = sockets, settings.name, settings.idle_s
+        self._seal = Seal(key.derive("tunnels between aggregators"))
+        self._threads = settings.threads or max(1, min(_MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
+        self.hearing = Hearing()
+        self.on_hello: Callable[[Hello, Link], None] = lambda _, link: self.connection(link).close()
+        sockets.on_tunnel = self._accept
+
+    @cached_property
+    def _lane(self) -> Lane:
+        """Its threads start with the first body, which many clusters never pass on."""
+        return Lane(self.hearing, "passing", self._threads, 0)
+
+    greetings = uploads = downloads = property(lambda self: self._lane)
+
+    def has_spoken(self, connection: Connection) -> None:
+        connection.deliver()
+
+    def connection(self, link: Link) -> Connection:
+        return Connection(link, b"", self)
+
+    async def open(self, server: Member, hello: Hello, patience_s: float) -> Connection:
+        """Only the other end's first frame shows that it has taken the hello."""
+        plain = msgspec.msgpack.encode(hello)
+        self._seal.close(plain, sealed := memoryview(bytearray(sealed_bytes(len(plain)))))
+        try:
+            async with asyncio.timeout(patience_s):
+                return self.connection(await self._sockets.open_tunnel(server, sealed))
+        except OSError as error:
+            raise OutOfReach(str(error) or type(error).__name__) from None
+
+    def _accept(self, sealed: Bytes, link: Link) -> None:
+        """Storage nodes' certificates are as good as aggregators', but they lack the seal key."""
+        try:
+            hello = msgspec.msgpack.decode(self._seal.open(sealed), type=Hello)
+        except (Lost, ValueError, msgspec.DecodeError):
+            return self.connection(link).close()
+        if hello.receiver != self._name:
+            return self.connection(link).close()
+        self.on_hello(hello, link)
+
+    def close(self) -> None:
+        if "_lane" in vars(self):
+            self._lane.close()
+        self.hearing.close()

@@ -1,0 +1,223 @@
+"""Real aggregators, of which only two are members of a model. The third passes its phones on."""
+
+import asyncio
+import re
+from contextlib import AsyncExitStack
+
+import pytest
+from msgspec import json
+from msgspec.structs import replace
+
+from layerfold.protocol import model_ids, records
+from layerfold.sim import shapes
+from layerfold.storage import connect, scopes
+from layerfold.storage.interfaces import Transaction, under
+from tests.aggregator.connection import connect as connect_to
+from tests.aggregator.fleet import Fleet
+from tests.aggregator.phones import Upload, until
+
+LAYERS = [(0, 1), (1, 2), (0, 3), (2, 3)]
+
+
+class Placed:
+    """The model "de", and the numbers of its servers."""
+
+    def __init__(self, fleet, phones):
+        self.fleet, self.phones, self.cluster = fleet, phones, fleet.cluster
+        self.scope = model_ids.scope_of(phones.model)
+
+    async def table(self):
+        seen = await self.fleet.storage.ledger.read(records.PLACEMENT)
+        return seen.decoded(records.PLACEMENT, records.Placement) or {}
+
+    async def members(self):
+        seen = await scopes.ledger_of(self.fleet.storage.ledger, self.scope).read(under(records.MEMBER))
+        return sorted(one.name for one in seen.decoded_under(records.MEMBER, records.Member).values())
+
+    async def settle(self):
+        async def is_as_placed():
+            place = (await self.table()).get(self.scope)
+            return place and len(place.homes) == 1 and sorted(place.servers) == await self.members() and place
+
+        place, names = await until(is_as_placed), [node.name for node in self.cluster.aggregators]
+        self.home, self.standby = names.index(place.homes[0]), names.index(place.standby)
+        [self.visitor] = {0, 1, 2} - {self.home, self.standby}
+
+    async def metric(self, server, name):
+        text = (await self.phones.ask("GET", "/metrics", server=server)).body.decode()
+        return float(found[1]) if (found := re.search(rf"^layerfold_{name} (.*)$", text, re.M)) else 0.0
+
+    async def counted_on(self):
+        return {one: n for one in range(3) if (n := await self.metric(one, "updates_total"))}
+
+
+@pytest.fixture
+async def start(start_cluster, tiny_checkpoint, tiny_settings):
+    async with AsyncExitStack() as storages:
+
+        async def begin(checkpoint=None, aggregator=(), **options):
+            """Three models with huge goals hold the servers' loads even, so that "de" stays where it is."""
+            huge = replace(tiny_settings, goal=200_000)
+            own = {"memory_gb": 2, "commit_interval_s": 0.1} | dict(aggregator)
+            cluster = await start_cluster(huge, aggregators=3, aggregator_settings=own, **options)
+            storage = await storages.enter_async_context(connect(cluster.storage_urls, cluster.identity))
+            fleet = Fleet(cluster, storage, tiny_checkpoint, huge)
+            for name in "big", "bigger":
+                await fleet.add(name)
+            placed = Placed(fleet, await fleet.add("de", checkpoint, settings=tiny_settings))
+            await placed.settle()
+            return placed
+
+        yield begin
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_a_phone_that_knows_only_a_visitor_takes_a_whole_turn_and_the_home_counts_it(start, tls):
+    de = await start(tls=tls)
+    phones, urls = de.phones, de.cluster.urls
+    invitation = await phones.invitation(phones.token("p0"), de.visitor)
+    assert invitation["servers"] == [urls[de.home], urls[de.standby]]
+
+    uploads = await phones.cohort(*LAYERS, server=de.visitor)
+    assert (await phones.look_up(uploads[0], de.visitor)).reason == "not_received"
+    counted = await phones.count(uploads, de.visitor)
+    await phones.check_version(1, counted, de.visitor)
+    for server in range(3):
+        assert (await phones.deliver(uploads[0], server)).receipt == counted[0][0]
+        assert (await phones.look_up(uploads[0], server)).receipt == counted[0][0]
+    assert await de.counted_on() == {de.home: 4}
+    assert len(await de.members()) == 2
+
+
+async def test_refusals_are_the_same_through_a_visitor_as_at_the_home(start):
+    de = await start()
+    phones = de.phones
+    good = await phones.prepare("p", server=de.home)
+    other = phones.trained(good.ticket, (0, 1), seed=1)
+    await phones.deliver(good, de.home)
+    second = await phones.prepare("q", server=de.home)
+    cases = {
+        "conflict": other,
+        "bad_ticket": Upload(good.ticket[:-2] + "zz", good.body),
+        "bad_format": Upload(second.ticket, b"no update"),
+        "too_large": Upload(second.ticket, bytes(3 << 20)),
+    }
+    for reason, upload in cases.items():
+        there, here = [await phones.deliver(upload, server) for server in (de.home, de.visitor)]
+        assert (here.reason, here.json) == (reason, there.json)
+    forged = phones.token("p")[:-4] + "AAAA"
+    asked = {"json": {"profile": {"budget": 4}, "models": [{"model": "de"}]}}
+    assert (await phones.insist("POST", "/v1/check-in", forged, de.visitor, **asked)).reason == "bad_token"
+
+
+async def test_an_upload_that_is_cut_at_a_visitor_is_resumed_through_it(start):
+    de = await start(shapes.filled(shapes.of_sizes([400_000] * 4), 0))
+    phones, upload = de.phones, await de.phones.prepare("p", server=de.visitor)
+    half = len(upload.body) // 2
+    async with connect_to(phones, de.visitor) as connection:
+        headers = {"Content-Length": len(upload.body), "Expect": "100-continue"}
+        await connection.head("PUT", upload.path, upload.ticket, headers)
+        assert (await connection.answer()).status == 100
+        await connection.send(upload.body[:half])
+
+    async def is_held():
+        return (await phones.look_up(upload, de.visitor)).headers.get("Upload-Offset") == str(half)
+
+    await until(is_held)
+    rest = {"data": upload.body[half:], "headers": {"Upload-Offset": str(half)}}
+    receipt = (await phones.insist("PATCH", upload.path, upload.ticket, de.visitor, **rest)).receipt
+    others = await phones.count(await phones.cohort(*LAYERS[1:], prefix="q"), de.visitor)
+    await phones.check_version(1, [(receipt, upload.deltas), *others])
+
+
+async def test_a_close_counts_a_body_that_had_reached_a_visitor_which_had_not_read_it(start):
+    de = await start(aggregator={"fence_after_s": 30, "flush_s": 30})
+    phones = de.phones
+    *uploads, held = await phones.cohort(*LAYERS, (0, 1), server=de.visitor)
+    await phones.count(uploads[:1], de.visitor)
+    ledger = scopes.ledger_of(de.fleet.storage.ledger, de.scope)
+
+    async def is_past_open():
+        opened = records.decode_round((await ledger.read(records.ROUND)).entries[records.ROUND].value)
+        return opened.phase != "open" or opened.number > 1
+
+    async with connect_to(phones, de.visitor) as connection:
+        headers = {"Content-Length": len(held.body), "Expect": "100-continue"}
+        await connection.head("PUT", held.path, held.ticket, headers)
+        assert (await connection.answer()).status == 100
+        de.cluster.aggregators[de.visitor].pause()
+        await connection.send(held.body)
+        await phones.count(uploads[1:], de.home)
+        await until(is_past_open)
+        await asyncio.sleep(2)  # Far longer than a close that did not wait would take.
+        de.cluster.aggregators[de.visitor].resume()
+        assert (await connection.answer()).receipt.round == 1
+    assert (await phones.manifest(1)).round.phones == 5
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "stop"])
+async def test_the_standby_takes_over_and_the_visitor_becomes_the_new_standby(start, fault):
+    de = await start()
+    phones, home = de.phones, de.cluster.aggregators[de.home]
+    uploads = await phones.cohort(*LAYERS, server=de.visitor)
+    early = await phones.count(uploads[:2], de.visitor)
+    if fault == "pause":
+        home.pause()
+    else:
+        await getattr(home, fault)()
+    late = await phones.count(uploads[2:], de.visitor)
+    await phones.check_version(1, early + late, de.visitor)
+    survivors = sorted(de.cluster.aggregators[one].name for one in (de.standby, de.visitor))
+
+    async def has_moved():
+        return sorted((await de.table())[de.scope].servers) == survivors == await de.members()
+
+    await until(has_moved)
+
+
+async def test_a_check_in_that_offers_models_on_different_servers_gets_the_one_that_wants_it(start):
+    de = await start()
+    await de.fleet.add("idle", paused=True)
+    for server in range(3):
+        await de.phones.insist("GET", "/v1/info?model=idle", server=server)
+        offers = [{"model": "idle"}, {"model": "de"}]
+        invitation = await de.phones.invitation(de.phones.token(f"p{server}"), server, models=offers)
+        assert invitation["base"]["model"] == de.phones.model
+
+
+async def test_a_table_that_names_only_strangers_costs_time_and_nothing_else(start):
+    de = await start()
+    phones, ledger = de.phones, de.fleet.storage.ledger
+    uploads = await phones.cohort(*LAYERS, server=de.visitor)
+    early = await phones.count(uploads[:2], de.visitor)
+    nonsense = {scope: records.Place(("nobody",), "nobody-else") for scope in await de.table()}
+
+    async def spoil():
+        while True:
+            await ledger.write(Transaction("place", {}, {records.PLACEMENT: json.encode(nonsense)}))
+            await asyncio.sleep(0.1)
+
+    spoiling = asyncio.create_task(spoil())
+    try:
+        await asyncio.sleep(2)
+        late = await phones.count(uploads[2:], de.visitor)
+        await phones.check_version(1, early + late, de.visitor)
+    finally:
+        spoiling.cancel()
+
+
+async def test_a_visitor_answers_an_operator_as_a_member_does(start):
+    de = await start()
+    phones, token = de.phones, de.cluster.operator_token
+    await phones.count(await phones.cohort(*LAYERS[:3], server=de.visitor), de.visitor)
+    shown = [
+        (await phones.insist("GET", "/v1/admin/status?model=de", token, server)).json
+        for server in (de.home, de.visitor)
+    ]
+    for status in shown:
+        assert (status["round"]["counted"], status["state"]) == (3, "training")
+    assert shown[0]["warnings"] == shown[1]["warnings"]
+    assert (await phones.ask("GET", "/readyz", server=de.visitor)).status == 200
+    ended = await phones.insist("POST", "/v1/admin/rounds/1/end?model=de", token, de.visitor, json={})
+    assert ended.status == 200, ended.body
+    assert (await phones.manifest(1, de.visitor)).round.phones == 3

@@ -1,0 +1,127 @@
+"""The choices of placement, with no servers."""
+
+import random
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from layerfold.aggregator.placement import contacts, plan, routes
+from layerfold.aggregator.placement.residence import STANDING_IN_S, Residence
+from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.protocol.records import Member, Place
+from layerfold.trust.seal import SealKey
+
+ZIPF = {f"m{rank:02}": 1 / rank for rank in range(1, 33)}
+
+
+def servers(count, sites=3):
+    return {f"s{number:02}": f"site{number % sites}" for number in range(count)}
+
+
+def carried(table, loads):
+    found = Counter()
+    for scope, place in table.items():
+        found.update({name: loads[scope] / len(place.homes) for name in place.homes})
+    return found
+
+
+def pairs(table):
+    return {(scope, name) for scope, place in table.items() for name in place.servers}
+
+
+some_loads = st.dictionaries(st.text("abc", max_size=3), st.floats(1e-4, 1e4), min_size=2, max_size=30)
+some_sites = st.dictionaries(
+    st.text("xyz", min_size=1, max_size=3), st.sampled_from(["", "a", "b"]), min_size=2
+)
+
+
+@given(some_sites, some_loads, some_sites, some_loads)
+def test_every_model_outlasts_a_site_and_a_table_once_made_stays(old_sites, old_loads, sites, loads):
+    table = plan.place(sites, loads, plan.place(old_sites, old_loads, {}))
+    site_of = {name: site or name for name, site in sites.items()}
+    assert table.keys() == loads.keys()
+    for place in table.values():
+        assert place.homes and len(set(place.servers)) == len(place.servers) >= 2
+        assert len({site_of[name] for name in place.servers}) >= min(2, len(set(site_of.values())))
+    for _ in range(3):
+        before, table = table, plan.place(sites, loads, table)
+    assert table == before
+
+
+@pytest.mark.parametrize("count", [2, 4, 6, 24, 60])
+def test_the_pairs_grow_with_models_plus_servers_and_no_server_has_half_again_its_share(count):
+    table = plan.place(servers(count), ZIPF, {})
+    assert len(pairs(table)) <= 2 * len(ZIPF) + 2 * count
+    assert max(carried(table, ZIPF).values()) <= 1.5 * sum(ZIPF.values()) / count
+
+
+def test_a_dead_servers_models_go_to_their_standbys_and_few_others_move():
+    before, left = plan.place(servers(6), ZIPF, {}), {k: v for k, v in servers(6).items() if k != "s03"}
+    after = plan.place(left, ZIPF, before)
+    for scope, place in before.items():
+        assert set(place.servers) & set(after[scope].servers)
+    lost = {pair for pair in pairs(before) if pair[1] == "s03"}
+    assert len(pairs(before) - pairs(after) - lost) <= len(lost) // 2
+
+
+def test_servers_that_start_one_by_one_end_up_sharing_the_work():
+    table = {}
+    for count in range(2, 13):
+        table = plan.place(servers(count), ZIPF, table)
+    load = carried(table, ZIPF)
+    assert len(load) == 12 and max(load.values()) <= 1.5 * sum(ZIPF.values()) / 12
+
+
+def test_loads_that_waver_move_nothing_and_a_flood_gets_more_servers():
+    rng, table = random.Random(1), plan.place(servers(6), ZIPF, {})
+    for _ in range(50):
+        assert plan.place(servers(6), {k: v * rng.uniform(0.9, 1.1) for k, v in ZIPF.items()}, table) == table
+    assert len(plan.place(servers(6), ZIPF | {"m32": 20.0}, table)["m32"].homes) == 6
+
+
+def test_one_model_or_one_server_has_no_table():
+    assert plan.place(servers(1), ZIPF, {}) == plan.place(servers(6), {"": 1.0}, {}) == {}
+
+
+def test_a_masked_rounds_homes_get_equal_loads_and_few_makers_each():
+    sizes, homes = {f"maker-{rank}": 9000 // rank for rank in range(1, 10)}, ["a", "b", "c", "d"]
+    went = [
+        (maker, routes.by_maker(homes, maker, f"{maker}/{number}", sizes))
+        for maker, size in sizes.items()
+        for number in range(size)
+    ]
+    assert all(sorted(order) == homes for _, order in went)
+    assert len({(maker, order[0]) for maker, order in went}) <= len(sizes) + len(homes) - 1
+    assert max(Counter(order[0] for _, order in went).values()) < 1.05 * len(went) / len(homes)
+
+
+async def test_an_address_that_a_storage_node_plants_in_the_ledger_is_never_used():
+    class Peers:
+        async def listen(self, name, answer):
+            return Member(name, "a.internal:8300", "a.internal")
+
+    key, settings = SealKey(bytes(32)), AggregatorSettings(storage=["x"], url="https://a.example/")
+    genuine = await contacts.Announcing(Peers(), settings, key).listen("a", None)
+    assert contacts.vouched([genuine], key)["a"].url == "https://a.example"
+    for field in "name", "address", "certified_name", "url", "voucher":
+        assert not contacts.vouched([replace(genuine, **{field: "évil.example"})], key)
+    assert not contacts.vouched([genuine], SealKey(bytes([1] * 32)))
+
+
+def test_a_visitor_stands_in_only_once_the_placed_servers_have_had_their_time():
+    residence, woken = Residence("me", patience_s=5), []
+    residence.on_wanted = lambda: woken.append(1)
+    residence.follow(Place(("home",), "standby"))
+    for at_s in 100, 104:
+        residence.note_unserved(at_s, at_s)
+        assert not residence.is_wanted(at_s)
+    residence.note_served()
+    residence.note_unserved(106, 106)
+    assert not residence.is_wanted(106)
+    residence.note_unserved(111, 111)
+    assert woken and residence.is_wanted(111) and not residence.is_wanted(111 + STANDING_IN_S)
+    residence.note_unserved(0, 500)  # As behind a firewall between the servers.
+    assert residence.is_wanted(500)
