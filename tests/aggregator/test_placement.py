@@ -8,6 +8,7 @@ import pytest
 from msgspec import json
 from msgspec.structs import replace
 
+from layerfold.operator.client import OperatorClient
 from layerfold.protocol import model_ids, records
 from layerfold.sim import shapes
 from layerfold.storage import connect, scopes
@@ -173,6 +174,10 @@ async def test_the_standby_takes_over_and_the_visitor_becomes_the_new_standby(st
         return sorted((await de.table())[de.scope].servers) == survivors == await de.members()
 
     await until(has_moved)
+    token = de.cluster.operator_token
+    for model in "de", "big", "bigger":
+        status = (await phones.insist("GET", f"/v1/admin/status?model={model}", token, de.visitor)).json
+        assert any(f"{home.name} is not serving" in one for one in status["warnings"]) == (fault != "stop")
 
 
 async def test_a_check_in_that_offers_models_on_different_servers_gets_the_one_that_wants_it(start):
@@ -218,6 +223,6 @@ async def test_a_visitor_answers_an_operator_as_a_member_does(start):
         assert (status["round"]["counted"], status["state"]) == (3, "training")
     assert shown[0]["warnings"] == shown[1]["warnings"]
     assert (await phones.ask("GET", "/readyz", server=de.visitor)).status == 200
-    ended = await phones.insist("POST", "/v1/admin/rounds/1/end?model=de", token, de.visitor, json={})
-    assert ended.status == 200, ended.body
+    async with OperatorClient([de.cluster.urls[de.visitor]], token, model="de") as operator:
+        await operator.end_round(1)
     assert (await phones.manifest(1, de.visitor)).round.phones == 3

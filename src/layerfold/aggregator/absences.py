@@ -7,6 +7,7 @@ import contextlib
 import math
 import time
 from collections import Counter
+from collections.abc import Iterable
 
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
@@ -53,7 +54,18 @@ def shared_names(view: View) -> list[str]:
 
 def current(snapshot: Snapshot, view: View, date_s: float) -> list[Absence]:
     """A record stays when its aggregator returns, until that aggregator drains or is lost again."""
-    present = Counter(member.name for member in view.members.values())
+    return _of_those_not_among(view.members.values(), snapshot, date_s)
+
+
+def of_the_cluster(first: Snapshot, date_s: float) -> list[Absence]:
+    """From the first model's absences and members. Every server joins that model, and few join another."""
+    return _of_those_not_among(first.decoded_under(records.MEMBER, records.Member).values(), first, date_s)
+
+
+def _of_those_not_among(
+    members: Iterable[records.Member], snapshot: Snapshot, date_s: float
+) -> list[Absence]:
+    present = Counter(member.name for member in members)
     return [
         absence
         for absence in snapshot.decoded_under(records.ABSENT, Absence).values()

@@ -164,8 +164,8 @@ class Aggregator:
     async def _visit(self) -> None:
         """Follow the model without joining it, until this server is wanted."""
         tracker, spacing_s = self.tracker, 0.0
-        await self._presence.move_out()
         await self._presence.qualify(self._seal_key.fingerprint)
+        await self._presence.move_out()
         tracker.is_visiting = True
         self._dozing_deeply.add(tracker)
         try:

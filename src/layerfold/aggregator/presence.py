@@ -183,8 +183,11 @@ class Presence:
             await self._tracker.ledger.write(leaving)
 
     async def move_out(self) -> None:
-        """The model lives on other servers now, so nobody is to miss this one. A failure is tried again."""
-        if self._former_ids:
+        """The model lives on other servers now, so nobody is to miss this one, or an earlier life of it."""
+        if (
+            self._former_ids
+            or (await self._tracker.ledger.read(records.ABSENT + self._settings.name)).entries
+        ):
             await self._tracker.ledger.write(
                 transactions.leave_drained(self._former_ids, self._settings.name)
             )

@@ -25,6 +25,7 @@ from layerfold.protocol import advice, model_ids, records, tokens
 from layerfold.protocol.operator import REACHES_HEADER, NodeHealth, Status
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.storage import outage
+from layerfold.storage.interfaces import under
 from layerfold.support import tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import SharedRead, spawn
@@ -126,7 +127,7 @@ class WatchRoutes:
                 counted = await with_counts(self._tracker, state)
                 first, missed = request.app[HOST].first, None
                 if first is not self._aggregator:
-                    missed = await first.tracker.ledger.read(absences.KEYS)
+                    missed = await first.tracker.ledger.read(absences.KEYS, under(records.MEMBER))
                 looking = spawn(self._lookout.look(request.app[HOST]))
                 status, overview = await asyncio.gather(
                     self._reporter.status(counted, history, until_s - _AFTER_BLOBS_S, None, missed, looking),

@@ -122,9 +122,10 @@ class _Draft:
 def place(sites: Mapping[str, str], loads: Mapping[str, float], old: Placement) -> Placement:
     """`sites` has each server that can serve, by name. One with no site is taken to be alone in its own.
 
-    `loads` are by scope, in any one unit, and above 0. One model, or one server, needs no table.
+    `loads` are by scope, in any one unit, and above 0. One model needs no table, and nor does a
+    cluster that has only ever had one server.
     """
-    if len(sites) < 2 or len(loads) < 2:
+    if len(loads) < 2 or len(sites) < (1 if old else 2):
         return {}
     draft = _Draft(sites, loads, old)
     draft.fill_homes()

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.placement import contacts, demand, plan, routes
+from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
@@ -21,7 +22,7 @@ from layerfold.trust.seal import SealKey
 logger = logging.getLogger(__name__)
 
 _SETTLING_IN_POLLS = 20
-"""A change of load moves a model only after so long. The models' loads become known one after another."""
+"""Only a model that is short of servers moves sooner. Loads become known one by one, and troubles pass."""
 _SAMPLE_PHONES = 256
 _PLANS_APART_IN_POLLS, _GLANCES_APART_IN_POLLS = 5, 6
 
@@ -38,7 +39,8 @@ class Steward:
         self._roster_revision = -1
         self._sizes: dict[str, tuple[int, dict[str, int]]] = {}
         self._peaks = demand.Peaks()
-        self._planned_for: object = None
+        self._me: Incarnation | None = None
+        self._joined_s = math.inf
         self._planned_s, self._outdated_s = -math.inf, math.inf
 
     @property
@@ -110,6 +112,8 @@ class Steward:
 
     async def step(self) -> None:
         """Call this after each poll of the first model."""
+        if self._me is not self._first.me:
+            self._me, self._joined_s = self._first.me, now_s()
         if state := self._first.tracker.state:
             self.follow(state.view.placement, state.view.revision)
         if (view := self._leading_view()) and (table := self._replanned(view)) is not None:
@@ -122,19 +126,26 @@ class Steward:
                     self.follow(table, revision)
 
     def _replanned(self, view: View) -> records.Placement | None:
-        """None if the table should stay. It follows servers and models at once, and loads in a while."""
-        troubled = {view.members[one].name for one, beat in view.beats.items() if beat.trouble}
-        sites = {name: one.site for name, one in self.servers.items() if name not in troubled}
-        is_news = self._planned_for != (planning_for := (sites, set(self._served)))
-        if not is_news and now_s() - self._planned_s < _PLANS_APART_IN_POLLS * self._poll_s:
-            return None
-        if not all(one.tracker.state or one.fitness.trouble != "starting" for one in self._served.values()):
+        """None if the table should stay."""
+        at_s, settling_s = now_s(), _SETTLING_IN_POLLS * self._poll_s
+        live = self.servers.keys()
+        held = (
+            len(live & set(self._table[one].servers)) if one in self._table else 0 for one in self._served
+        )
+        # After a power cut the servers come back one by one, and the first should not be given every model.
+        are_returning = self._table.keys() >= self._served.keys() and self._joined_s > at_s - settling_s
+        is_urgent = min(held) < min(2, len(live)) and not are_returning
+        if not is_urgent and at_s - self._planned_s < _PLANS_APART_IN_POLLS * self._poll_s:
             return None
         loads = {scope: demand.load_of(one.tracker.state) for scope, one in self._served.items()}
-        table = plan.place(sites, self._peaks.after(loads, now_s()), self._table)
-        self._planned_s = now_s()
-        if table == self._table:
-            self._planned_for, self._outdated_s = planning_for, math.inf
-            return None
-        self._outdated_s = min(self._outdated_s, now_s())
-        return table if is_news or now_s() - self._outdated_s >= _SETTLING_IN_POLLS * self._poll_s else None
+        table = plan.place(self._sites(view), self._peaks.after(loads, at_s), self._table)
+        self._planned_s = at_s
+        self._outdated_s = math.inf if table == self._table else min(self._outdated_s, at_s)
+        return table if at_s - self._outdated_s >= (0.0 if is_urgent else settling_s) else None
+
+    def _sites(self, view: View) -> dict[str, str]:
+        """Of the servers to use. If most are in trouble the cause is not theirs, and no move can help."""
+        sites = {name: one.site for name, one in self.servers.items()}
+        troubled = {view.members[one].name for one, beat in view.beats.items() if beat.trouble}
+        well = {name: site for name, site in sites.items() if name not in troubled}
+        return well if len(well) >= 2 and 2 * len(well) > len(sites) else sites

@@ -133,7 +133,7 @@ class Reporter:
         """It does without the files that storage has not given by `until_s`.
 
         `beside` is from another model's status, and saves asking the nodes and the key holders again.
-        `missed` has the first model's absences, since an idle model is slow to notice one.
+        `missed` has the first model's absences and members, since an idle model is slow to notice one.
         `looking` is a look at the servers that is under way for the whole cluster.
         """
         invited = self._aggregator.admission.invited(*state, now_s())  # Before the round can end.
@@ -141,10 +141,14 @@ class Reporter:
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
         members, absent = model_state.members_of(view, date_s), absences.current(notes, view, date_s)
-        if missed and missed.entries:
+        if missed and missed.decoded_under(records.ABSENT, Absence):
             beats = await self._tracker.ledger.read(under(records.BEAT))
             gone = _gone(members, missed, beats)
             members = [one for one in members if one.name not in gone]
+            serving = {one.name for one in members}
+            gone |= {
+                one.name: one for one in absences.of_the_cluster(missed, date_s) if one.name not in serving
+            }
             absent = list((gone | {one.name: one for one in absent}).values())
         footing, heard = self.servers = beside or Servers(
             *await asyncio.gather(
