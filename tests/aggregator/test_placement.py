@@ -223,6 +223,5 @@ async def test_a_visitor_answers_an_operator_as_a_member_does(start):
         assert (status["round"]["counted"], status["state"]) == (3, "training")
     assert shown[0]["warnings"] == shown[1]["warnings"]
     assert (await phones.ask("GET", "/readyz", server=de.visitor)).status == 200
-    async with OperatorClient([de.cluster.urls[de.visitor]], token, model="de") as operator:
-        await operator.end_round(1)
+    await OperatorClient([de.cluster.urls[de.visitor]], token, model="de").end_round(1)
     assert (await phones.manifest(1, de.visitor)).round.phones == 3

@@ -19,7 +19,7 @@ from layerfold.sim.chaos.faults import models
 from layerfold.sim.chaos.launch import launch
 from layerfold.sim.chaos.node import LATE_LIVE_SUMS
 from layerfold.sim.chaos.plan import Plan, Report
-from layerfold.sim.chaos.planted import BUGS
+from layerfold.sim.chaos.planted import BUGS, STALE_VISITOR
 from layerfold.sim.chaos.record import OF_DELETED, Deletion, Exchange, Record, Swept
 from layerfold.sim.chaos.run import judge
 from layerfold.sim.chaos.stage import Fault
@@ -79,6 +79,11 @@ async def test_the_checker_catches_a_planted_bug(bug, tmp_path):
     report = await launch(False, plan, tmp_path)
     assert BUGS[bug] in report.promises_broken, report
     assert not report.passed
+
+
+async def test_the_checker_catches_a_visitor_that_answers_from_memory(tmp_path):
+    plan = Plan(seed=0, seconds=0, storage_nodes=1, faults=(), plant=STALE_VISITOR, models=7, stall_s=120)
+    assert "versions_only_rise" in (report := await launch(False, plan, tmp_path)).promises_broken, report
 
 
 @pytest.mark.parametrize("more", [(), ("--private",)], ids=["no budget", "a budget"])

@@ -38,7 +38,12 @@ def chaos(
         bool, typer.Option("--masked", help="Run masked rounds, and make their nine key holders fail too.")
     ] = False,
     models: Annotated[
-        int, typer.Option(min=1, max=15, help="With several, one more is added and deleted under load.")
+        int,
+        typer.Option(
+            min=1,
+            max=15,
+            help="With several, one more is added and deleted under load. From four, they are moved too.",
+        ),
     ] = 1,
     plant: Annotated[
         str | None, typer.Option(help="Put this bug in the aggregators, to see it caught.")

@@ -76,7 +76,12 @@ async def _steps_below_quorum(stage: Stage) -> bool:
 
 
 async def _goes_back(stage: Stage) -> bool:
-    answers = [one for one in (await _a_round_later(stage)).references if one.exchange.ask == "latest"]
+    await _a_round_later(stage)
+    return any(_has_gone_back(History(load.wire.recorder)) for load in (stage.load, *stage.load.lasting))
+
+
+def _has_gone_back(history: History) -> bool:
+    answers = [one for one in history.references if one.exchange.ask == "latest"]
     return any(
         before.exchange.ended_s < after.exchange.began_s and before.said.version > after.said.version
         for before, after in pairwise(answers)
@@ -107,5 +112,6 @@ _ATTEMPTS: dict[str, Callable[[Stage], Awaitable[bool]]] = {
     "stale_update": _counts_a_stale_update,
     "skipped_quorum": _steps_below_quorum,
     "version_going_back": _goes_back,
+    planted.STALE_VISITOR: _goes_back,
     planted.PIECE_TOO_FEW: _loses_a_blob,
 }

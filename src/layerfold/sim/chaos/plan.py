@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from layerfold.sim.chaos.crowd import CHECK_INS_PER_S, STALL_S
 
+PLACED_MODELS = 4
+
 
 class Plan(Struct, frozen=True, kw_only=True):
     seed: int
@@ -24,7 +26,8 @@ class Plan(Struct, frozen=True, kw_only=True):
 
     @property
     def aggregators(self) -> int:
-        return 2 + self.seed // 3 % 2
+        """Placement leaves a model off a server only if there are three servers and enough models."""
+        return 2 + self.seed // 3 % 2 + (self.models >= PLACED_MODELS)
 
     @property
     def logs(self) -> bool:

@@ -13,6 +13,8 @@ from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.counting.tally import Tally
+from layerfold.aggregator.state.reads import Fresh
+from layerfold.aggregator.state.tracker import Tracker
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed
 from layerfold.protocol import records, tickets
@@ -35,6 +37,8 @@ MISCOUNTS = ("double_count", "dropped_update", "zombie_live_sum")
 """These strike once for each `SPOIL_ONE`."""
 PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
+STALE_VISITOR = "stale_visitor"
+"""It needs enough models for placement."""
 SPOIL_ONE = "spoil_one"
 """The switch that makes one sum wrong."""
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
@@ -52,6 +56,7 @@ def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
     _mark_shares_from_storage(is_on, mark)
     _misread_the_round(ledger, is_on)
     _cache_latest(is_on)
+    _visit_from_memory(is_on)
     _store_a_piece_too_few(is_on)
 
 
@@ -127,6 +132,17 @@ def _mark_shares_from_storage(is_on: Switch, mark: Mark) -> None:
         await real_from_storage(self, holding, layer, *more)
 
     patch.object(Shares, "_from_storage", from_storage).start()
+
+
+def _visit_from_memory(is_on: Switch) -> None:
+    """A visitor answers from its last read, as a member that polls nearly could."""
+    real = Tracker.fresh_in_time
+
+    async def from_memory(self: Tracker, phone: str | None = None) -> Fresh:
+        is_stale = self.is_visiting and is_on(STALE_VISITOR)
+        return Fresh(*self.state) if is_stale and self.state else await real(self, phone)
+
+    patch.object(Tracker, "fresh_in_time", from_memory).start()
 
 
 def _store_a_piece_too_few(is_on: Switch) -> None:

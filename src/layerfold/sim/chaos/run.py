@@ -18,9 +18,9 @@ from layerfold.sim.chaos import checker, harm, model, planted, planted_in_masks,
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.cores import Cores
 from layerfold.sim.chaos.crowd import Load, open_load
-from layerfold.sim.chaos.faults import FAULTS
+from layerfold.sim.chaos.faults import FAULTS, placement
 from layerfold.sim.chaos.faults.disasters import DISASTERS
-from layerfold.sim.chaos.plan import Plan, Report
+from layerfold.sim.chaos.plan import PLACED_MODELS, Plan, Report
 from layerfold.sim.chaos.record import MODELS, Record
 from layerfold.sim.chaos.stage import Fault, Stage, open_stage
 from layerfold.storage import connect
@@ -62,7 +62,7 @@ def require_known_names(plan: Plan) -> None:
         known = [*(fault.name for fault in FAULTS), *DISASTERS]
         if not any(fnmatch(name, pattern) for name in known):
             raise LayerfoldError(f"no fault is named {pattern}. There are: {', '.join(known)}")
-    bugs = [*planted.BUGS, planted.PIECE_TOO_FEW, *planted_in_masks.BUGS]
+    bugs = [*planted.BUGS, planted.PIECE_TOO_FEW, planted.STALE_VISITOR, *planted_in_masks.BUGS]
     if plan.plant not in (None, *bugs):
         raise LayerfoldError(f"no bug is named {plan.plant}. There are: {', '.join(bugs)}")
 
@@ -191,6 +191,8 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
     faults = [fault for fault in faults if fault.name not in report.faults_left_out]
     if model.settings(plan.seed).max_maker_share == 1:
         faults = [fault for fault in faults if not fault.name.endswith("_seats")]  # Nobody would take any.
+    if plan.models < PLACED_MODELS:
+        faults = [fault for fault in faults if fault.name != placement.NAME]
     if not plan.logs:
         faults = [fault for fault in faults if not fault.name.endswith(("_log", "_replay"))]
     async with open_stage(directory, plan, isolated) as stage:

@@ -13,6 +13,7 @@ from layerfold.sim.chaos.faults import (
     operators,
     partitions,
     pieces,
+    placement,
     processes,
     steps,
     strangers,
@@ -30,4 +31,5 @@ FAULTS = (
     *operators.FAULTS,
     *holders.FAULTS,
     *models.FAULTS,
+    *placement.FAULTS,
 )
