@@ -4,14 +4,11 @@ import asyncio
 import contextlib
 from random import Random
 
-from msgspec import json
-
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.sim.chaos.faults.membership import operating
 from layerfold.sim.chaos.stage import Fault, Stage
-from layerfold.storage import scopes
-from layerfold.storage.interfaces import Transaction
+from layerfold.storage import scopes, transactions
 
 NAME = "misplace_models"
 _WRITES_A_TABLE, _WRITE_EVERY_S = 8, 0.5
@@ -29,8 +26,8 @@ async def _misplace(stage: Stage, rng: Random) -> bool:
                 table = {scope: records.Place((a,), rng.choice([b, ""])) for scope, (a, b) in drawn.items()}
                 stage.note(f"place {table}")
                 for _ in range(_WRITES_A_TABLE):
-                    written = Transaction("place", {}, {records.PLACEMENT: json.encode(table)})
-                    has_landed |= bool(await cluster.ledger.write(written))
+                    seen = await cluster.ledger.read(records.PLACEMENT)
+                    has_landed |= bool(await cluster.ledger.write(transactions.place(seen, {}, table)))
                     await asyncio.sleep(_WRITE_EVERY_S)
     return has_landed
 
