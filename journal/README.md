@@ -223,6 +223,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Refusing a budget that cannot teach](useless-budgets.md)
 - [A maker whose bucket was spoiled gets several draws of noise](several-draws.md)
 - [Each maker's sums have room for its share](room-by-share.md)
+- [Other holders stand in for a maker's that is down](stand-ins.md)
 - [What a server sees of a turn](what-a-server-sees-of-a-turn.md)
 
 ### Operating

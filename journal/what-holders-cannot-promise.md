@@ -32,9 +32,9 @@ Every honest holder that can be heard has the same memory and the same disk in b
 The wait is therefore the price of hiding updates from four holders. It loses nothing, and `status` names the holders that it needs. [A holder that is told to stop now waits](bugs/a-routine-restart-stalled-a-masked-round.md), so only crashes lead there.
 When all three honest voters do lose their disks, no protocol can tell that history from one without a first plan.
 
-## A maker whose holder is down sits out a private round
+## A maker whose holder is down
 
-The other makers' rounds go on, and their limit of seats is lifted if they need that. A round waits only if they cannot reach its quorum alone, as it would if that maker's phones were offline.
+The other makers' rounds go on, and their limit of seats is lifted if they need that. A round used to wait if they could not reach its quorum alone. The second row below [has since been built](stand-ins.md).
 
 | Who else could add its noise | Why not |
 |---|---|
@@ -43,7 +43,7 @@ The other makers' rounds go on, and their limit of seats is lifted if they need 
 | The noise that five rivals add anyway | A draw can be in only one bucket, so six makers would share one, and one phone could spoil it for all. |
 | Its own holder, for rounds to come | A draw is bound to its terms, and may follow only [a round that has a plan](holders-noise.md#rounds-out-of-order). |
 
-The second row was worked out further once a holder could make [several draws](several-draws.md), and was again not built. Five draws have 2.2 times the deviation, so at 5,000 phones about 1% of that bucket's values would wrap. The maker would need a coarser grain, which the terms fix before anyone knows that the round will be stuck.
+The second row was worked out further once a holder could make [several draws](several-draws.md), and at that time was not built. Five draws have 2.2 times the deviation, so at 5,000 phones about 1% of that bucket's values would wrap. The maker would need a coarser grain, which the terms fix before anyone knows that the round will be stuck.
 The five draws also stay in the weights once the holder is back, which adds 13% to a period's noise. And a round that needs one maker is near its least goal, which 13 draws raise by a fifth. So the stand-ins would mostly spend budget for good on a round that the guard calls useless, where waiting loses nothing.
 
 ## Ten storms

@@ -136,7 +136,7 @@ class MaskedWorld(plain.World):
                     request.terms_digest,
                     request.slot,
                     roll.maker,
-                    mark if phone == envelope.NOISE else phone,
+                    mark if phone.startswith(envelope.NOISE) else phone,
                 )
                 assert self.opened.setdefault(place, roll) == roll, f"{phone} is in two opened buckets"
         return 200, msgspec.msgpack.encode(answer)

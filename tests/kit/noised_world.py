@@ -51,7 +51,9 @@ class NoisedWorld(masked_world.MaskedWorld):
     def noises(self):
         """The makers whose holders have given every draw that is due."""
         seen = self.ledger.read(records.TERMS, under(records.NOISE))
-        stored = Counter(key.split("/")[2] for key in seen.entries if key != records.TERMS)
+        stored = Counter(
+            key.split("/")[2] for key in seen.entries if key != records.TERMS and "/by/" not in key
+        )
         due = msgspec.msgpack.decode(seen.entries[records.TERMS].value)["draws"] if stored else {}
         return {maker for maker, draws in stored.items() if draws == due.get(maker, 1)}
 
@@ -88,7 +90,9 @@ class NoisedWorld(masked_world.MaskedWorld):
     def _check_account(self, settings, before, after, counted):
         round = self.rounds.get(after.version)
         rolls = [roll for key, roll in self.opened.items() if round and key[0] == round.digest]
-        assert all(NOISE in roll.phones for roll in rolls), "a bucket was opened without its noise"
+        for roll in rolls:
+            noises = {name for name in roll.phones if name.startswith(NOISE)}
+            assert noises == {NOISE} or 2 * len(noises) > len(self.holders), "a bucket lacked its noise"
         if rolls or after.privacy.rho != (before.privacy.rho if before.privacy else 0):
             given = before, after, msgspec.to_builtins(settings.budget), [receipt for receipt, _ in counted]
             with mock.patch.object(checker := self.history._privacy, "leaks", lambda *_: ()):
@@ -106,15 +110,17 @@ class NoisedWorld(masked_world.MaskedWorld):
             left = left * budget.schedule.decay // 1024
         return drawn(draw.source.secret, layer) - drawn(parent.secret, layer) * left / 1024
 
-    def _in_the_step(self, round, layer, draw, maker, sent):
+    def _in_the_step(self, round, layer, draws, maker, sent):
         """A bucket's noise, less what the modulus takes off. About one value in 10^7 is beyond its range."""
         frame, grain = round.frame(self.layout, layer), round.terms.makers[maker][layer].grain
-        whole = (noise := self._noise(round, draw, layer)) / grain
+        whole = (noise := sum(self._noise(round, draw, layer) for draw in draws)) / grain
         for deltas in sent:
             whole += body.of_delta(round, maker, layer, frame, deltas[layer], len(deltas)).plain
         wraps = np.rint(whole / MODULUS)
-        assert np.abs(wraps).sum() <= 1 and (np.abs(whole[wraps != 0]) > 4.5 * whole.std()).all()
-        self.in_the_weights.add((draw.source.secret, layer))
+        if len(draws) == 1 or any(draw.parents for draw in draws):
+            assert np.abs(wraps).sum() <= 1 and (np.abs(whole[wraps != 0]) > 4.5 * whole.std()).all()
+        assert np.abs(wraps).mean() < 0.005, "stand-ins that the terms did not foresee wrap only a few values"
+        self.in_the_weights |= {(draw.source.secret, layer) for draw in draws}
         return frame.restore((noise - wraps * grain * MODULUS).astype(np.float32))
 
     def _momentum(self, manifest, layer):
@@ -138,11 +144,13 @@ class NoisedWorld(masked_world.MaskedWorld):
             assert outcome.opened == len(kept) >= record.quorum
             assert len(own) - len(kept) == sum(one.phones for one in outcome.dropped)
             round, total, noised = self.rounds[manifest.version], np.zeros(4), []
-            for draw, roll in self.opened_draws(manifest.version, index).items():
-                sent = [kept.get((roll.maker, phone)) for phone in roll.phones if phone != NOISE]
+            opened = self.opened_draws(manifest.version, index)
+            for roll in dict.fromkeys(opened.values()):
+                sent = [kept.get((roll.maker, one)) for one in roll.phones if not one.startswith(NOISE)]
                 if None not in sent:
-                    total += self._in_the_step(round, index, draw, roll.maker, sent)
-                    noised.append(draw)
+                    draws = [draw for draw, its in opened.items() if its == roll]
+                    total += self._in_the_step(round, index, draws, roll.maker, sent)
+                    noised += draws
             for deltas in kept.values():
                 length = (period.norm << period.shift) / math.sqrt(len(deltas))
                 total += length * deltas[index] / (np.linalg.norm(deltas[index]) or 1)

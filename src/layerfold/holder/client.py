@@ -12,7 +12,7 @@ from layerfold.holder import messages
 from layerfold.holder.link import Fetch, Link, Order, Transport, require_safe
 from layerfold.holder.noise import NOTHING, pieces
 from layerfold.masks import committee, sharing, witnesses
-from layerfold.masks.envelope import MARK_BYTES, NOISE, Head
+from layerfold.masks.envelope import MARK_BYTES, Drawer, Head
 from layerfold.masks.opening import Shares, Shut
 from layerfold.masks.plan import Plan, Roll
 from layerfold.masks.terms import Round
@@ -204,24 +204,24 @@ class Holders:
         for link in self._links.values():
             link.is_due.set()
 
-    def _own(self, round: Round, maker: str) -> Link:
-        if not (link := self._seated(round).get(maker)):
-            raise Unseated(f"{maker} has no key holder")
+    def _own(self, round: Round, drawer: Drawer) -> Link:
+        if not (link := self._seated(round).get(drawer.holder)):
+            raise Unseated(f"{drawer.holder} has no key holder")
         return link
 
-    async def require_awake(self, round: Round, maker: str) -> None:
+    async def require_awake(self, round: Round, drawer: Drawer) -> None:
         """A frozen holder would draw for a request once it woke, and nobody would store that noise."""
-        await self._own(round, maker).greet()
+        await self._own(round, drawer).greet()
 
     async def noise(
         self,
         round: Round,
-        maker: str,
+        drawer: Drawer,
         opened: messages.Certificate | None,
         strand: int = 0,
         applied: dict[int, int] | None = None,
     ) -> tuple[Head, bytes]:
-        """The envelope of that maker's, checked as a phone's is. It tries once."""
+        """The envelope of a draw, checked as a phone's is. It tries once."""
         if self._voiding:
             await asyncio.wait(self._voiding)
         request = messages.Request(
@@ -231,23 +231,24 @@ class Holders:
             opened=opened,
             strand=strand,
             applied=applied,
+            maker=drawer.maker,
         )
-        sealed = await self._own(round, maker).call("noise", request, bytes)
+        sealed = await self._own(round, drawer).call("noise", request, bytes)
         try:
             head = Head(round, sealed)
             if (head.slots, head.envelope_bytes) != (round.noised_slots, len(sealed)):
                 raise Refusal(Reason.BAD_LAYOUT, "it has other slots than the terms")
-            head.require_from(maker, NOISE, sealed, {}, self.pins)
+            head.require_from(drawer.maker, drawer.in_a_bucket, sealed, {}, self.pins)
         except Refusal as refusal:
-            link, why = self._links.get(maker), f"its noise is of no use: {refusal}"
+            link, why = self._links.get(drawer.holder), f"its noise is of no use: {refusal}"
             raise link.failed(why) if link else refusal from None
         try:
             head.sender({}, {})
         except Refusal:  # It has restarted since its offer, so the terms alone do not vouch for it.
-            sealed += await self._witnessed(round, maker, head, sealed)
+            sealed += await self._witnessed(round, drawer.holder, head, sealed)
         return head, sealed
 
-    async def _witnessed(self, round: Round, maker: str, head: Head, sealed: bytes) -> bytes:
+    async def _witnessed(self, round: Round, holder: str, head: Head, sealed: bytes) -> bytes:
         """Holders go by their own pins, which may not be the seats', and may change before the close.
 
         As many must take it as for `usable_keys`. One that has lost its box key has no word to give.
@@ -267,17 +268,19 @@ class Holders:
         }
         heard, _ = await _gather(calls, _HEARING_S, lambda got: _GRACE_S if suffice(got) else _HEARING_S)
         if not suffice(heard):
-            raise Unavailable(f"too few key holders took {maker}'s noise")
+            raise Unavailable(f"too few key holders took {holder}'s noise")
         return witnesses.joined(round, words(heard))
 
-    async def noise_codes(self, round: Round, maker: str, mark: bytes, layer: int) -> bytearray:
+    async def noise_codes(self, round: Round, drawer: Drawer, mark: bytes, layer: int) -> bytearray:
         codes, size_bytes = bytearray(), round.code_bytes(layer)
         for piece in pieces(round.terms.layers[layer].values):
             if len(codes) < size_bytes:
                 request = messages.AskCodes(terms_digest=round.digest, mark=mark, layer=layer, piece=piece)
-                codes += await self._own(round, maker).call("codes", request, bytes)
+                codes += await self._own(round, drawer).call("codes", request, bytes)
         if len(codes) != size_bytes:
-            raise Unavailable(f"{maker}'s noise has {len(codes)} bytes for layer {layer}, not {size_bytes}")
+            raise Unavailable(
+                f"{drawer.holder}'s noise has {len(codes)} bytes for layer {layer}, not {size_bytes}"
+            )
         return codes
 
     async def certify(self, round: Round, plan: bytes, within_s: float = 10.0) -> list[committee.Vote]:

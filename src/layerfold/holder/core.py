@@ -108,6 +108,7 @@ class Holder:
             TERMS_FORMAT,
             tuple(map(_public_hex, self._keys)),
             most_strands=MOST_STRANDS,
+            knows_stand_ins=True,
             is_stopping=self.is_stopping,
         )
 
@@ -181,7 +182,8 @@ class Holder:
             self._close_draw(request)
             round, signers = self._read(request), [self._voter.key, *self.trust.identities]
             try:
-                return self._draws.of(round, signers, request.strand, request.applied).envelope
+                draw = self._draws.of(round, signers, request.strand, request.applied, request.maker)
+                return draw.envelope
             except ValueError:
                 raise Refusal(Reason.BAD_REQUEST, "nothing can be sealed to one of the offers") from None
 

@@ -31,6 +31,8 @@ class Greeting(Struct, frozen=True):
     certificate_expires_at: Annotated[float, Meta(ge=0, le=1e12)] | None = None
     most_strands: Annotated[int, Meta(ge=1)] = 1
     """How many draws of one maker's noise it makes, and opens, in one round."""
+    knows_stand_ins: bool = False
+    """It draws noise for another maker's bucket, and opens a bucket that has enough such draws."""
     is_stopping: bool = False
     """The holder will stop as soon as no round holds it, so new terms must not count on it."""
     certificates: Annotated[tuple[Expiry, ...], Meta(max_length=2)] = ()
@@ -54,6 +56,8 @@ class Request(Struct, frozen=True, kw_only=True):
     """With `noise`: of the last round that opened this holder's, which it may have been away for."""
     strand: Annotated[int, Meta(ge=0, lt=MOST_STRANDS)] = 0
     """With `noise`: which of the round's draws."""
+    maker: Annotated[str, Meta(max_length=64)] = ""
+    """With `noise`: the maker whose holder this one stands in for."""
     applied: dict[int, int] | None = None
     """With `noise`, by layer: the last round whose draw on that strand reached the weights, if known."""
     is_held: bool = False

@@ -6,7 +6,7 @@ most once. On each layer it takes back the draw that it follows, or what that on
 
 A disk may be an old one, so draws are only ever in memory: after a restart nothing is taken back. Nor is a
 draw taken back before its round has a plan, or the operator could choose that knowing of the draw.
-`journal/holders-noise.md` and `journal/several-draws.md` have the proof.
+`journal/holders-noise.md` has the proof, which `several-draws.md` and `stand-ins.md` extend.
 """
 
 import os
@@ -43,11 +43,11 @@ def _derived(secret: bytes, purpose: str) -> bytes:
     return blake3(purpose.encode(), key=secret).digest()
 
 
-def _chain(round: Round, strand: int) -> object:
+def _chain(round: Round, maker: str, strand: int) -> object:
     """A draw can follow only one that has the same."""
     assert round.terms.budget
     sizes = [round.terms.layers[index].values for index in round.noised_layers]
-    return round.model, round.terms.budget.schedule, sizes, strand
+    return round.model, round.terms.budget.schedule, sizes, maker, strand
 
 
 def _over(places: int, decay: int) -> int:
@@ -72,12 +72,12 @@ class Source(NamedTuple):
 
 
 class Draw:
-    """For one set of terms and one strand. A draw gives the same bytes however often it is asked."""
+    """For one set of terms, maker and strand. It gives the same bytes however often it is asked."""
 
     def __init__(
         self,
         round: Round,
-        maker: str,
+        drawer: envelope.Drawer,
         identities: Sequence[Ed25519PrivateKey],
         strand: int,
         parents: Mapping[int, Source],
@@ -86,7 +86,8 @@ class Draw:
         terms = round.terms
         assert terms.budget
         self.model = round.model
-        self.chain = _chain(round, strand)
+        self.maker = maker = drawer.maker
+        self.chain = _chain(round, maker, strand)
         self.strand = strand
         self.digest = round.digest
         self.offers = terms.holders
@@ -110,8 +111,12 @@ class Draw:
         if grain := terms.budget.schedule.score_grain:
             drawn = gaussian.draw(_derived(self._secret, "scores"), round.row_words(SCORES))
             rows[SCORES] = sharing.elements(((drawn + grain // 2) // grain).tolist())
-        self.envelope = envelope.seal(round, envelope.of_holder(round, maker, identities), rows)
+        self.envelope = envelope.seal(round, envelope.of_holder(round, drawer, identities), rows)
         self.mark = envelope.Head(round, self.envelope).mark
+
+    @property
+    def key(self) -> tuple[bytes, str, int]:
+        return self.digest, self.maker, self.strand
 
     def left_to_take_back(self, applied: Mapping[int, int] | None) -> dict[int, Source]:
         """By layer, for a draw that follows this one. `applied` is the operator's word, and may be a lie."""
@@ -144,8 +149,8 @@ class Draws:
 
     def __init__(self, maker: str) -> None:
         self._maker = maker
-        self._draws: dict[tuple[bytes, int], Draw] = {}
-        """By the terms' hash and the strand, oldest first. One that has been followed is gone."""
+        self._draws: dict[tuple[bytes, str, int], Draw] = {}
+        """By the terms' hash, maker and strand, oldest first. One that has been followed is gone."""
 
     def of(
         self,
@@ -153,16 +158,19 @@ class Draws:
         identities: Sequence[Ed25519PrivateKey],
         strand: int = 0,
         applied: Mapping[int, int] | None = None,
+        maker: str = "",
     ) -> Draw:
-        if found := self._draws.get((round.digest, strand)):
+        """It is a stand-in's if `maker` names another than the holder's own."""
+        maker = maker or self._maker
+        if found := self._draws.get((round.digest, maker, strand)):
             return found
         budget = round.terms.budget
-        if not budget or self._maker not in round.terms.makers or len(round.noised_layers) > _MOST_LAYERS:
+        if not budget or maker not in round.terms.makers or len(round.noised_layers) > _MOST_LAYERS:
             raise Refusal(
                 Reason.BAD_REQUEST,
-                f"the terms need a part for {self._maker}, and a budget on at most {_MOST_LAYERS} layers",
+                f"the terms need a part for {maker}, and a budget on at most {_MOST_LAYERS} layers",
             )
-        chain = _chain(round, strand)
+        chain = _chain(round, maker, strand)
         earlier = [
             one
             for one in self._draws.values()
@@ -170,12 +178,13 @@ class Draws:
         ]
         followed = next((one for one in reversed(earlier) if one.left_to_take_back(applied)), None)
         parents = followed.left_to_take_back(applied) if followed else {}
-        draw = Draw(round, self._maker, identities, strand, parents)
+        drawer = envelope.Drawer(maker, "" if maker == self._maker else self._maker)
+        draw = Draw(round, drawer, identities, strand, parents)
         if followed:
-            del self._draws[followed.digest, strand]
+            del self._draws[followed.key]
             followed.followed = None
         draw.followed = followed
-        self._draws[round.digest, strand] = draw
+        self._draws[draw.key] = draw
         self._forget_the_oldest(draw)
         return draw
 
@@ -183,7 +192,7 @@ class Draws:
         alike = [
             key
             for key, one in self._draws.items()
-            if (one.model, one.strand) == (newest.model, newest.strand)
+            if (one.model, one.maker, one.strand) == (newest.model, newest.maker, newest.strand)
         ]
         for key in alike[:-_DRAWS_A_STRAND]:
             del self._draws[key]
@@ -204,7 +213,7 @@ class Draws:
             draw.has_plan = closed.plan != NOTHING and not draw.is_void
             if is_void and followed:
                 draw.is_void = True
-                self._draws[followed.digest, followed.strand] = followed
+                self._draws[followed.key] = followed
 
     @property
     def _size_bytes(self) -> int:

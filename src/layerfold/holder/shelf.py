@@ -4,6 +4,7 @@ It is only a cache: aggregators keep every envelope until its round is published
 """
 
 import contextlib
+import itertools
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.messages import Released
 from layerfold.masks import commitments, committee, plan, sharing, vouchers
-from layerfold.masks.envelope import MARK_BYTES, NOISE, Head, split_marks
+from layerfold.masks.envelope import MARK_BYTES, Head, places_of_noise, split_marks
 from layerfold.masks.terms import Model, Round
 from layerfold.masks.witnesses import Witness
 from layerfold.protocol.reasons import Reason, Refusal
@@ -73,7 +74,8 @@ class Shelf:
         for roll in rolls:
             marks = split_marks(roll.marks)
             entries = list(filter(None, map(self._slots[slot].get, marks)))
-            if 0 < len(set(roll.phones) - {NOISE}) < least_phones:  # Its own rule, whatever the terms say.
+            noises = {roll.phones[at] for at in places_of_noise(roll.phones)}
+            if 0 < len(set(roll.phones) - noises) < least_phones:  # Its own rule, whatever the terms say.
                 too_small.append(len(shares))
                 shares.append(None)
             elif entries and len(entries) == len(marks):
@@ -108,11 +110,11 @@ def require_apart(rolls: Sequence[plan.Roll]) -> None:
     for roll in rolls:
         if len(roll.marks) != MARK_BYTES * len(roll.phones):
             raise Refusal(Reason.BAD_REQUEST, "a bucket needs one mark for each phone")
-        if roll.phones.count(NOISE) > 1:
-            raise Refusal(Reason.FORBIDDEN, "a bucket lists noise twice")
-        if NOISE in roll.phones:
-            draws.append((roll.maker, roll.marks[MARK_BYTES * roll.phones.index(NOISE) :][:MARK_BYTES]))
-        named[roll.maker] += filter(NOISE.__ne__, roll.phones)
+        places = places_of_noise(roll.phones)
+        if len(noises := {roll.phones[at] for at in places}) < len(places):
+            raise Refusal(Reason.FORBIDDEN, "a bucket lists one holder's noise twice")
+        draws += [(roll.maker, roll.marks[MARK_BYTES * at : MARK_BYTES * (at + 1)]) for at in places]
+        named[roll.maker] += itertools.filterfalse(noises.__contains__, roll.phones)
     if any(len(set(phones)) < len(phones) for phones in named.values()):
         raise Refusal(Reason.FORBIDDEN, "a phone is in the plan twice for one slot")
     if len(set(draws)) < len(draws):

@@ -40,7 +40,7 @@ class LearningState(Struct, frozen=True, kw_only=True):
     splits: dict[str, Split] = {}
     """By maker, for those that have lately had a bucket spoiled."""
     noised: dict[str, dict[int, dict[int, int]]] = {}
-    """By maker, strand and layer: the last round whose draw of the holder's noise reached the weights."""
+    """By drawer, strand and layer: the last round whose draw of that holder's noise reached the weights."""
     maker_phones: dict[str, int] = {}
     """Under masks and a budget: each maker's phones in the last round that had enough to show the shares."""
 

@@ -35,7 +35,11 @@ from layerfold.protocol.update import MAX_EXAMPLES
 
 MARK_BYTES = 16
 NOISE = "noise:"
-"""A holder's name in its maker's bucket, and the start of its voucher. No phone's name has a colon."""
+"""A holder's name in its maker's bucket, and the start of its voucher. No phone's name has a colon.
+
+In another maker's bucket, where the holder is a *stand-in*, its own name follows.
+"""
+_BY = "/by/"
 
 _HOLDERS_VOUCHER = re.compile(NOISE + r"(\S+) ([0-9a-f]{64})((?: [0-9a-f]{128}){1,5})")
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
@@ -50,28 +54,61 @@ class Sender(NamedTuple):
     uses_kit: bool = False
 
 
-def _noise_statement(round: Round, maker: str, public: str) -> bytes:
-    return f"layerfold noise 1 {maker} {round.digest.hex()} {public}".encode()
+class Drawer(NamedTuple):
+    """The holder that draws noise for a maker's bucket."""
+
+    maker: str
+    stand_in: str = ""
+    """Empty for the maker's own holder."""
+
+    @classmethod
+    def named(cls, name: str) -> "Drawer":
+        maker, _, stand_in = name.partition(_BY)
+        return cls(maker, stand_in)
+
+    @property
+    def name(self) -> str:
+        """In vouchers and in the ledger. No maker's or holder's name has a slash."""
+        return self.maker + _BY + self.stand_in if self.stand_in else self.maker
+
+    @property
+    def holder(self) -> str:
+        return self.stand_in or self.maker
+
+    @property
+    def in_a_bucket(self) -> str:
+        return NOISE + self.stand_in
 
 
-def of_holder(round: Round, maker: str, identities: Iterable[Ed25519PrivateKey]) -> Sender:
+def places_of_noise(names: Iterable[str]) -> list[int]:
+    """Among a bucket's names."""
+    return [place for place, name in enumerate(names) if ":" in name]
+
+
+def _noise_statement(round: Round, drawer: Drawer, public: str) -> bytes:
+    return f"layerfold noise 1 {drawer.name} {round.digest.hex()} {public}".encode()
+
+
+def of_holder(round: Round, drawer: Drawer, identities: Iterable[Ed25519PrivateKey]) -> Sender:
     """Each of its keys vouches for a fresh one, so that pins can move in any order."""
     public = tokens.public_hex(key := Ed25519PrivateKey.generate())
-    signatures = (each.sign(_noise_statement(round, maker, public)).hex() for each in identities)
-    return Sender(" ".join([NOISE + maker, public, *signatures]), key)
+    signatures = (each.sign(_noise_statement(round, drawer, public)).hex() for each in identities)
+    return Sender(" ".join([NOISE + drawer.name, public, *signatures]), key)
 
 
 def _holder_in(voucher: bytes, round: Round, holders: committee.Pins, is_witnessed: bool) -> vouchers.Vouched:
     if found := _HOLDERS_VOUCHER.fullmatch(voucher.decode("latin-1")):
-        maker, public, signatures = found[1], found[2], map(bytes.fromhex, found[3].split())
+        drawer, public, signatures = Drawer.named(found[1]), found[2], map(bytes.fromhex, found[3].split())
         # Every phone has checked the offer. So its key still counts once the holder's identity is replaced.
         keys = [
-            *(offer.life for offer in round.terms.holders if offer.holder == maker),
-            *holders.get(maker, ()),
+            *(offer.life for offer in round.terms.holders if offer.holder == drawer.holder),
+            *holders.get(drawer.holder, ()),
         ]
-        if is_witnessed or committee.is_signed(_noise_statement(round, maker, public), signatures, keys):
-            return vouchers.Vouched(maker, NOISE, public, "")
-    raise Refusal(Reason.BAD_TOKEN, "the noise is not signed by a key of its maker's holder")
+        is_seated = not drawer.stand_in or drawer.stand_in in round.positions
+        statement = _noise_statement(round, drawer, public)
+        if is_seated and (is_witnessed or committee.is_signed(statement, signatures, keys)):
+            return vouchers.Vouched(drawer.maker, drawer.in_a_bucket, public, "")
+    raise Refusal(Reason.BAD_TOKEN, "the noise is not signed by a key of the holder that it names")
 
 
 def split_marks(joined: bytes) -> list[bytes]:

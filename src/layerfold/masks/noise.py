@@ -6,11 +6,12 @@ so that it fits the modulus. `journal/holders-noise.md` has the proof, and what 
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
 from layerfold.masks import arithmetic
+from layerfold.masks.committee import Thresholds
 from layerfold.masks.terms import (
     DEVICE_CLASSES,
     MOST_PHONES,
@@ -72,30 +73,33 @@ def schedule(period: Period, layout: Layout) -> Schedule:
     )
 
 
-def _variance(plan: Schedule, values: int, phones: float) -> float:
-    """Of a bucket's values, over the noise's, if all its phones agree and train only this layer."""
+def _variance(plan: Schedule, values: int, phones: float, draws: int) -> float:
+    """Of a bucket's values, over one draw's, if all its phones agree and train only this layer."""
     length = phones * plan.length / DEVIATION
-    return 2 + length * length / values
+    return 2 * draws + length * length / values
 
 
-def grain(plan: Schedule, values: int, bits: int, phones: float) -> int:
+def grain(plan: Schedule, values: int, bits: int, phones: float, draws: int = 1) -> int:
     """For a bucket of that many. No private figure goes into it."""
     room = (2 ** (bits - 1) / arithmetic.ROOM) ** 2
     room = max(room - arithmetic.cut_variance(math.ceil(phones), bits), room / 4)
-    deviation = DEVIATION * math.sqrt(_variance(plan, arithmetic.padded(values), phones) / room)
+    deviation = DEVIATION * math.sqrt(_variance(plan, arithmetic.padded(values), phones, draws) / room)
     return math.ceil(deviation * (1 << bits) / arithmetic.MODULUS)
 
 
-def under(terms: Terms, budget: BudgetTerms, bucket_phones: Mapping[str, float]) -> Terms:
+def under(
+    terms: Terms, budget: BudgetTerms, bucket_phones: Mapping[str, float], stood_in: Collection[str] = ()
+) -> Terms:
     """Without the clips, weights and norms that rounds with no budget learn from phones.
 
-    `bucket_phones` has the most phones that each maker's buckets may have.
+    `bucket_phones` has the most phones that each maker's buckets may have. Those of the makers in
+    `stood_in` have room for the draws of stand-ins.
     """
 
     def portion(maker: str, one: Portion, layer: LayerTerms) -> Portion:
-        return Portion(
-            _EVEN, one.phones, grain=grain(budget.schedule, layer.values, terms.bits, bucket_phones[maker])
-        )
+        draws = Thresholds.of(len(terms.holders)).shares if maker in stood_in else 1
+        own = grain(budget.schedule, layer.values, terms.bits, bucket_phones[maker], draws)
+        return Portion(_EVEN, one.phones, grain=own)
 
     makers = {
         maker: tuple(portion(maker, *each) for each in zip(own, terms.layers, strict=True))
@@ -126,12 +130,12 @@ def steps_a_layer(round: Round, maker: str, index: int, layers: int) -> float:
     return max(factor, _LEAST_FACTOR) * (1 << terms.bits) / arithmetic.MODULUS
 
 
-def most_variance(round: Round, maker: str, index: int, phones: int) -> float:
+def most_variance(round: Round, maker: str, index: int, phones: int, draws: int = 1) -> float:
     """Of an opened bucket, in steps. No honest phones and holder give more."""
     terms, values = round.terms, arithmetic.padded(round.terms.layers[index].values)
     assert terms.budget
     plan, step = terms.budget.schedule, terms.makers[maker][index].grain * arithmetic.MODULUS / 2**terms.bits
-    noise = (1 + (plan.decay / DECAY_ONE) ** 2) * (DEVIATION / step) ** 2
-    noise += arithmetic.cut_variance(phones + 1, terms.bits)
+    noise = draws * (1 + (plan.decay / DECAY_ONE) ** 2) * (DEVIATION / step) ** 2
+    noise += arithmetic.cut_variance(phones + draws, terms.bits)
     signal = (phones * plan.length / step) ** 2 / values
     return float(noise + signal + _CHANCE_DEVIATIONS * math.sqrt(noise * (2 * noise + 4 * signal) / values))

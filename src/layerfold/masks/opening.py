@@ -19,6 +19,8 @@ T = TypeVar("T")
 U = TypeVar("U")
 _SPOILED = 1.25
 """Over the deviation that a budget's grain allows for. Garbage has 2.9, as has all that a wrong key opens."""
+_SPOILED_WITH_STAND_INS = 2.3
+"""Terms may not have allowed for them. Their draws then take nothing back, and fifteen holders' have 2.0."""
 
 Fate = Literal["opened", "too_long", "no_key", "lost"] | Flaw
 SHUT: tuple[Fate, ...] = ("no_key", "too_long")
@@ -185,9 +187,11 @@ class Opener:
         """Whether honest phones could give these values, which may be only the first."""
         terms, is_whole = self._round.terms, len(plain) == len(self._plain)
         if terms.budget:
-            most = noise.most_variance(self._round, bucket.maker, self._index, len(bucket.weights))
+            phones, draws = len(bucket.weights), len(bucket.drawers)
+            most = noise.most_variance(self._round, bucket.maker, self._index, phones, draws)
+            spoiled = _SPOILED_WITH_STAND_INS if bucket.stand_ins else _SPOILED
             return variance <= min(
-                (_SPOILED * 2.0 ** (terms.bits - 1) / ROOM) ** 2, most if is_whole else math.inf
+                (spoiled * 2.0 ** (terms.bits - 1) / ROOM) ** 2, most if is_whole else math.inf
             )
         peak_steps = float(max(plain.max(), -plain.min())) / self._frame.step
         end_to_end = bucket.size * lengths.usual_steps(terms.bits, terms.most_phones)

@@ -7,7 +7,7 @@ import heapq
 import itertools
 import operator
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -15,7 +15,8 @@ from blake3 import blake3
 from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
-from layerfold.masks.envelope import MARK_BYTES, NOISE
+from layerfold.masks.committee import Thresholds
+from layerfold.masks.envelope import MARK_BYTES, NOISE, Drawer, places_of_noise
 from layerfold.masks.terms import Round, Terms
 
 _EVEN_PHONES = 3
@@ -71,6 +72,8 @@ class Bucket(NamedTuple):
     """With one it is counted, and no holder is asked for it."""
     strand: int = 0
     """Under a budget: which of its maker's draws of noise it has."""
+    stand_ins: tuple[str, ...] = ()
+    """The holders whose draws it has in place of that one."""
 
     @property
     def maker(self) -> str:
@@ -81,22 +84,34 @@ class Bucket(NamedTuple):
         return len(self.roll.phones)
 
     @property
+    def drawers(self) -> list[Drawer]:
+        """Under a budget, and unless it has a flaw."""
+        return [Drawer(self.maker, stand_in) for stand_in in self.stand_ins or ("",)]
+
+    @property
     def mark(self) -> bytes:
         """Its first phone's, which tells it from its slot's other buckets."""
         return self.roll.marks[:MARK_BYTES]
 
 
-def _without_noise(phones: Sequence[str], weights: Sequence[int]) -> Sequence[int]:
-    return (
-        [w for phone, w in zip(phones, weights, strict=True) if phone != NOISE]
-        if NOISE in phones
-        else weights
-    )
+def _without(places: Sequence[int], weights: Sequence[int]) -> Sequence[int]:
+    if not places:
+        return weights
+    kept = list(weights)
+    for place in reversed(places):
+        del kept[place]
+    return kept
+
+
+def _is_covered(terms: Terms, noises: Collection[str]) -> bool:
+    """By its maker's noise, or by that of as many holders as could read any update. One of them is honest."""
+    return NOISE in noises or len(noises) >= Thresholds.of(len(terms.holders)).shares
 
 
 def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[int]) -> Flaw | None:
     """Holders apply this too."""
-    weights = _without_noise(phones, weights)
+    places = places_of_noise(phones)
+    noises, weights = {phones[at] for at in places}, _without(places, weights)
     if not weights and tuple(phones) == (NOISE,):
         return None
     if len(weights) < terms.least_phones:
@@ -105,7 +120,7 @@ def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[in
         return "too_large"
     if terms.format == 1 and _EVEN_PHONES * max(weights) > sum(weights):
         return "lopsided"
-    return "no_noise" if terms.budget and len(weights) == len(phones) else None
+    return "no_noise" if terms.budget and not _is_covered(terms, noises) else None
 
 
 def cell_phones(terms: Terms, maker: str, layer: int) -> int:
@@ -129,14 +144,23 @@ class Plan:
     def __init__(
         self, round: Round, cells: Iterable[Cell], noises: Mapping[str, Sequence[bytes]] = {}
     ) -> None:
-        """Under a budget, `noises` has the marks of each maker's draws, by strand."""
+        """Under a budget, `noises` has the marks of the draws, by their drawer's name and their strand.
+
+        A maker has either its own holder's or stand-ins'.
+        """
+        stand_ins: dict[str, dict[str, bytes]] = defaultdict(dict)
+        for name, marks in sorted(noises.items()):
+            if (drawer := Drawer.named(name)).stand_in:
+                stand_ins[drawer.maker][drawer.stand_in] = marks[0]
+        own_noise = [name for name in noises if not Drawer.named(name).stand_in]
         groups: dict[tuple[int, str, bool, int], list[Cell]] = defaultdict(list)
-        groups.update({key: [] for key in itertools.product(round.noised_slots, noises, [False], [0])})
+        groups.update({key: [] for key in itertools.product(round.noised_slots, own_noise, [False], [0])})
         for cell in cells:
             groups[*cell.crowd, cell.side].append(cell)
         self.buckets: dict[int, list[Bucket]] = {}
         for (slot, maker, _, side), own in sorted(groups.items()):
-            made = _buckets(round.terms, slot, maker, own, () if side else noises.get(maker, ()))
+            cover = ((), {}) if side else (noises.get(maker, ()), stand_ins[maker])
+            made = _buckets(round.terms, slot, maker, own, *cover)
             made = [one._replace(flaw="no_key") for one in made] if side == SET_ASIDE else made
             self.buckets.setdefault(slot, []).extend(made)
         self.digests = {slot: digest_of_rolls(slot, self.rolls(slot)) for slot in self.buckets}
@@ -147,7 +171,14 @@ class Plan:
         return [bucket.roll for bucket in self.buckets[slot] if not bucket.flaw]
 
 
-def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noises: Sequence[bytes]) -> list[Bucket]:
+def _buckets(
+    terms: Terms,
+    slot: int,
+    maker: str,
+    cells: list[Cell],
+    noises: Sequence[bytes],
+    stand_ins: Mapping[str, bytes],
+) -> list[Bucket]:
     phones = [member.phone for cell in cells for member in cell.members]
     if len(set(phones)) < len(phones) or len({cell.name for cell in cells}) < len(cells):
         raise LayerfoldError(f"a phone or a cell of {maker} is listed twice for slot {slot}")
@@ -164,8 +195,13 @@ def _buckets(terms: Terms, slot: int, maker: str, cells: list[Cell], noises: Seq
         members = sorted(itertools.chain(more, *map(members_of.__getitem__, names)), key=_PHONE)
         own, weights = tuple(map(_PHONE, members)), tuple(map(_WEIGHT, members))
         roll = Roll(maker, own, b"".join(map(_MARK, members)))
-        return Bucket(roll, names, tuple(_without_noise(own, weights)), flaw_of(terms, slot, own, weights))
+        of_phones = tuple(_without(places_of_noise(own), weights)) if more else weights
+        return Bucket(roll, names, of_phones, flaw_of(terms, slot, own, weights))
 
+    if stand_ins:  # Theirs is opened only with phones, since it stays in the weights once they step down.
+        draws = [Member(Drawer(maker, name).in_a_bucket, mark, 0) for name, mark in stand_ins.items()]
+        whole = joined(members_of, *draws)._replace(stand_ins=tuple(stand_ins))
+        return [joined(members_of)._replace(flaw=whole.flaw) if whole.flaw else whole]
     if noises:
         draws = [Member(NOISE, mark, 0) for mark in (noises[:1] if slot < 0 else noises)]
         dealt = _dealt(cells, len(draws), terms.least_phones)

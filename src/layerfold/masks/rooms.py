@@ -9,8 +9,9 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from layerfold.masks import arithmetic, noise
-from layerfold.masks.terms import Schedule
+from layerfold.masks.terms import MOST_PHONES, Schedule
 from layerfold.privacy.accounting import DECAY_ONE
+from layerfold.protocol.masking import MOST_HOLDERS
 
 OVER_EXPECTED = 1.25
 """A maker's share may grow by so much in one round, and a close counts some phones past the goal."""
@@ -60,8 +61,8 @@ class Errors(NamedTuple):
 
 
 def whole(goal: int) -> int:
-    """The room of a maker that may fill the round alone."""
-    return math.ceil(OVER_EXPECTED * goal)
+    """The room of a maker that may fill the round alone, up to what a sum of keys can hold."""
+    return min(math.ceil(OVER_EXPECTED * goal), MOST_PHONES - MOST_HOLDERS)
 
 
 def by_share(goal: int, alone: int, makers: Collection[str], last: Mapping[str, int]) -> dict[str, Room]:

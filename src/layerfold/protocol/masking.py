@@ -74,7 +74,7 @@ class Opening(Struct, frozen=True):
     spoiled: tuple[str, ...] = ()
     """The makers with a bucket that holders were asked for, and that did not open."""
     strands: dict[str, tuple[int, ...]] = {}
-    """Under a budget, by maker: those whose noise is in the layer's total."""
+    """Under a budget, by the name of their drawer: those whose noise is in the layer's total."""
 
     @property
     def phones(self) -> int:

@@ -55,7 +55,7 @@ COMMIT = "work/commit/"  # + round/incarnation/sequence: receipt_table.Table, in
 COUNTED = "work/counted/"  # + incarnation: list[Count], what its receipts add up to in each layer
 SUMS = "work/sums/"  # + incarnation/slot: list[Share]. Format 2 had + incarnation: list[Part]
 LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format 2 had + incarnation
-NOISE = "work/noise/"  # + maker, and /strand after the first: a draw of its holder's noise
+NOISE = "work/noise/"  # + a Drawer's name, and /strand after the first: a draw of that holder's noise
 OF_HOLDER = "noise/"  # + the same: stands for a commit under ENVELOPES, and lists the blobs of that noise
 ENVELOPES = "work/envelopes/"  # + incarnation/sequence: the name of a masked commit's envelopes, in a list
 DROPPED_KEYS = "work/dropped-keys"  # list[vouching.Signer], whose cells a masked round's plan sets aside
@@ -71,7 +71,7 @@ BUCKETS = 256
 """etcd walks all of a span to give its first page. Buckets cut a round's claims into even, known parts."""
 
 TERMS = "terms"  # the aggregator's drawing.Drawn, of the last masked round
-OPENED = "opened/"  # + maker: the holders' Certificate of the last round whose plan had its noise
+OPENED = "opened/"  # + a Drawer's name: the holders' Certificate of the last round whose plan had its noise
 VERSION = "version/"  # VersionEntry
 COMMANDS = "commands/changes"  # list[commands.Done], the last few
 SCORINGS = "commands/scores"  # the same, of those that record a version's scores

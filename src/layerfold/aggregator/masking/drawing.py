@@ -45,6 +45,10 @@ class Drawn(Struct, frozen=True):
     """Under a budget: how many draws of noise each maker's holder must give, or else one."""
     most_phones: dict[str, int] = {}
     """Under a budget: how many phones each maker's sums have room for. Release 0.6.0 did not say."""
+    bucket_phones: dict[str, int] = {}
+    """The same for one of its buckets."""
+    stood_in: list[str] = []
+    """The makers whose buckets have room for all the noise of stand-ins."""
 
 
 def cluster_of(view: View) -> str:

@@ -102,10 +102,11 @@ class Keys:
             self._holders.closed = Certificate(self._round.digest, self.plan.digest, votes)
 
     def _opened(self, votes: list[Vote]) -> dict[str, bytes]:
-        """By maker. Its holder may be away now, and needs this to take the round's noise back."""
-        rolls = (roll for slot in self.plan.buckets for roll in self.plan.rolls(slot))
+        """By drawer. That holder may be away now, and needs this to take the round's noise back."""
+        buckets = (one for own in self.plan.buckets.values() for one in own if not one.flaw)
+        drawers = {drawer.name for bucket in buckets for drawer in bucket.drawers}
         certificate = msgspec.json.encode(Certificate(self._round.digest, self.plan.digest, votes))
-        return {roll.maker: certificate for roll in rolls} if self._round.terms.budget else {}
+        return dict.fromkeys(sorted(drawers), certificate) if self._round.terms.budget else {}
 
     async def open(self, slot: int, is_ended: bool, work: Callable[[Shares], Awaitable[T]]) -> T:
         """`work` raises `Shut` for the buckets that more holders' shares might open."""

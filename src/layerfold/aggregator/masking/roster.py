@@ -32,9 +32,9 @@ class Roster(NamedTuple):
     """The plan if holders have dropped some of those."""
 
 
-def name_of_draw(maker: str, strand: int) -> str:
+def name_of_draw(drawer: str, strand: int) -> str:
     """The end of the ledger's keys for that draw of noise."""
-    return f"{maker}/{strand}" if strand else maker
+    return f"{drawer}/{strand}" if strand else drawer
 
 
 def mark_of(head: Head, key: int) -> bytes:
@@ -92,7 +92,7 @@ def _sided(round: Round, cells: Sequence[Cell], dropped: Collection[Signer]) -> 
 
 
 def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, Sequence[bytes]] = {}) -> Roster:
-    """Under a budget, `noises` has the marks of each maker's draws, by strand."""
+    """Under a budget, `noises` has the marks of the draws, by their drawer's name and their strand."""
     cells = defaultdict[tuple[tuple[int, str, int], int], list[Member]](list)
     places = dict[bytes, tuple[int, int]]()
     for place, (_, _, table) in enumerate(commits):
@@ -100,7 +100,7 @@ def of(round: Round, commits: Sequence[Commit], noises: Mapping[str, Sequence[by
         flags = table.marks[MARK_BYTES::_STRIDE]
         for cell, member in members(round, table):
             cells[cell, (flags[places[member.mark][1]] >> _SLOT_BITS) % MOST_KEYS].append(member)
-    draws = {name_of_draw(maker, at): mark for maker, own in noises.items() for at, mark in enumerate(own)}
+    draws = {name_of_draw(name, at): mark for name, own in noises.items() for at, mark in enumerate(own)}
     places |= {mark: (place, 0) for place, mark in enumerate(draws.values(), len(commits))}
     listed = [Cell(slot, maker, str(cell), own, key) for ((slot, maker, cell), key), own in cells.items()]
 

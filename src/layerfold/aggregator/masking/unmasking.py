@@ -125,7 +125,7 @@ class NoisedLayer:
         self._shut: set[bytes] = set()
 
     def add(self, buckets: Sequence[Bucket], noises: Sequence[names.Bytes | None]) -> None:
-        """`noises` has the codes of each bucket's draw, or None if they are lost."""
+        """`noises` has the sum of the codes of each bucket's draws, or None if they are lost."""
         by_mark = {bucket.mark: noise for bucket, noise in zip(buckets, noises, strict=True)}
 
         def total_of(bucket: Bucket) -> names.Bytes | None:
@@ -151,14 +151,15 @@ class NoisedLayer:
             raise Shut(self._shares, self._shut)
         applied = [one.bucket for one in self._judged if one.fate == "opened"]
         pooled, strands = dict[str, Pooled](), dict[str, tuple[int, ...]]()
+        for bucket in applied:
+            for drawer in bucket.drawers:
+                strands[drawer.name] = (*strands.get(drawer.name, ()), bucket.strand)
         for maker in dict.fromkeys(one.maker for one in applied):
-            own = [one for one in applied if one.maker == maker]
-            strands[maker] = tuple(one.strand for one in own)
-            if phones := sum(len(one.weights) for one in own):
+            if phones := sum(len(one.weights) for one in applied if one.maker == maker):
                 pooled[maker] = Pooled(phones, 0.0, 0)
         opening = Opening(pooled, dropped(self._judged), spoiled=_spoiled(self._judged), strands=strands)
         if not pooled:
             return Unmasked(opening, None, "")
-        self._total /= np.float32(math.sqrt(len(applied)))
+        self._total /= np.float32(math.sqrt(sum(map(len, strands.values()))))
         codes = self._cells.codes(itertools.chain(*map(cells_of, applied)))
         return Unmasked(opening, self._total, names.digest(codes))

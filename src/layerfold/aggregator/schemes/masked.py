@@ -68,8 +68,7 @@ class _Terms:
             (maker, key) for maker, own in self.maker_keys.items() for key in own
         ]
         self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
-        self.draws = drawn.draws
-        self.most_phones = drawn.most_phones
+        self.record = drawn
 
 
 class Services(NamedTuple):

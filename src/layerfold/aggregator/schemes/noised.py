@@ -9,10 +9,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing.failures import Awaiting
-from layerfold.aggregator.masking import drawing, roster, unmasking
+from layerfold.aggregator.masking import cover, drawing, roster, unmasking
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.keys import Keys
-from layerfold.aggregator.masking.noises import Noises, applied_after
+from layerfold.aggregator.masking.noises import Noises
 from layerfold.aggregator.schemes.budgeted import BudgetedScheme
 from layerfold.aggregator.schemes.masked import MaskedScheme, Services
 from layerfold.aggregator.schemes.turn_files import TurnFiles
@@ -27,6 +27,8 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.state import LearningState
 from layerfold.masks import noise, opening, rooms, terms
 from layerfold.masks.committee import Offer
+from layerfold.masks.envelope import Drawer
+from layerfold.masks.plan import Bucket
 from layerfold.privacy import noised_scores, worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol import names
@@ -66,8 +68,8 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
                 self._due_bits = self._bits(self._rooms(makers, MOST_STRANDS))
         self._noises = Noises(self.number, self.learning.noised, *services)
         self._is_withheld = False
-        self._score_sums: dict[str, tuple[list[int], int]] | None = None
-        """By maker, with how many phones they are of."""
+        self._score_sums: dict[str, tuple[list[int], Bucket]] | None = None
+        """By maker, with the bucket that they are of."""
         self._drawn_at_s = math.inf
 
     # Open
@@ -95,12 +97,18 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         plain = replace(terms.Round(drawn.terms).terms, bits=self._bits(planned))
         budget = self.round.budget
         stated = terms.BudgetTerms(budget.epsilon, budget.delta, self._schedule, self.round.place)
-        bucket_phones = {maker: one.bucket_phones for maker, one in planned.items()}
+        answering = {one.offer.holder for one in greetings}
+        stood_in = [maker for maker in planned if maker not in answering or self._was_stood_in_for(maker)]
+        bucket_phones = {
+            maker: one.phones if maker in stood_in else one.bucket_phones for maker, one in planned.items()
+        }
         return replace(
             drawn,
-            terms=msgspec.json.encode(noise.under(plain, stated, bucket_phones)),
+            terms=msgspec.json.encode(noise.under(plain, stated, bucket_phones, stood_in)),
             draws={maker: one.draws for maker, one in planned.items()},
             most_phones={maker: one.phones for maker, one in planned.items()},
+            bucket_phones=bucket_phones,
+            stood_in=stood_in,
         )
 
     def _rooms(self, makers: Collection[str], most_draws: int) -> dict[str, rooms.Room]:
@@ -131,12 +139,39 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
 
     def lead(self, view: View) -> None:
         super().lead(view)
-        if self._drawn and view.has_terms and not view.is_ended:
-            self._noises.gather(view, self._drawn.round, self._drawn.draws)
+        if not (self._drawn and view.has_terms and not view.is_ended):
+            return
+        round, record = self._drawn.round, self._drawn.record
+        for maker in filter(self.awaits, round.terms.makers):
+            self._noises.gather(view, round, maker, record.draws.get(maker, 1))
+            if self._needs_stand_ins(view, maker):
+                self._noises.gather_stand_ins(view, round, maker, has_room=maker in record.stood_in)
 
     def awaits(self, holder: str) -> bool:
-        drawn = self._drawn
-        return bool(drawn and holder in drawn.maker_keys and self._noises.lacks(holder, drawn.draws))
+        """Also while others stand in for it, since its own noise is less."""
+        is_a_makers = self._drawn and holder in self._drawn.maker_keys
+        return bool(is_a_makers) and self._cover(holder) != [Drawer(holder)]
+
+    def _cover(self, maker: str) -> list[Drawer]:
+        drawn = self._terms
+        return cover.of(drawn.round, maker, self._noises.stored, drawn.record.draws.get(maker, 1))
+
+    def _was_stood_in_for(self, maker: str) -> bool:
+        return cover.was_stood_in_for(self.learning.noised, maker)
+
+    def _needs_stand_ins(self, view: View, maker: str) -> bool:
+        """Once a round could not close without that maker, the next ones do not wait to find that out."""
+        if self._was_stood_in_for(maker):
+            return self._is_late or maker not in self._services.holders.last_greetings
+        is_ready = view.overdue is not None and view.overdue.ready_at_s is not None
+        return (
+            not is_ready
+            and view.round_age_s > self.settings.deadline_s + self.settings.quorum_wait_s + _LATE_S
+        )
+
+    @property
+    def _is_late(self) -> bool:
+        return now_s() > self._drawn_at_s + _LATE_S
 
     def end(self, leads: bool) -> None:
         self._noises.end()
@@ -145,33 +180,37 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         super().end(leads)
 
     def warnings(self) -> list[str]:
-        config, is_late = self._view.config, self._drawn and now_s() > self._drawn_at_s + _LATE_S
+        config = self._view.config
+        awaited = set(filter(self.awaits, self._drawn.maker_keys)) if self._drawn and self._is_late else set()
+        stood_in = set(filter(self._cover, awaited))
+        unheard = "their key holders are not pinned by the others, or have not given this round's noise"
         whys = {
-            "no key holder has their name": config.makers.keys() - config.holders.keys(),
-            "their key holders are not pinned by the others, or have not given this round's noise": (
-                set(filter(self.awaits, self._terms.maker_keys)) if is_late else set()
-            ),
+            "sit out, as no key holder has their name": config.makers.keys() - config.holders.keys(),
+            f"sit out, as {unheard}": awaited - stood_in,
+            "take part under several other holders' noise, until their own key holders give theirs": stood_in,
         }
         return super().warnings() + [
-            f"These makers' phones sit out, as {why}: {', '.join(sorted(own))}."
-            for why, own in whys.items()
-            if own
+            f"These makers' phones {why}: {', '.join(sorted(own))}." for why, own in whys.items() if own
         ]
 
     def _remedy(self, maker: str) -> str:
         if self._splits[maker].buckets == 1:
             return "It still has one bucket, since the rounds have too few phones for more draws of noise."
-        if self._drawn and self._drawn.draws.get(maker) == 1:
+        if self._drawn and self._drawn.record.draws.get(maker) == 1:
             return "It keeps one bucket until every key holder has been upgraded."
         return super()._remedy(maker)
 
     # Invite, check and fold
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
-        return not self.awaits(caller.maker) and super().can_invite(caller, request)
+        return super().can_invite(caller, request) and bool(self._cover(caller.maker))
 
     def most_phones(self, maker: str) -> int | None:
-        stated = self._drawn.most_phones if self._drawn else {}
+        """Under stand-ins' noise, they all go into one bucket."""
+        stated = {}
+        if self._drawn:
+            record = self._drawn.record
+            stated = record.bucket_phones if self.awaits(maker) else record.most_phones
         return stated.get(maker) or rooms.whole(self.settings.goal)
 
     def closed_layers(self, maker: str) -> Collection[int]:
@@ -195,7 +234,12 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     # Release
 
     def _roster(self, commits: Sequence[Commit]) -> roster.Roster:
-        marks = {maker: [one.mark for one in own] for maker, own in self._noises.stored.items()}
+        """Draws of a maker's own holder are opened even if they are too few for its phones to be invited."""
+        stored = self._noises.stored
+        drawers = (
+            one.name for maker in self._terms.maker_keys for one in self._cover(maker) or [Drawer(maker)]
+        )
+        marks = {name: [one.mark for one in stored[name]] for name in drawers if name in stored}
         return roster.of(self._terms.round, commits, marks)
 
     async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
@@ -224,7 +268,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             opened = unmasking.NoisedLayer(round, layer, frame, total, shares)
             for at in range(0, len(buckets), _DRAWS_AT_ONCE):
                 some = buckets[at : at + _DRAWS_AT_ONCE]
-                codes = await each(some, lambda one: self._noises.codes(one, layer, is_ended))
+                codes = await each(some, lambda one: self._noises.codes(one, layer, frame.bits, is_ended))
                 await compute(partial(opened.add, some, codes))
             return await compute(opened.unmasked)
 
@@ -235,15 +279,13 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     # Record
 
     async def gather_figures(self) -> None:
-        async def read(shares: opening.Shares) -> dict[str, tuple[list[int], int]]:
+        async def read(shares: opening.Shares) -> dict[str, tuple[list[int], Bucket]]:
             enough = [one for one in buckets if len(one.weights) >= self.settings.quorum]
             found = opening.each_of(
                 enough, lambda one: opening.open_figures(self._terms.round, terms.SCORES, one, shares)
             )
             self._has_shut_reports = not all(found)
-            return {
-                one.maker: (sums, len(one.weights)) for one, sums in zip(enough, found, strict=True) if sums
-            }
+            return {one.maker: (sums, one) for one, sums in zip(enough, found, strict=True) if sums}
 
         keys = self._keys_to_open()
         if keys and (buckets := keys.plan.buckets.get(terms.SCORES, [])) and self._score_sums is None:
@@ -254,9 +296,10 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     ) -> dict[str, list[Figures | None]]:
         """The terms fix the ranges, so every publisher reads the same sums alike."""
 
-        def of(maker: str, sums: list[int], phones: int) -> list[Figures | None]:
+        def of(maker: str, sums: list[int], bucket: Bucket) -> list[Figures | None]:
             within = noise.score_range(self._terms.round, maker)
-            deviation = noise.DEVIATION / self._schedule.score_grain
+            deviation = noise.DEVIATION * math.sqrt(len(bucket.drawers)) / self._schedule.score_grain
+            phones = len(bucket.weights)
             return noised_scores.read(np.array(sums), deviation, within, self.settings.quorum, phones)
 
         return {maker: of(maker, *found) for maker, found in (self._score_sums or {}).items()}
@@ -266,7 +309,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
 
     def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
         stepped = {layer: one.opening for layer, one in results.items() if one.opening and one.pace}
-        noised = applied_after(self.learning.noised, self._noises.stored, self.number, stepped)
+        noised = cover.applied_after(self.learning.noised, self._noises.stored, self.number, stepped)
         state = replace(advanced, noised=noised)
         if len(self._cohort.maker) >= rooms.LEAST_SAMPLE:
             state = replace(state, maker_phones=dict(sorted(self._phones_by_maker().items())))

@@ -187,7 +187,7 @@ class Wrapper:
             made = real_draw(draws, round, *more)
             parents = {layer: one.secret for layer, one in made.parents.items()}
             own = made.mark, made.source.secret, parents, made.source.place
-            self._note("drawn", Drawn(draws._maker, round.digest.hex(), *own))
+            self._note("drawn", Drawn(draws._maker, round.digest.hex(), *own, made.maker))
             return made
 
         patch.multiple(Holder, vote=vote, release=release).start()

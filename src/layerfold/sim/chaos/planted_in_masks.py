@@ -90,6 +90,8 @@ def _ask_for_a_second_plan(is_on: Switch, mark: Mark) -> None:
         bucket = max(self.plan.buckets[slot], key=lambda one: (not one.flaw, one.size))
         if bucket.flaw or len(bucket.weights) <= round.terms.least_phones or slot >= 0:
             return found
+        if bucket.stand_ins:
+            return found
         if is_on(ASK_TWICE) is not None or is_on(SECOND_PLAN):
             marks = dict(zip(bucket.roll.phones, split_marks(bucket.roll.marks), strict=True))
             noises = {bucket.maker: [marks.pop(NOISE)]} if NOISE in marks else {}

@@ -81,6 +81,8 @@ class Drawn(Struct, frozen=True):
     parents: dict[int, bytes]
     """By layer, the secret of the draw that it takes back."""
     place: int = 0
+    maker: str = ""
+    """That of the bucket which it is for."""
 
 
 class Mean(Struct, frozen=True):

@@ -61,7 +61,7 @@ class Buckets:
         least, opened = self._history.start.settings["masks"]["least_phones"], set[tuple[int, bytes]]()
         for (digest, slot), buckets in self._given.items():
             name, rolls = f"slot {slot} under the terms {digest}", [each[0] for each in buckets.values()]
-            phones = [(roll.maker, phone) for roll in rolls for phone in roll.phones if phone != _NOISE]
+            phones = [(roll.maker, phone) for roll in rolls for phone in _phones(roll)]
             marks = [(slot, mark) for roll in rolls for mark in _each(roll.marks)]
             if len(set(phones)) < len(phones) or len(set(marks) - opened) < len(marks):
                 yield Violation("privacy", f"{name} has a phone in two opened buckets, or a draw of noise")
@@ -94,7 +94,7 @@ class Buckets:
         for digest, slot in {(one.terms, slot) for one in hostile.values() for slot in one.layers}:
             for marks, (roll, *_) in self._given[digest, slot].items():
                 if not hostile.keys().isdisjoint(_each(marks)):
-                    found[slot] += len(set(roll.phones) - {_NOISE})
+                    found[slot] += len(set(_phones(roll)))
         return found
 
     def _digest_of(self, receipts: Sequence[Receipt]) -> str:
@@ -193,6 +193,10 @@ def _weight(terms: Any, receipt: Receipt, layer: int) -> int:
 
 def _fates(outcome: LayerOutcome) -> dict[tuple[str, int], str]:
     return {(one.maker, cell): one.why for one in outcome.dropped or () for cell in one.cells}
+
+
+def _phones(roll: Given) -> list[str]:
+    return [name for name in roll.phones if not name.startswith(_NOISE)]
 
 
 def _each(marks: bytes) -> list[bytes]:

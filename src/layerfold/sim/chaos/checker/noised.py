@@ -1,4 +1,4 @@
-"""Masked rounds under a budget: each bucket has one draw of noise, and no two draws of one place are kin."""
+"""Masked rounds under a budget: each bucket has noise of its own, and no two draws of one place are kin."""
 
 import copy
 import functools
@@ -14,7 +14,6 @@ from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.sim.chaos.checker import arithmetic, noise
 from layerfold.sim.chaos.checker.buckets import (
     _MODULUS,
-    _NOISE,
     _PADDED,
     Buckets,
     Doubles,
@@ -22,6 +21,7 @@ from layerfold.sim.chaos.checker.buckets import (
     _members,
     _opened,
     _packed,
+    _phones,
     _Sent,
     _sound,
     _spoiled,
@@ -55,7 +55,7 @@ class NoisedBuckets(Buckets):
         return super().violations(before, after, receipts)
 
     def _is_too_small(self, roll: Given, least: int) -> bool:
-        return 0 < len(set(roll.phones) - {_NOISE}) < least
+        return 0 < len(set(_phones(roll))) < least
 
     def leaks(self) -> Iterator[Violation]:
         yield from super().leaks()
@@ -77,8 +77,17 @@ class NoisedBuckets(Buckets):
         for (digest, slot), buckets in self._given.items():
             for marks, (roll, *_) in buckets.items():
                 own = [self._draws[mark] for mark in _each(marks) if mark in self._draws]
-                if [(one.holder, one.terms) for one in own] != [(roll.maker, digest)]:
+                if not self._cover(own, roll.maker, digest):
                     yield Violation("privacy", f"slot {slot} of {digest} opened without {roll.maker}'s noise")
+
+    def _cover(self, draws: Sequence[Drawn], maker: str, digest: str) -> bool:
+        """One draw of the maker's own holder, or else one each of a majority of the other holders."""
+        holders = [one.holder for one in draws]
+        if any((one.maker, one.terms) != (maker, digest) for one in draws) or len(set(holders)) < len(
+            holders
+        ):
+            return False
+        return holders == [maker] or 2 * len(holders) > len(self._terms(digest)["holders"])
 
     def _first_of(self, draw: Drawn, layer: int) -> bytes:
         """The secret of its earliest ancestor on that layer."""
@@ -131,17 +140,23 @@ class NoisedBuckets(Buckets):
             yield from self._note_applied(given, index)
         if not outcome.applied or terms["budget"]["schedule"]["first_version"] not in self._judged:
             return  # In the second case its momentum dates from before the record.
-        grain = next(iter(terms["makers"].values()))[index]["grain"]
         # A rare value of noise wraps around the modulus. One within a step of the edge may or may not have.
         totals, edges = np.zeros((2, _PADDED)), np.array([[-1], [1]]) / 2 ** terms["bits"]
+        cuts = []
         for marks in given:
+            grain = terms["makers"][self._given[digest, index][marks][0].maker][index]["grain"]
+            draws = list(filter(None, map(self._draws.get, _each(marks))))
+            cuts += [grain * _MODULUS / 2 ** terms["bits"] / math.sqrt(12 * VARIANCE)] * len(draws)
             bucket = float(grain) * _opened(_members(marks, sent))
-            for draw in filter(None, map(self._draws.get, _each(marks))):
+            for draw in draws:
                 parent = draw.parents.get(index)
                 taken = self._decay(terms["budget"], parent) * _drawn(parent, index) if parent else 0
                 bucket = bucket + _drawn(draw.secret, index) - taken
             wraps = np.rint(bucket / (grain * _MODULUS) + edges)
-            if (wraps.any(axis=0) & (np.abs(bucket) < 4.5 * bucket.std())).any():
+            # Terms make room for stand-ins only if they foresee them, and their draws then take some back.
+            is_unforeseen = len(draws) > 1 and not any(draw.parents for draw in draws)
+            least = 4.5 * math.sqrt(min(1, 2 / len(draws))) if is_unforeseen else 4.5
+            if (wraps.any(axis=0) & (np.abs(bucket) < least * bucket.std())).any():
                 yield "has a bucket whose range is too narrow for its noise"
             totals += bucket - wraps * grain * _MODULUS
         layer, read, privacy = after.layout.layers[index], self._history.record.read, self._history.privacy
@@ -150,7 +165,7 @@ class NoisedBuckets(Buckets):
         )
 
         def error(stepper: Privacy, total: Doubles) -> float:
-            total = _unrotated(total, "00" * 32, index)[: layer.size] / math.sqrt(len(given))
+            total = _unrotated(total, "00" * 32, index)[: layer.size] / math.sqrt(len(cuts))
             off = np.abs(old + stepper.step(after, index, total) - new) - np.spacing(np.abs(new))
             return float(np.linalg.norm(off.clip(0)))
 
@@ -158,6 +173,6 @@ class NoisedBuckets(Buckets):
         if (total != totals[1]).any():
             total = min(totals, key=lambda one: error(copy.deepcopy(privacy), one.copy()))
         # Only the cut of the noise's own codes is unknown. Momentum keeps under a quarter of its deviation.
-        cut = grain * _MODULUS / 2 ** terms["bits"] / math.sqrt(12 * VARIANCE)
+        cut = math.sqrt(sum(one**2 for one in cuts) / len(cuts))
         if error(privacy, total) > outcome.rate * cut / 4 * (math.sqrt(layer.size) + 6):
             yield "is not the step that its phones and each maker's noise give"
