@@ -4,6 +4,9 @@ It plays one round without privacy and one with, each on a fresh cluster with TL
 worse of each figure. The leader freezes at a quarter of the phones, and another aggregator is killed at half.
 With all of them counted, every server is killed and started again. The goal is a little higher, so the round
 is still open then. `docs/performance.md` says how this differs from a deployment.
+
+With `--masked` it plays one round with masks and a budget, after a short one that shows the makers' shares.
+An aggregator is killed at half of the phones, and the two busiest key holders die just before the end.
 """
 
 import argparse
@@ -13,19 +16,26 @@ import os
 import random
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
+from msgspec.structs import replace as replace_fields
+
 from layerfold.local import LocalCluster
+from layerfold.masks.terms import Round
 from layerfold.operator import settings
+from layerfold.privacy.steps import MOMENTUM
 from layerfold.protocol.settings import RoundSettings
-from layerfold.sim.bench import figures, local, private_totals, slices
+from layerfold.protocol.weights import decode_state
+from layerfold.sim.bench import figures, local, noised_totals, private_totals, slices
 from layerfold.sim.bench.load import Load, Record, RunningLoad, prepare
 from layerfold.sim.bench.meter import Meter
 from layerfold.sim.fleet import FleetSettings
 from layerfold.sim.phones.arrivals import Waves
+from layerfold.sim.phones.masked_payloads import MaskedPool
 from layerfold.sim.phones.outcomes import receipts_of
 from layerfold.sim.phones.payloads import open_pool
+from layerfold.storage import connect
 from layerfold.support import config
 from layerfold.trust import seal
 
@@ -37,6 +47,8 @@ CHECK_INS_AN_INVITATION = 1.75
 FROZEN_S = 30
 BEYOND_FULL_S = 6
 """The goal is higher than the phones by this long's worth of them."""
+FIRST_ROUND_PHONES = 1500
+HOLDERS_DIE_AT = 0.99
 WORST = (
     "receipt_p99_seconds",
     "longest_wait_seconds",
@@ -63,8 +75,9 @@ def say(text: str) -> None:
 
 
 def plan(options: argparse.Namespace, is_private: bool) -> local.Bench:
-    goal = options.phones + round(BEYOND_FULL_S * options.pace)
+    goal = options.phones + (0 if options.masked else round(BEYOND_FULL_S * options.pace))
     rules = {"invite_s": goal / options.pace, "deadline_s": 2 * goal / options.pace + 300, "fleet": FLEET}
+    rules |= {"masks": {}} if options.masked else {}
     fleet = FleetSettings(
         workers=2 * goal,
         most_open=2 * goal,
@@ -77,7 +90,7 @@ def plan(options: argparse.Namespace, is_private: bool) -> local.Bench:
         phones=goal,
         load=Load(seed=options.seed, population=FLEET, wire="int4", choice="skewed", fleet=fleet),
         processes=options.processes,
-        shape="small",
+        shape=options.shape,
         aggregators=options.aggregators,
         storage_nodes=3,
         tls=True,
@@ -85,7 +98,8 @@ def plan(options: argparse.Namespace, is_private: bool) -> local.Bench:
         warm_up=False,
         round_settings=rules | ({"privacy": BUDGET} if is_private else {}) | config.assignments(options.set),
         aggregator_settings=config.assignments(options.aggregator_set),
-        directory=None,
+        directory=options.directory,
+        module=noised_totals.__name__ if options.masked else "layerfold",
         timeout_s=2 * rules["deadline_s"],
     )
 
@@ -105,6 +119,29 @@ async def strike(cluster: LocalCluster, load: RunningLoad, phones: int, times: T
     await asyncio.gather(*(node.kill() for node in cluster.nodes))
     times.dead_at = time.time()
     await asyncio.gather(*(node.start(wait=False) for node in cluster.nodes))
+
+
+async def strike_masked(cluster: LocalCluster, load: RunningLoad, phones: int, times: Times) -> None:
+    idle_core_s = cluster.core_seconds()
+    idle_holders_s = {one.name: one.core_seconds() for one in cluster.holders}
+    times.killed_at = await local.kill_halfway(cluster, "aggregator", load, phones)
+    await load.reaches(round(HOLDERS_DIE_AT * phones))
+    busiest = sorted(cluster.holders, key=lambda one: idle_holders_s[one.name] - one.core_seconds())
+    await asyncio.gather(*(holder.kill() for holder in busiest[:2]))
+    await load.reaches(phones)
+    times.core_s_when_full = cluster.core_seconds() - idle_core_s
+    await load.published.wait()
+    times.full_at = times.dead_at = time.time()
+
+
+async def play_first_round(cluster: LocalCluster, pool: Path, bench: local.Bench, phones: int) -> None:
+    """Flat out. The cluster was made with that goal, and the next round has the settings of `bench`."""
+    rules = local.round_settings(bench.phones, bench.load.fleet.speed, bench.round_settings)
+    paced = ("goal", "deadline_s", "quorum_wait_s", "invite_s", "phone_s", "return_rate", "quorum")
+    await cluster.operator.change_settings({name: getattr(rules, name) for name in paced})
+    load = replace_fields(bench.load, fleet=FleetSettings(workers=100, quota=phones))
+    async with prepare(settings.load(cluster.config_path), pool, load, bench.processes) as running:
+        await running.run()
 
 
 def waits(record: Record, times: Times) -> figures.Figures:
@@ -141,9 +178,29 @@ def waits(record: Record, times: Times) -> figures.Figures:
     }
 
 
+async def verify_noise(record: Record, base, pool: Path, cluster: LocalCluster) -> list[str]:
+    """A version's momentum gives the total that its step took in."""
+
+    async def momentum(manifest, layer: int):
+        if not (file := manifest.layers[layer].state):
+            return 0
+        async with connect(cluster.storage_urls, cluster.identity) as storage:
+            return decode_state(await storage.blobs.get(file.name))["private_momentum"]
+
+    after, round = record.manifest, Round(record.terms)
+    seen = {
+        layer: (await momentum(after, layer) - MOMENTUM * await momentum(base, layer)) / (1 - MOMENTUM)
+        for layer in round.noised_layers
+    }
+    given = receipts_of(record.outcomes), MaskedPool(pool, after.layout, round)
+    return list(noised_totals.problems(after, seen, *given, [one.data_dir for one in cluster.holders]))
+
+
 async def verify(record: Record, base, pool: Path, cluster: LocalCluster) -> list[str]:
     problems = (await slices.verify(record, pool))["problems"]
-    if record.manifest.is_private:
+    if record.terms:
+        problems += await verify_noise(record, base, pool, cluster)
+    elif record.manifest.is_private:
         key = bytes.fromhex((cluster.directory / "keys" / seal.FILE_NAME).read_text())
         with open_pool(pool) as source:
             problems += private_totals.problems(
@@ -154,7 +211,16 @@ async def verify(record: Record, base, pool: Path, cluster: LocalCluster) -> lis
 
 async def play(options: argparse.Namespace, is_private: bool) -> figures.Figures:
     bench, times = plan(options, is_private), Times()
-    async with local.fresh_cluster(bench, say) as (cluster, pool):
+    first = bench
+    if options.masked:
+        rules = {name: bench.round_settings[name] for name in ("fleet", "privacy", "masks")}
+        flat_out = replace_fields(bench.load, fleet=FleetSettings())
+        first = replace(
+            bench, phones=min(FIRST_ROUND_PHONES, bench.phones), load=flat_out, round_settings=rules
+        )
+    async with local.fresh_cluster(first, say) as (cluster, pool):
+        if options.masked:
+            await play_first_round(cluster, pool, bench, first.phones)
         operator = settings.load(cluster.config_path)
         base = await slices.latest_manifest(operator)
         async with (
@@ -165,7 +231,7 @@ async def play(options: argparse.Namespace, is_private: bool) -> figures.Figures
             meter = Meter(cluster)
             watching, running = group.create_task(meter.watch()), group.create_task(load.run())
             group.create_task(local.narrate(load, bench.phones, say))
-            await strike(cluster, load, options.phones, times)
+            await (strike_masked if options.masked else strike)(cluster, load, options.phones, times)
             await load.published.wait()
             used = meter.read()
             watching.cancel()
@@ -195,6 +261,9 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
     parser.add_argument("--crest", type=float, default=1.5, help="a wave's highest rate, over the mean")
     parser.add_argument("--speed", type=float, default=1, help="of phones' training and links")
     parser.add_argument("--privacy", choices=("off", "on", "both"), default="both")
+    parser.add_argument("--masked", action="store_true", help="one round, with masks and a budget")
+    parser.add_argument("--shape", choices=("small", "tenth", "tallow"), default="small")
+    parser.add_argument("--directory", type=Path, help="for the cluster's disks")
     parser.add_argument("--aggregators", type=int, default=4)
     parser.add_argument("--processes", type=int, default=max(3, min(8, len(os.sched_getaffinity(0)) // 2)))
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 31))
@@ -205,7 +274,9 @@ def parse(arguments: list[str] | None = None) -> argparse.Namespace:
 
 def main() -> None:
     options = parse()
-    kinds = [kind for kind in ("off", "on") if options.privacy in (kind, "both")]
+    kinds = [
+        kind for kind in ("off", "on") if ("on" if options.masked else options.privacy) in (kind, "both")
+    ]
     runs = {f"privacy_{kind}": asyncio.run(play(options, kind == "on")) for kind in kinds}
     result = {name: min(run[name] for run in runs.values()) for name in ("verified", "phones")}
     for name in WORST:

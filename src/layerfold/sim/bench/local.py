@@ -56,6 +56,8 @@ class Bench:
     sealed_files: bool = False
     faults: Faults = field(default_factory=Faults)
     has_timeline: bool = False
+    module: str = "layerfold"
+    """The program that runs the servers."""
 
 
 def round_settings(phones: int, speed: float | None, changes: Mapping[str, Any]) -> RoundSettings:
@@ -131,6 +133,7 @@ async def fresh_cluster(
                 tls=bench.tls,
                 holders=len(MAKERS) if settings.masking else 0,
                 sealed_files=bench.sealed_files,
+                module=bench.module,
                 placements=_set_cores_aside(bench),
             ) as cluster,
         ):

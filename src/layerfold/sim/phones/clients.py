@@ -11,20 +11,38 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from layerfold.client import Client, Masking, Timeouts
 from layerfold.client.servers import Servers
 from layerfold.masks import vouchers
+from layerfold.masks.terms import Round
 from layerfold.protocol.masking import Seat
 from layerfold.protocol.messages import Invitation, Manifest, ServerInfo, VersionRef
+from layerfold.protocol.names import Bytes
 
 _MANIFESTS_KEPT = 4
 _VOUCHER_S = 365 * 86_400
+_TERMS_KEPT = 64
+_ACCEPTED: dict[str, Round] = {}
+"""By the name of the terms, which is their hash."""
 
 
-def masking(holders: Mapping[str, Seat], key: Ed25519PrivateKey, maker: str, phone: str) -> Masking | None:
+class HastyMasking(Masking):
+    """For load tests. Checking nine offers would cost a phone more than all else, and each finds the same."""
+
+    def accept(self, invitation: Invitation, data: Bytes, cluster: str, date_s: float) -> Round:
+        if not (round := _ACCEPTED.get(invitation.terms or "")):
+            round = _ACCEPTED[invitation.terms or ""] = super().accept(invitation, data, cluster, date_s)
+            for name in list(_ACCEPTED)[:-_TERMS_KEPT]:
+                del _ACCEPTED[name]
+        return round
+
+
+def masking(
+    holders: Mapping[str, Seat], key: Ed25519PrivateKey, maker: str, phone: str, kind: type[Masking] = Masking
+) -> Masking | None:
     """For a phone of a test cluster, which takes any round. `key` is its maker's."""
     if not holders:
         return None
     pins, own = {name: seat.keys for name, seat in holders.items()}, Ed25519PrivateKey.generate()
     voucher = vouchers.sign(key, maker, phone, own.public_key(), _VOUCHER_S)
-    return Masking(pins, own, voucher, is_required=False, least_holders=1, least_phones=1)
+    return kind(pins, own, voucher, is_required=False, least_holders=1, least_phones=1)
 
 
 class Clients:

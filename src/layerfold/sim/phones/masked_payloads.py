@@ -7,6 +7,7 @@ bucket's sum grows about as that of distinct phones does. Servers do all their u
 import functools
 import mmap
 import shutil
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -18,6 +19,7 @@ from layerfold.masks import arithmetic, body, envelope, figures, lengths, noise,
 from layerfold.masks.terms import SCORES, Round
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.weights import Floats
 from layerfold.support import files
 
 _VARIANTS = 4
@@ -56,7 +58,8 @@ class MaskedPool:
         rng = np.random.default_rng([layer, variant])
         plain = rng.standard_normal(arithmetic.padded(frame.values), np.float32)
         if round.terms.budget:
-            steps = noise.steps_a_layer(round, min(round.terms.makers), layer, round.terms.most_layers)
+            coarsest = max(round.terms.makers, key=lambda maker: round.terms.makers[maker][layer].grain)
+            steps = noise.steps_a_layer(round, coarsest, layer, round.terms.most_layers)
             plain *= steps * frame.step / np.linalg.norm(plain)
         else:
             plain = np.clip(plain / np.sqrt(np.square(plain).mean()), -arithmetic.ROOM, arithmetic.ROOM)
@@ -77,13 +80,18 @@ class MaskedPool:
         )
         return -key if is_negative else key, codes, body.checksum(codes)
 
-    def _sent(self, phone: str, layer: int) -> tuple[arithmetic.Ints, memoryview, bytes]:
-        return self._signed(
-            layer, *divmod(blake3(f"{phone}/{layer}".encode()).digest()[0] % (2 * _VARIANTS), 2)
-        )
+    def choice(self, phone: str, layer: int) -> tuple[int, int]:
+        """The variant that the phone sends, and whether it sends its negative."""
+        return divmod(blake3(f"{phone}/{layer}".encode()).digest()[0] % (2 * _VARIANTS), 2)
+
+    def opened(self, frame: arithmetic.Frame, layer: int, choice: tuple[int, int]) -> Floats:
+        """What those codes open to under their own key."""
+        key, codes, _ = self._signed(layer, *choice)
+        frame.unmask(plain := np.empty(arithmetic.padded(frame.values), np.float32), codes, key)
+        return plain
 
     def pieces(self, phone: str, sender: envelope.Sender, layers: Sequence[int]) -> list[Piece]:
-        sent = {layer: self._sent(phone, layer) for layer in sorted(layers)}
+        sent = {layer: self._signed(layer, *self.choice(phone, layer)) for layer in sorted(layers)}
         rows = {
             layer: np.append(self.round.packing.pack(key), _FIGURES) for layer, (key, _, _) in sent.items()
         }
@@ -95,8 +103,13 @@ class MaskedPool:
         return [Piece(first), *(Piece(codes) for _, codes, _ in sent.values())]
 
     def total_hash(self, layer: int, receipts: Sequence[Receipt]) -> str:
-        total = bytearray(self.round.code_bytes(layer))
-        for receipt in receipts:
-            if any(one.layer == layer for one in receipt.layers):
-                arithmetic.fold(total, self._sent(receipt.phone, layer)[1], self.round.terms.bits)
+        """Phones that sent the same codes are added together, by doubling."""
+        phones = (one.phone for one in receipts if any(each.layer == layer for each in one.layers))
+        total, bits = bytearray(self.round.code_bytes(layer)), self.round.terms.bits
+        for choice, times in Counter(self.choice(phone, layer) for phone in phones).items():
+            power = bytearray(self._signed(layer, *choice)[1])
+            for place in range(times.bit_length()):
+                if times >> place & 1:
+                    arithmetic.fold(total, power, bits)
+                arithmetic.fold(power, bytes(power), bits)
         return blake3(total).hexdigest()
