@@ -95,10 +95,10 @@ class Shelf:
         if len(set(kinds)) > 1 or plan.flaw_of(self.round.terms, slot, phones, weights):
             return None
         words = self.round.share_words(slot)
-        whole = [
+        whole = (
             sharing.expand(row, place, words) if len(row) == sharing.SEED_BYTES else row
             for place, row in zip(places, rows, strict=True)
-        ]
+        )
         hides_squares = self.round.hides_squares(slot, len(phones))
         return commitments.released(sharing.add(whole, words), signed, self.round.groups(slot), hides_squares)
 

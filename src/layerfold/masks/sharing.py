@@ -17,6 +17,7 @@ from layerfold.masks.arithmetic import DEGREE, KEY_DEVIATION, Ints
 
 FIELD = 2**61 - 1
 SEED_BYTES, WORD_BYTES = 32, 8
+_ROWS_AT_ONCE = 32
 _KEY_ROOM = 7
 """Deviations. One full bucket in 400 million has a key that is larger, and stays shut."""
 
@@ -62,8 +63,10 @@ def expand(seed: bytes, place: int, words: int) -> bytes:
 
 
 def add(rows: Iterable[bytes | memoryview], words: int) -> bytes:
-    total = np.empty(words, np.uint64)
-    _native.add_rows(total, b"".join(rows))
+    """A few at a time, so that they stay in the processor's cache."""
+    total, rest = np.zeros(words, np.uint64), iter(rows)
+    while some := list(itertools.islice(rest, _ROWS_AT_ONCE)):
+        _native.add_rows(total, b"".join([total.data, *some]))
     return total.tobytes()
 
 

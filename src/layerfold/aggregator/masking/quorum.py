@@ -1,23 +1,21 @@
 """How full a seal would now find each bucket. No I/O."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
-from layerfold.aggregator.masking import roster
+from layerfold.aggregator.masking.roster import Crowd
 from layerfold.masks.terms import Round
-from layerfold.protocol.receipt_table import Table
 
 
 class Quorums:
     def __init__(self, round: Round) -> None:
         self._round = round
-        self._phones = Counter[tuple[int, str, bool]]()
-        """Those that may share a bucket: by layer, maker and use of a kit."""
+        self._phones = Counter[Crowd]()
 
-    def add(self, commit: Table) -> list[int]:
+    def add(self, commit: Mapping[Crowd, int]) -> list[int]:
         """Returns the phones in buckets without a flaw, by layer."""
-        terms, members = self._round.terms, roster.members(self._round, commit)
-        self._phones.update((slot, maker, one.uses_kit) for (slot, maker, _), one in members if slot >= 0)
+        terms = self._round.terms
+        self._phones.update(commit)
         found = [0] * len(terms.layers)
         for (layer, _, _), phones in self._phones.items():
             is_too_large = terms.budget and phones >= terms.most_phones  # There they may make one bucket.

@@ -69,6 +69,8 @@ class _Terms:
         ]
         self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
         self.record = drawn
+        self.register = roster.Register(self.round)
+        self.quorums = Quorums(self.round)
 
 
 class Services(NamedTuple):
@@ -89,7 +91,6 @@ class MaskedScheme(Scheme[CellTotals]):
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
         self._cohort = Cohort.of([], len(self.layers))
-        self._quorums: Quorums | None = None
         self._judged: object = None
         self._rules: dict[int, Rule] = {}
         """Of the layers that this aggregator has released."""
@@ -350,9 +351,10 @@ class MaskedScheme(Scheme[CellTotals]):
             self._services.holders.flush()
 
     def count(self, commit: Table, counts: Counts) -> None:
-        self._quorums = self._quorums or Quorums(self._terms.round)
+        drawn = self._terms
         hopeless = set(self.layers).intersection(*map(self.closed_layers, counts.by_maker))
-        counts.toward_quorum, counts.unfilled = self._quorums.add(commit), self._quorums.unfilled(hopeless)
+        counts.toward_quorum = drawn.quorums.add(drawn.register.add(commit))
+        counts.unfilled = drawn.quorums.unfilled(hopeless)
 
     # Release
 
@@ -367,7 +369,7 @@ class MaskedScheme(Scheme[CellTotals]):
         return Final(self.number, sealed.counts, [], "")
 
     def _roster(self, commits: Sequence[Commit]) -> roster.Roster:
-        return roster.of(self._terms.round, commits)
+        return self._terms.register.sealed(commits)
 
     def _keys_to_open(self) -> Keys | None:
         """A round that is being reverted opens nothing, and so needs no holder."""

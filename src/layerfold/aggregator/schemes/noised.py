@@ -240,7 +240,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             one.name for maker in self._terms.maker_keys for one in self._cover(maker) or [Drawer(maker)]
         )
         marks = {name: [one.mark for one in stored[name]] for name in drawers if name in stored}
-        return roster.of(self._terms.round, commits, marks)
+        return self._terms.register.sealed(commits, marks)
 
     async def finalise(self, sealed: Sealed, compute: Compute) -> Final:
         self._is_withheld = self._withholding(sealed).is_withheld
