@@ -33,7 +33,7 @@ from layerfold.sim.bench.meter import Meter
 from layerfold.sim.fleet import FleetSettings
 from layerfold.sim.phones.arrivals import Waves
 from layerfold.sim.phones.masked_payloads import MaskedPool
-from layerfold.sim.phones.outcomes import receipts_of
+from layerfold.sim.phones.outcomes import applied, receipts_of
 from layerfold.sim.phones.payloads import open_pool
 from layerfold.storage import connect
 from layerfold.support import config
@@ -192,7 +192,7 @@ async def verify_noise(record: Record, base, pool: Path, cluster: LocalCluster) 
         layer: (await momentum(after, layer) - MOMENTUM * await momentum(base, layer)) / (1 - MOMENTUM)
         for layer in round.noised_layers
     }
-    given = receipts_of(record.outcomes), MaskedPool(pool, after.layout, round)
+    given = applied(after, record.outcomes), MaskedPool(pool, after.layout, round)
     return list(noised_totals.problems(after, seen, *given, [one.data_dir for one in cluster.holders]))
 
 

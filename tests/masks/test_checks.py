@@ -2,15 +2,19 @@
 
 import random
 
+import numpy as np
 import pytest
+from blake3 import blake3
+from xxhash import xxh3_128
 
 from layerfold.aggregator.masking import checks
 from layerfold.aggregator.masking.cells import CellSums, CellTotals
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
-from layerfold.masks import arithmetic
+from layerfold.masks import arithmetic, body
 from layerfold.protocol.messages import CountedLayer
 from layerfold.support import spill
+from tests.kit import masks_twin
 
 PAGE = 4096
 EVERY_WIDTH = pytest.mark.parametrize("bits", range(8, 17))
@@ -52,3 +56,21 @@ def test_a_file_that_changes_after_its_check_is_not_opened_and_no_other_is_made(
     with pytest.raises(Unavailable, match="scratch_dir"):
         total.codes([1])
     assert (kept := spill.buffer(values)) and not spill.is_a_file(kept)
+
+
+@EVERY_WIDTH
+@pytest.mark.parametrize("values", [1, 61 * 512 + 1, 200_000])
+def test_one_pass_gives_the_hashes_and_the_checks_that_the_ledger_has_always_held(bits, values):
+    rng, size_bytes = random.Random(values), arithmetic.code_bytes(values, bits)
+    data = memoryview(rng.randbytes(192 + 2 * size_bytes))
+    codes = {3: data[192:][:size_bytes], 5: data[192 + size_bytes :]}
+    drawn = b"\xff" * 61 * 64 + blake3(b"layerfold checks 1").digest(7 * 61 * 64)
+    subsets = masks_twin.unpacked(np.frombuffer(drawn, np.uint8), 1).reshape(8, -1)
+
+    def check(own):
+        each = masks_twin.unpacked(np.frombuffer(own, np.uint8), bits)
+        return np.array([each @ np.resize(one, len(each)) % 2**bits for one in subsets], "<u2").tobytes()
+
+    checksums = b"".join(map(body.checksum, codes.values()))
+    due = xxh3_128(data).hexdigest(), checksums, {layer: check(own) for layer, own in codes.items()}
+    assert checks.read(data, codes, bits) == due

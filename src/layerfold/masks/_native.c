@@ -2,6 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "../../../phone/shared/_vector.h"
 #include "../../../phone/shared/masks/masks.h"
 
 /* The buffers of one call. Those that were never filled are zeros, which are safe to release. */
@@ -142,6 +143,58 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+enum { PLANE_BYTES = LF_GROUP / 8, CHECK_GROUPS = 61, CHECK_LANES = 8, SUBSET_BYTES = CHECK_GROUPS * PLANE_BYTES };
+
+/* A library's streaming hash, as two addresses. With none, nothing is hashed. */
+typedef struct {
+    unsigned long long update, state;
+} Hash;
+
+static void feed(Hash hash, const void *bytes, size_t size) {
+    if (hash.update) ((int (*)(void *, const void *, size_t))(uintptr_t)hash.update)((void *)(uintptr_t)hash.state, bytes, size);
+}
+
+VECTORISED static uint16_t subset_sum(const uint8_t *groups, const uint8_t *subset, int bits) {
+    uint32_t sum = 0;
+    for (size_t group = 0; group < CHECK_GROUPS; group++, subset += PLANE_BYTES) {
+        for (int plane = 0; plane < bits; plane++, groups += PLANE_BYTES) {
+            for (size_t at = 0; at < PLANE_BYTES; at += 8) {
+                uint64_t codes, chosen;
+                memcpy(&codes, groups + at, 8), memcpy(&chosen, subset + at, 8);
+                sum += (uint32_t)__builtin_popcountll(codes & chosen) << plane;
+            }
+        }
+    }
+    return sum & ((1u << bits) - 1);
+}
+
+/* Memory is the limit, so both hashes take each piece while the processor's cache has it. */
+static void read_once(uint8_t *lanes, const uint8_t *codes, size_t size, const uint8_t *subsets, int bits, const Hash *hashes) {
+    _Alignas(64) uint8_t groups[SUBSET_BYTES * LF_MOST_BITS] = {0};
+    size_t width = (size_t)SUBSET_BYTES * bits;
+    for (size_t at = 0; at < size; at += width) {
+        size_t piece = size - at < width ? size - at : width;
+        feed(hashes[0], codes + at, piece), feed(hashes[1], codes + at, piece);
+        lf_fold(groups, codes + at, piece / bits * 8, bits);
+    }
+    for (size_t lane = 0; lane < CHECK_LANES; lane++) {
+        uint16_t sum = subset_sum(groups, subsets + SUBSET_BYTES * lane, bits);
+        memcpy(lanes + 2 * lane, &sum, 2);
+    }
+}
+
+static PyObject *check(PyObject *module, PyObject *args) {
+    int bits;
+    Hash hashes[2];
+    PARSE("w*y*y*i(KK)(KK)", &c.out, &c.first, &c.second, &bits, &hashes[0].update, &hashes[0].state, &hashes[1].update,
+          &hashes[1].state);
+    size_t count = bits > 0 ? c.first.len / bits * 8 : 0;
+    RUN_IF(are_codes(&c.first, count, bits) && holds(&c.out, 2 * CHECK_LANES, 1) &&
+               holds(&c.second, CHECK_LANES * SUBSET_BYTES, 1),
+           read_once(c.out.buf, c.first.buf, c.first.len, c.second.buf, bits, hashes));
+    Py_RETURN_NONE;
+}
+
 static PyObject *pack_key(PyObject *module, PyObject *args) {
     int width;
     PARSE("w*y*i", &c.out, &c.first, &width);
@@ -193,7 +246,7 @@ static PyMethodDef methods[] = {
     METHOD(squares),     METHOD(shrink),      METHOD(log_norm), METHOD(scale),  METHOD(rotate), METHOD(rounded),
     METHOD(draw_public), METHOD(draw_key),    METHOD(mask),     METHOD(unmask), METHOD(fold),   METHOD(pack_key),
     METHOD(add_rows),    METHOD(interpolate), METHOD(clipped_norm), METHOD(bases), METHOD(commit),
-    METHOD(add_points),  {NULL, NULL, 0, NULL},
+    METHOD(add_points),  METHOD(check),       {NULL, NULL, 0, NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_native", NULL, -1, methods};
 

@@ -30,7 +30,8 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.weights import Floats
 
-_ALIGNMENT, _CHECKSUM_BYTES = 64, 8
+_ALIGNMENT = 64
+CHECKSUM_BYTES = 8
 
 
 class Content(NamedTuple):
@@ -99,7 +100,7 @@ def lacking_bytes(round: Round, slots: Iterable[int]) -> int:
 
 
 def checksum(codes: Bytes) -> bytes:
-    return xxh3_64_intdigest(codes).to_bytes(_CHECKSUM_BYTES, "little")
+    return xxh3_64_intdigest(codes).to_bytes(CHECKSUM_BYTES, "little")
 
 
 def start(sealed: bytes, checksums: Iterable[bytes], padding_bytes: int = 0) -> bytes:
@@ -120,7 +121,7 @@ class Upload(NamedTuple):
 
 def most_bytes(round: Round) -> int:
     sizes = sorted(map(round.code_bytes, range(len(round.terms.layers))), reverse=True)
-    layers_bytes = sum(size + _CHECKSUM_BYTES for size in sizes[: round.terms.most_layers])
+    layers_bytes = sum(size + CHECKSUM_BYTES for size in sizes[: round.terms.most_layers])
     return envelope.most_bytes(round) + _ALIGNMENT + layers_bytes
 
 
@@ -129,7 +130,7 @@ def parse(round: Round, body: Bytes) -> Upload:
     view = memoryview(body)
     head, codes = envelope.Head(round, view), {}
     checked = sum(slot >= 0 for slot in head.slots) if round.terms.format > 1 else 0
-    end = head.envelope_bytes + _CHECKSUM_BYTES * checked
+    end = head.envelope_bytes + CHECKSUM_BYTES * checked
     at = end + -end % _ALIGNMENT
     if len(view) > at + sum(map(round.code_bytes, head.slots)):  # Apps of 0.6.0 do not pad.
         at = end + lacking_bytes(round, head.slots)
@@ -143,11 +144,20 @@ def parse(round: Round, body: Bytes) -> Upload:
 
 
 def check(
-    round: Round, body: Bytes, maker: str, phone: str, makers: vouchers.MakerKeys, holders: committee.Pins
+    round: Round,
+    body: Bytes,
+    maker: str,
+    phone: str,
+    makers: vouchers.MakerKeys,
+    holders: committee.Pins,
+    checksums: bytes = b"",
 ) -> Upload:
-    """All that a server can tell before a receipt. `maker` and `phone` are the ticket's."""
+    """All that a server can tell before a receipt. `maker` and `phone` are the ticket's.
+
+    `checksums` are those of the codes as they arrived, if the caller has worked them out.
+    """
     upload = parse(round, body)
     upload.head.require_from(maker, phone, upload.envelope, makers, holders)
-    if upload.checksums and upload.checksums != b"".join(map(checksum, upload.codes.values())):
+    if upload.checksums and upload.checksums != (checksums or b"".join(map(checksum, upload.codes.values()))):
         raise Refusal(Reason.BAD_FORMAT, "a layer's codes do not have their checksum, so the body is damaged")
     return upload

@@ -5,7 +5,7 @@ kit, the recipe and the comparison. It is JSON, and its hash is of the bytes as 
 """
 
 import statistics
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -150,6 +150,13 @@ def weight(factors: tuple[int, ...], most_examples: int, device_class: int, exam
     return max(1, counted * 256 // most_examples)
 
 
+class _Shape(NamedTuple):
+    """Of a slot's row. Reading one envelope asks for it some thirty times."""
+
+    groups: commitments.Groups
+    share_words: int
+
+
 class Round:
     """Terms with their bytes, and what follows from them."""
 
@@ -173,6 +180,7 @@ class Round:
         )
         has_scores = bool(terms.budget and terms.budget.schedule.score_grain)
         self.noised_slots = (SCORES,) * has_scores + tuple(self.noised_layers)
+        self._shapes: dict[int, _Shape] = {}
 
     @classmethod
     def of(cls, terms: Terms) -> "Round":
@@ -208,7 +216,18 @@ class Round:
             return noised_scores.PART_WORDS * (1 + bool(self.terms.compared))
         return SCORE_FIGURES * len(self.parts(slot)) if slot < 0 else self.packing.words + LAYER_FIGURES
 
+    def _shape(self, slot: int) -> _Shape:
+        if not (found := self._shapes.get(kind := min(slot, 0))):
+            groups = self._groups(kind)
+            found = self._shapes[kind] = _Shape(
+                groups, self.row_words(kind) + commitments.BLINDS * len(groups)
+            )
+        return found
+
     def groups(self, slot: int) -> commitments.Groups:
+        return self._shape(slot).groups
+
+    def _groups(self, slot: int) -> commitments.Groups:
         """A key needs no commitment, since it proves itself by opening its sum. Format 1 had none."""
         words = self.row_words(slot)
         if not self.terms.is_even:
@@ -219,10 +238,10 @@ class Round:
         return commitments.grouped([sorted(set(range(words)) - set(squares)), squares], words)
 
     def share_words(self, slot: int) -> int:
-        return self.row_words(slot) + commitments.BLINDS * len(self.groups(slot))
+        return self._shape(slot).share_words
 
     def commitment_bytes(self, slot: int) -> int:
-        return commitments.POINT_BYTES * len(self.groups(slot))
+        return commitments.POINT_BYTES * len(self._shape(slot).groups)
 
     def code_bytes(self, slot: int) -> int:
         return 0 if slot < 0 else arithmetic.code_bytes(self.terms.layers[slot].values, self.terms.bits)

@@ -64,6 +64,7 @@ class Sums:
         self.layers: dict[int, LayerSum] = {}
         self.counts = [records.Count()] * len(self.sizes_bytes)
         self.is_frozen = False
+        self.is_logged = scheme.is_logged
 
     def freeze(self, layer: int) -> Tagged:
         """Nothing is folded after this, so the parts need no copy."""

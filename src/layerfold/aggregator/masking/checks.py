@@ -5,22 +5,24 @@ spoiled by a server, and never by a phone. `journal/checks-of-masked-sums.md` sa
 """
 
 import functools
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from layerfold.masks import arithmetic
+from layerfold.masks import _native, body
 from layerfold.protocol.names import Bytes
+from layerfold.support import xxh3
 
 _LANES = 8
 BYTES = 2 * _LANES
 _PLANE_BYTES = 64
 """Codes lie in groups of 512, each a plane for each bit."""
-_GROUPS, _HALVINGS = 61, 3
+_GROUPS = 61
 """Codes are first folded into so many groups. It is a prime, so that pages which swap seldom meet there."""
+_NO_HASH = 0, 0
 
 
 class Held(NamedTuple):
@@ -35,26 +37,41 @@ class Held(NamedTuple):
 
 
 @functools.cache
-def _subsets() -> NDArray[np.uint64]:
+def _subsets() -> bytes:
     """Each lane adds up a random half of the codes, and the first adds up all."""
     drawn = blake3(b"layerfold checks 1").digest((_LANES - 1) * _GROUPS * _PLANE_BYTES)
-    return np.frombuffer(b"\xff" * _GROUPS * _PLANE_BYTES + drawn, np.uint64).reshape(_LANES, 1, -1)
+    return b"\xff" * _GROUPS * _PLANE_BYTES + drawn
 
 
 def of(codes: Bytes, bits: int) -> bytes:
-    rest, short_bytes = memoryview(codes), _GROUPS * _PLANE_BYTES * bits
-    width_bytes = short_bytes << min(_HALVINGS, (len(rest) // short_bytes // 2).bit_length())
-    total = memoryview(bytearray(width_bytes))
-    for at in range(0, len(rest), width_bytes):
-        arithmetic.fold(total[: len(rest) - at], rest[at : at + width_bytes], bits)
-    while (width_bytes := width_bytes // 2) >= short_bytes:
-        arithmetic.fold(total[:width_bytes], total[width_bytes : 2 * width_bytes], bits)
-    groups = np.frombuffer(total[: min(short_bytes, len(rest))], np.uint64).reshape(
-        -1, bits, _PLANE_BYTES // 8
-    )
-    planes = groups.transpose(1, 0, 2).reshape(bits, -1)
-    ones = np.bitwise_count(planes & _subsets()[..., : planes.shape[1]]).sum(axis=2, dtype=np.uint32)
-    return _wrapped(ones @ (1 << np.arange(bits)), bits)
+    _native.check(found := bytearray(BYTES), codes, _subsets(), bits, _NO_HASH, _NO_HASH)
+    return bytes(found)
+
+
+class Reading(NamedTuple):
+    """What one pass over a masked body gives."""
+
+    digest: str
+    """The body's XXH3-128, in hex."""
+    checksums: bytes
+    """Of its layers' codes, as a phone states them."""
+    checks: dict[int, bytes]
+    """By layer."""
+
+
+def read(data: Bytes, codes: Mapping[int, memoryview], bits: int) -> Reading:
+    """`codes` are the end of the body, in order."""
+    checksums, found = b"", {}
+    with xxh3.Hashing(data) as whole:
+        whole.update(bytes(data[: len(data) - sum(map(len, codes.values()))]))
+        for layer, own in codes.items():
+            with xxh3.ShortHashing(own) as short:
+                _native.check(
+                    check := bytearray(BYTES), own, _subsets(), bits, whole.native[:2], short.native[:2]
+                )
+                checksums += short.intdigest().to_bytes(body.CHECKSUM_BYTES, "little")
+            found[layer] = bytes(check)
+        return Reading(whole.hexdigest(), checksums, found)
 
 
 def added(checks: Iterable[bytes], bits: int) -> bytes:

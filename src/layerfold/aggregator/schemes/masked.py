@@ -1,5 +1,6 @@
 """A round in which servers see only sums of updates. `aggregator/masking/` has its parts."""
 
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
@@ -54,7 +55,10 @@ from layerfold.protocol.tokens import Caller
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Blobs, Ledger
+from layerfold.support import xxh3
 from layerfold.support.tasks import each
+
+_LEAST_UNLOGGED_BYTES = 1 << 20
 
 
 class _Terms:
@@ -286,15 +290,33 @@ class MaskedScheme(Scheme[CellTotals]):
 
     # Check and fold
 
-    def check(self, ticket: Ticket, digest: str, data: names.Bytes) -> tuple[Receipt, list[Scaled]]:
+    def check_sent(self, ticket: Ticket, digest: str, data: names.Bytes) -> tuple[Receipt, list[Scaled]]:
+        """A sound body is read once for its hash, its checksums and its checks. Any other is hashed first."""
+        reading = None
+        with contextlib.suppress(Refusal):
+            reading = self._read(data) if len(digest) == xxh3.DIGITS else None
+        if reading and reading.digest == digest:
+            return self.check(ticket, digest, data, reading)
+        return super().check_sent(ticket, digest, data)
+
+    def _read(self, data: names.Bytes) -> checks.Reading:
+        round = self._terms.round
+        return checks.read(data, body.parse(round, data).codes, round.terms.bits)
+
+    def check(
+        self, ticket: Ticket, digest: str, data: names.Bytes, reading: checks.Reading | None = None
+    ) -> tuple[Receipt, list[Scaled]]:
         drawn, maker, profile = self._terms, ticket.maker, ticket.profile
-        head, envelope, codes, _ = body.check(drawn.round, data, maker, ticket.phone, drawn.maker_keys, {})
+        reading = reading or self._read(data)
+        head, envelope, codes, _ = body.check(
+            drawn.round, data, maker, ticket.phone, drawn.maker_keys, {}, reading.checksums
+        )
         if drawn.round.terms.format == 1 and head.device_class != profile.device_class:
             raise Refusal(Reason.BAD_FORMAT, "the envelope's device class is not that of the check-in")
         weights = {
             layer: drawn.round.weight(maker, layer, profile.device_class, head.examples) for layer in codes
         }
-        key, bits = drawn.signers.place(maker, head.key_id), drawn.round.terms.bits
+        key = drawn.signers.place(maker, head.key_id)
         if head.key_id in self.shut_keys:
             raise Refusal(Reason.UNAVAILABLE, "too few key holders could open this update in this round", 30)
         counted = tuple(
@@ -305,7 +327,7 @@ class MaskedScheme(Scheme[CellTotals]):
                 0.0,
                 0,
                 cell=drawn.dealer.cell(maker, at, key, head.uses_kit),
-                check=checks.of(codes[at], bits),
+                check=reading.checks[at],
             )
             for at, weight in weights.items()
         )
@@ -316,6 +338,12 @@ class MaskedScheme(Scheme[CellTotals]):
     def new_sum(self, layer: int) -> CellSums:
         makers = len(self._terms.round.terms.makers)
         return CellSums(self.base.layout.layers[layer].size, self.mask_bits, makers, self.pooled_bytes(layer))
+
+    @property
+    def is_logged(self) -> bool:
+        """A log's record is as large as the cell that it changes. Only small cells cost more as blobs."""
+        sizes = sorted(self.base.layout.layers[layer].size for layer in self.layers) or [0]
+        return arithmetic.code_bytes(sizes[len(sizes) // 2], self.mask_bits) < _LEAST_UNLOGGED_BYTES
 
     def can_merge(self, updates: Sequence[Scaled]) -> bool:
         return len({one.counted.cell for one in updates}) < len(updates)

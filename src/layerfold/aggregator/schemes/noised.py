@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from layerfold.aggregator.closing.failures import Awaiting
-from layerfold.aggregator.masking import cover, drawing, roster, unmasking
+from layerfold.aggregator.masking import checks, cover, drawing, roster, unmasking
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.noises import Noises
@@ -223,9 +223,11 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     def invite(self, draft: Invitation, guest: Guest) -> Invitation:
         return replace(super().invite(draft, guest), terms=self._terms.name)
 
-    def check(self, ticket: Ticket, digest: str, data: names.Bytes) -> tuple[Receipt, list[Scaled]]:
+    def check(
+        self, ticket: Ticket, digest: str, data: names.Bytes, reading: checks.Reading | None = None
+    ) -> tuple[Receipt, list[Scaled]]:
         self.round.require_turn(ticket)
-        receipt, layers = super().check(ticket, digest, data)
+        receipt, layers = super().check(ticket, digest, data, reading)
         self.round.require_asked(ticket, [one.layer for one in receipt.layers])
         if roster.has_scores(receipt) != bool(self._schedule.score_grain):
             raise Refusal(Reason.BAD_LAYOUT, "the round is private, so an update needs its slot of scores")

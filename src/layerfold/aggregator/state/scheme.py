@@ -265,6 +265,11 @@ class Scheme(ABC, Generic[TotalT]):
         """Takes out whatever is not what the receipts say, and returns whether all was."""
         return True
 
+    @property
+    def is_logged(self) -> bool:
+        """Whether a commit may store a log in place of the sums that it changed."""
+        return True
+
     def can_merge(self, updates: Sequence[Scaled]) -> bool:
         """Whether some of one layer's updates add up to one that is no larger, and so make a shorter log."""
         return False

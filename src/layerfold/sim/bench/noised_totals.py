@@ -4,7 +4,6 @@ Run as a program, this is any server. A holder then also notes each of its draws
 """
 
 import math
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -25,8 +24,8 @@ from layerfold.protocol.weights import Floats
 from layerfold.sim.phones.masked_payloads import MaskedPool
 
 _FILE_NAME = "draws.jsonl"
-_MOST_ERROR = 0.05
-"""Of the shortest that one phone's part of a layer can be. All else is exact but for float32."""
+_MOST_ERROR = 1.0
+"""For each value of each opened sum, in parts of the modulus. Opening rounds to whole ones."""
 
 
 class Noted(Struct, frozen=True):
@@ -45,15 +44,10 @@ def _noted(folders: Iterable[Path], round: Round) -> list[Noted]:
     return [one for one in draws if one.terms == round.digest.hex()]
 
 
-def _opened_draw(
-    round: Round,
-    frame: arithmetic.Frame,
-    layer: int,
-    grain: int,
-    secret: bytes,
-    parent: tuple[bytes, int] | None,
-) -> Floats:
-    """What its codes open to under its own key."""
+def _masked_draw(
+    round: Round, frame: arithmetic.Frame, layer: int, draw: Noted
+) -> tuple[arithmetic.Ints, memoryview]:
+    """Its key and its codes."""
     assert round.terms.budget
     budget, padded = round.terms.budget, arithmetic.padded(frame.values)
 
@@ -62,17 +56,16 @@ def _opened_draw(
         counts = (min(PIECE_VALUES, padded - first) for first in range(0, padded, PIECE_VALUES))
         return np.concatenate(list(map(gaussian.draw, keys, counts)))
 
-    values = drawn(secret) + grain // 2
-    if parent:
+    grain = round.terms.makers[draw.maker][layer].grain
+    values = drawn(draw.secret) + grain // 2
+    if parent := draw.parents.get(layer):
         left = 1024
         for _ in range(parent[1], budget.place):
             left = left * budget.schedule.decay // 1024
         values -= drawn(parent[0]) * left // 1024
     plain = (values // grain % arithmetic.MODULUS).astype(np.int32)
     codes = memoryview(bytearray(round.code_bytes(layer)))
-    key = frame.mask(codes, plain, blake3(f"mask {layer}".encode(), key=secret).digest())
-    frame.unmask(opened := np.empty(padded, np.float32), codes, key)
-    return opened
+    return frame.mask(codes, plain, blake3(f"mask {layer}".encode(), key=draw.secret).digest()), codes
 
 
 def problems(
@@ -82,32 +75,30 @@ def problems(
     pool: MaskedPool,
     folders: Iterable[Path],
 ) -> Iterator[str]:
-    """`seen` has the totals that the step took in, by layer. Every bucket must have been opened."""
+    """`seen` has the totals that the step took in. `receipts` have only the layers that were applied."""
     assert manifest.round
     round, draws = pool.round, _noted(folders, pool.round)
     for layer in round.noised_layers:
         frame = arithmetic.Frame(
             round.digest, layer, manifest.layout.layers[layer], b"", round.terms.bits, True
         )
-        grains = {maker: own[layer].grain for maker, own in round.terms.makers.items()}
-        sent = Counter[tuple[int, int]]()
-        for receipt in (one for one in receipts if any(each.layer == layer for each in one.layers)):
-            sent[pool.choice(receipt.phone, layer)] += grains[receipt.maker]
-        total, shortest = np.zeros(arithmetic.padded(frame.values)), math.inf
-        for choice, times in sent.items():
-            alone = pool.opened(frame, layer, choice).astype(np.float64)
-            total += times * alone
-            shortest = min(shortest, min(grains.values()) * float(np.linalg.norm(alone)))
-        for draw in draws:
-            alone = _opened_draw(
-                round, frame, layer, grains[draw.maker], draw.secret, draw.parents.get(layer)
-            )
-            total += grains[draw.maker] * alone.astype(np.float64)
+        total, squared_grains = np.zeros(arithmetic.padded(frame.values)), 0
+        for maker, portions in round.terms.makers.items():
+            # Generated phones' updates mostly cancel, so all of a maker's buckets fit the range of one.
+            key, codes = pool.total(layer, [one for one in receipts if one.maker == maker])
+            own = [one for one in draws if one.maker == maker]
+            for draw_key, draw_codes in (_masked_draw(round, frame, layer, one) for one in own):
+                key += draw_key
+                arithmetic.fold(codes, draw_codes, frame.bits)
+            frame.unmask(opened := np.empty(len(total), np.float32), codes, key)
+            total += portions[layer].grain * opened.astype(np.float64)
+            squared_grains += len(own) * portions[layer].grain ** 2
         unit = noise.DEVIATION * math.sqrt(max(1, len(draws)))
         due = frame.restore((total / unit).astype(np.float32))
+        most_error = _MOST_ERROR * math.sqrt(squared_grains * frame.values) / unit
         if manifest.round.layers[layer].total_hash != pool.total_hash(layer, receipts):
             yield f"layer {layer}'s codes are not the sum of what was sent"
-        elif layer not in seen or np.linalg.norm(seen[layer] - due) > _MOST_ERROR * shortest / unit:
+        if np.linalg.norm(seen[layer] - due) > most_error:
             yield f"layer {layer}'s total is not the sum of what was sent and the holders' noise"
 
 

@@ -19,7 +19,6 @@ from layerfold.masks import arithmetic, body, envelope, figures, lengths, noise,
 from layerfold.masks.terms import SCORES, Round
 from layerfold.protocol.layout import Layout
 from layerfold.protocol.messages import Receipt
-from layerfold.protocol.weights import Floats
 from layerfold.support import files
 
 _VARIANTS = 4
@@ -80,18 +79,12 @@ class MaskedPool:
         )
         return -key if is_negative else key, codes, body.checksum(codes)
 
-    def choice(self, phone: str, layer: int) -> tuple[int, int]:
+    def _choice(self, phone: str, layer: int) -> tuple[int, int]:
         """The variant that the phone sends, and whether it sends its negative."""
         return divmod(blake3(f"{phone}/{layer}".encode()).digest()[0] % (2 * _VARIANTS), 2)
 
-    def opened(self, frame: arithmetic.Frame, layer: int, choice: tuple[int, int]) -> Floats:
-        """What those codes open to under their own key."""
-        key, codes, _ = self._signed(layer, *choice)
-        frame.unmask(plain := np.empty(arithmetic.padded(frame.values), np.float32), codes, key)
-        return plain
-
     def pieces(self, phone: str, sender: envelope.Sender, layers: Sequence[int]) -> list[Piece]:
-        sent = {layer: self._signed(layer, *self.choice(phone, layer)) for layer in sorted(layers)}
+        sent = {layer: self._signed(layer, *self._choice(phone, layer)) for layer in sorted(layers)}
         rows = {
             layer: np.append(self.round.packing.pack(key), _FIGURES) for layer, (key, _, _) in sent.items()
         }
@@ -102,14 +95,19 @@ class MaskedPool:
         first = memoryview(body.start(sealed, checksums, body.lacking_bytes(self.round, rows)))
         return [Piece(first), *(Piece(codes) for _, codes, _ in sent.values())]
 
-    def total_hash(self, layer: int, receipts: Sequence[Receipt]) -> str:
-        """Phones that sent the same codes are added together, by doubling."""
+    def total(self, layer: int, receipts: Sequence[Receipt]) -> tuple[arithmetic.Ints, bytearray]:
+        """The sums of those phones' keys and codes. Phones that sent the same are added by doubling."""
         phones = (one.phone for one in receipts if any(each.layer == layer for each in one.layers))
-        total, bits = bytearray(self.round.code_bytes(layer)), self.round.terms.bits
-        for choice, times in Counter(self.choice(phone, layer) for phone in phones).items():
-            power = bytearray(self._signed(layer, *choice)[1])
+        keys, total = np.zeros(arithmetic.DEGREE, np.int32), bytearray(self.round.code_bytes(layer))
+        for choice, times in Counter(self._choice(phone, layer) for phone in phones).items():
+            key, codes, _ = self._signed(layer, *choice)
+            keys += times * key
+            power = bytearray(codes)
             for place in range(times.bit_length()):
                 if times >> place & 1:
-                    arithmetic.fold(total, power, bits)
-                arithmetic.fold(power, bytes(power), bits)
-        return blake3(total).hexdigest()
+                    arithmetic.fold(total, power, self.round.terms.bits)
+                arithmetic.fold(power, bytes(power), self.round.terms.bits)
+        return keys, total
+
+    def total_hash(self, layer: int, receipts: Sequence[Receipt]) -> str:
+        return blake3(self.total(layer, receipts)[1]).hexdigest()
