@@ -33,6 +33,17 @@ For every multiple of 5,000 phones up to 200,000, both budgets, and three fleets
 | Room for phones that do not all agree | Real updates come nowhere near the bound. But a maker whose phones did agree would lose acknowledged updates. |
 | Further buckets until the ratio is met, whatever they cost | With one or three makers, or layers of 18,750 values, the ratio stops at up to 0.89, because one more draw would add more error than it removes. We left it there. |
 
+## Training with it
+
+`python -m journal.experiments.holders_noise phones=1500 cohort=N` trains the narrow model on real text for 300 rounds at ε = 8, through the product's draws, grains and opening. Each of 1,500 phones stands for several, with as much rounding as they would all add. `by_share=0` gives the old room. Each figure is one run's gain, in nats.
+
+| Phones a round | Room for the goal | By share, with further buckets |
+|---|---|---|
+| 50,000 | 0.502, at a ratio of 7.2 | 0.510, at 0.70, with 13 draws |
+| 200,000 | 0.461, at 58 | **0.522**, at 0.69, with 55 draws |
+
+With the old room, four times the phones learnt less. These layers are small, so their ratios are far higher than a full model's. The sampling error of 1,500 phones is in every run, and hides part of the difference.
+
 ## What it costs
 
 - A model's first round knows no shares, so it has the old room and one draw for each maker. One such round in a thousand adds under 3% to the variance.

@@ -41,6 +41,10 @@ Give the adversary `G x + z - floor(λ^g z_parent)` for that draw, and the same 
 
 **What is new to trust.** M's phones used to rest on M's holder for the noise. They now also rest on each other holder that is counted as honest: on its random numbers, on its not being resumed twice from a snapshot, and on its signing keys. So a holder whose identity key has leaked counts as one of the four for as long as any honest holder pins that key, even if apps no longer do. It already counted so for the votes.
 
+## Attempts to break it
+
+A model that did not write the argument read it and the code before they were merged, and found no break. It ran nothing. It tried makers that the operator names like a stand-in, one draw under two makers, names or strands, phones' names with a colon, false witnesses, two honest stand-ins in one bucket, and void plans. All but the last two are tests in `tests/privacy/test_stand_ins.py` or `test_several_draws.py`, or are refused by a voucher's pattern.
+
 ## What it costs
 
 - The bucket has five draws, so a round of nine makers has 13 in place of 9, and 1.2 times the noise. The least goal is not raised for that. With one maker and five holders it is 3 in place of 1, which the least goal already allows for.

@@ -1,11 +1,14 @@
 """Other holders' noise in a maker's bucket: the rules of `journal/stand-ins.md`, in the holder's code."""
 
 import pytest
+from msgspec.structs import replace
 
+from layerfold.errors import LayerfoldError
 from layerfold.holder.noise import Draws
 from layerfold.holder.shelf import require_apart
 from layerfold.masks import envelope, plan
 from layerfold.masks.envelope import NOISE
+from layerfold.masks.terms import Round
 from layerfold.protocol.reasons import Refusal
 from tests.kit.noised import PARTIES, Noised, close, round_at
 
@@ -96,3 +99,12 @@ def test_a_holder_keeps_its_draws_for_each_maker_apart():
     assert [one.parents[0] for one in following] == [one.source for one in earlier]
     assert len({one.source.secret for one in earlier + following}) == 4
     assert draws.of(later, signers) is following[1]
+
+
+@pytest.mark.parametrize("name", ["h0/by", "h0/by/h2", "h0/by/"])
+def test_a_maker_that_the_operator_names_like_a_stand_in_gets_no_draw(name):
+    """One holder could otherwise sign a draw that is filed under another's name, or with another's grain."""
+    with pytest.raises(Refusal, match="need a part"):
+        stand_in("h1", maker=name)
+    with pytest.raises(LayerfoldError, match="cannot be read"):
+        Round.of(replace(ROUND.terms, makers=ROUND.terms.makers | {name: ROUND.terms.makers["h0"]}))

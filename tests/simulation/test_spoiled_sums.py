@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.masking import checks
 from layerfold.aggregator.masking.cells import CellSums
 from layerfold.aggregator.schemes import masked
 from tests.kit.masked_scenes import fates, fill
@@ -57,7 +58,11 @@ async def test_a_sum_that_is_wrong_in_storage_too_waits_and_is_given_up_only_as_
 async def test_updates_that_were_committed_and_logged_without_checks_are_applied(world):
     first, second = await world.start(goal=6)
     world.log_chance = 1.0
-    with mock.patch.object(masked, "checks", mock.Mock(of=lambda *_: b"")):  # as by release 0.5.0
+
+    def without_checks(data, codes, bits):  # as by release 0.5.0
+        return checks.read(data, codes, bits)._replace(checks=dict.fromkeys(codes, b""))
+
+    with mock.patch.object(masked, "checks", mock.Mock(read=without_checks)):
         await fill(world)
     second.crash()
     for phone in "fifth", "sixth":
