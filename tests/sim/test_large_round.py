@@ -34,7 +34,8 @@ async def test_a_masked_round_is_verified_with_its_noise_and_not_with_a_phone_or
     real, wrong = noised_totals.problems, []
 
     def thrice(after, seen, receipts, pool, folders):
-        wrong.append(list(real(after, seen, receipts[1:], pool, folders)))
+        applied = [one for one in receipts if one.layers]
+        wrong.append(list(real(after, seen, applied[1:], pool, folders)))
         wrong.append(list(real(after, seen, receipts, pool, folders[1:])))
         return real(after, seen, receipts, pool, folders)
 
