@@ -99,7 +99,7 @@ def plan(options: argparse.Namespace, is_private: bool) -> local.Bench:
         round_settings=rules | ({"privacy": BUDGET} if is_private else {}) | config.assignments(options.set),
         aggregator_settings=config.assignments(options.aggregator_set),
         directory=options.directory,
-        module=noised_totals.__name__ if options.masked else "layerfold",
+        module=noised_totals.SERVERS if options.masked else "layerfold",
         timeout_s=2 * rules["deadline_s"],
     )
 

@@ -1,7 +1,4 @@
-"""Recomputes a masked round's totals with their noise, which takes the holders' secrets.
-
-Run as a program, this is any server. A holder then also notes each of its draws in its folder.
-"""
+"""Recomputes a masked round's totals with their noise, which takes the holders' secrets."""
 
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -23,6 +20,8 @@ from layerfold.protocol.messages import Manifest, Receipt
 from layerfold.protocol.weights import Floats
 from layerfold.sim.phones.masked_payloads import MaskedPool
 
+SERVERS = "layerfold.cli._noting_node"
+"""The program that must run the cluster's servers."""
 _FILE_NAME = "draws.jsonl"
 _MOST_ERROR = 1.0
 """For each value of each opened sum, in parts of the modulus. Opening rounds to whole ones."""
@@ -102,9 +101,8 @@ def problems(
             yield f"layer {layer}'s total is not the sum of what was sent and the holders' noise"
 
 
-def _serve() -> None:
-    from layerfold.cli import main
-
+def note_the_draws() -> None:
+    """From now on, a holder in this process writes each draw's secret to its folder."""
     give_noise = Holder.noise
 
     async def noise_and_note(holder: Holder, request: Any) -> bytes:
@@ -117,9 +115,4 @@ def _serve() -> None:
             )
         return envelope
 
-    with patch.object(Holder, "noise", noise_and_note):
-        main()
-
-
-if __name__ == "__main__":
-    _serve()
+    patch.object(Holder, "noise", noise_and_note).start()

@@ -34,6 +34,11 @@ class Switches:
         """The node that acted on the switch since it was last turned on."""
         return next((path.name.partition("@")[2] for path in self.directory.glob(f"{name}@*")), None)
 
+    def set_again(self, name: str, node: str) -> None:
+        """If that node took the switch, and was killed before the run had seen what it did."""
+        if not (self.directory / name).exists() and self.felt_by(name) == node:
+            (self.directory / f"{name}@{node}").rename(self.directory / name)
+
     def read(self, name: str, node: str) -> str | None:
         """For a node: the value of a switch that stays on."""
         try:

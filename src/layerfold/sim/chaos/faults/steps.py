@@ -18,11 +18,17 @@ _STEPS = _WRITES + _PUTS + _EXCHANGES
 _FENCED_AND_REPLAYED_S = 4.0
 
 
+async def _restart(stage: Stage, victim: Node, switch: str) -> None:
+    """The victim may just have met the trap itself, in a replay that some other fault caused."""
+    await stage.kill([victim])
+    stage.switches.set_again(switch, victim.name)
+    await stage.start([victim])
+
+
 async def _kill_in_a_paused_round(stage: Stage, victim: Node, switch: str) -> None:
     """A replay is stored only while its round is open, and these rounds close before a fence."""
     await stage.cluster.operator.pause()
-    await stage.kill([victim])
-    await stage.start([victim])
+    await _restart(stage, victim, switch)
     with suppress(TimeoutError, Stall):
         async with asyncio.timeout(_FENCED_AND_REPLAYED_S):
             await stage.load.until(lambda: stage.switches.felt_by(switch), "no replay")
@@ -35,8 +41,7 @@ async def cause_replays(stage: Stage, rng: Random, switch: str) -> None:
         victim, version = rng.choice(stage.aggregators), stage.load.reader.seen_version
         await asyncio.sleep(rng.uniform(0.4, 0.9))
         if switch.endswith(_EXCHANGES):
-            await stage.kill([victim])
-            await stage.start([victim])
+            await _restart(stage, victim, switch)
         else:
             await _kill_in_a_paused_round(stage, victim, switch)
         await stage.load.until(
