@@ -10,7 +10,8 @@ import pytest
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
-from layerfold.storage.client import blobs, peer, spread
+from layerfold.storage import messages
+from layerfold.storage.client import blobs, peer, relay, spread
 from layerfold.storage.client.transfer import Answer, HasWhole
 from layerfold.storage.coding import pieces
 from layerfold.storage.node.refill import in_turns
@@ -24,7 +25,8 @@ class Node:
     def __init__(self):
         self.files, self.fault, self.takes_s = {}, None, 0.05
         self.writes = self.open = self.most_open = self.sent_bytes = 0
-        self.is_caught_up = True
+        self.is_caught_up = self.reaches_others = True
+        self.copies = 0
 
     async def _wait(self):
         if self.fault == "refuses":
@@ -42,6 +44,13 @@ class Node:
             self.open -= 1
         self.files = {name: data for name, data in self.files.items() if pieces.blob_of(name) not in doomed}
         self.files |= {name: bytes(data) for name, data in files.items()}
+
+    async def copy(self, blobs, source):
+        await self._wait()
+        if not self.reaches_others:
+            raise Unavailable("no storage node gave it")
+        self.files |= {name: source.files[name] for name in blobs}
+        source.copies += 1
 
     async def get(self, blob, may_be_whole, on_listing):
         await self._wait()
@@ -64,7 +73,11 @@ class Cluster:
     def forget(self):
         """Become a new client, which knows nothing of the nodes."""
 
-        async def call(*_):
+        async def call(url, body, *_):
+            if url.endswith(messages.COPY):
+                await self.nodes[int(url.removesuffix(messages.COPY))].copy(
+                    body.blobs, self.nodes[int(body.source)]
+                )
             return True
 
         self.peers = [peer.Peer(str(index), node) for index, node in enumerate(self.nodes)]
@@ -100,7 +113,7 @@ def run(monkeypatch):
         return work(*arguments)
 
     monkeypatch.setattr(asyncio, "to_thread", at_once)
-    for module in (peer, spread):
+    for module in (peer, relay, spread):
         monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=now_s))
     random.seed(1)
     return lambda main, count: simulate(lambda _: main(Cluster(count)))
@@ -368,3 +381,45 @@ def test_any_one_sound_disk_has_all_of_a_version_once_it_is_written(
         assert now_s() - began_s < (spread.LATE + 1) * cluster.nodes[1].takes_s
 
     run(main, count)
+
+
+def a_version(count):
+    drawn = (os.urandom(spread.WHOLE_BYTES) for _ in range(count))
+    return [{names.version_file(1, "weights", data).name: data} for data in drawn]
+
+
+@pytest.mark.parametrize("count", [4, 5, 15, 55])
+def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, count):
+    async def main(cluster):
+        await asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in a_version(24)))
+        assert {len(node.files) for node in cluster.nodes} == {24}
+        assert sum(node.writes for node in cluster.nodes) == 24
+        assert max(node.copies for node in cluster.nodes) <= 2 * 24
+
+    run(main, count)
+
+
+@pytest.mark.parametrize("count", [4, 5, 15, 55])
+@pytest.mark.parametrize("fault", ["silent", "refuses", "cut off"])
+def test_no_minority_keeps_a_relayed_version_from_a_sound_node(run, count, fault):
+    async def main(cluster):
+        for node in cluster.nodes[: (count - 1) // 2]:
+            node.fault, node.reaches_others = None if fault == "cut off" else fault, False
+        for layer in a_version(20):
+            cluster.forget()  # so that the first node to be sent it is often a faulty one
+            began_s = now_s()
+            await cluster.client.put(layer, cluster.map)
+            assert all(node.files.items() >= layer.items() for node in cluster.nodes if not node.fault)
+            assert now_s() - began_s < 10
+
+    run(main, count)
+
+
+def test_no_commit_queues_behind_a_close(run):
+    async def main(cluster):
+        closing = asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in a_version(96)))
+        await asyncio.sleep(0.01)
+        assert (await cluster.put())[2] < 2 * cluster.nodes[0].takes_s
+        await closing
+
+    run(main, 3)

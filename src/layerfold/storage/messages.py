@@ -23,6 +23,7 @@ LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that n
 RELAY = "/v1/relay"  # POST a Relayed: what that node answers now, for a caller whose own link to it is cut
 FROZEN = "/v1/frozen"  # GET: the names of the etcd members that accept its calls and answer none
 BLOBS = "/v1/blobs"  # POST: store the blobs that BATCH_HEADER lists. GET BLOBS/NAME: see WANT_HEADER.
+COPY = "/v1/copy"  # POST a Copying: fetch those blobs from the other nodes, and store them as for BLOBS
 SMALL = "/v1/small"  # POST a list of blob names: name -> bytes, for those up to SMALL_BYTES that it has
 HELD = "/v1/held"  # POST a list of blob names: the copies and pieces of them that it vouches for
 STORED = "/v1/stored"  # POST the same: all that it has of them, checked or not
@@ -149,6 +150,12 @@ class Relayed(Struct, frozen=True):
     name: str
     route: Literal["/v1/node", "/v1/roll", "/v1/restart"]
     body: str | None = None
+
+
+class Copying(Struct, frozen=True):
+    blobs: list[str]
+    source: str
+    """The URL of a node that has them whole. It is asked first, if it is a listed one."""
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):

@@ -2,25 +2,28 @@
 
 import asyncio
 import contextlib
+import functools
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Collection, Mapping, Sequence
 
 from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
 from layerfold.storage import messages, roles
+from layerfold.storage.client import relay
 from layerfold.storage.client.gather import Gather
 from layerfold.storage.client.health import health
 from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.client.spread import BATCHES_AT_ONCE, Batch, Paces, batched, spread
+from layerfold.storage.client.spread import BATCHES_AT_ONCE, LATE, Batch, Paces, batched, spread
 from layerfold.storage.coding.held_pieces import Census
 from layerfold.support.tasks import each
 
 NAMES_PER_REQUEST = 2000
 DELETE_WITHIN_S = 3.0
 """Longer than a commit's interval."""
+_COPY_S, _SLOWEST_COPY_BYTES_PER_S = 15.0, 2e6
 
 
 class BlobClient:
@@ -28,6 +31,8 @@ class BlobClient:
         self._peers = peers
         self._without = without
         self._lanes, self._paces = asyncio.Semaphore(BATCHES_AT_ONCE), Paces()
+        self._version_lanes, self._version_paces = asyncio.Semaphore(BATCHES_AT_ONCE), Paces()
+        """Apart, so that no commit queues behind the dozens of batches of a close."""
         self._is_restoring = is_restoring
 
     def use(self, storage: StorageMap) -> None:
@@ -36,13 +41,35 @@ class BlobClient:
     async def put(self, blobs: Mapping[str, names.Bytes], storage: StorageMap) -> None:
         async def store(job: tuple[Batch, bool]) -> None:
             batch, is_large = job
+            if (is_for_each := self._is_for_each(batch, storage)) and is_large:
+                return await self._put_on_each(batch, peers)
             async with self._lanes if is_large else contextlib.nullcontext():
-                await spread(batch, peers, is_large, self._paces, self._is_for_each(batch, storage))
+                await spread(batch, peers, is_large, self._paces, is_for_each)
 
         self._peers.tell_apart(storage)
         self._peers.sound()
         peers, jobs = [self._peers.at(url) for url in storage.nodes.values()], list(batched(blobs))
         await each(jobs, store, min(len(jobs), 2 * BATCHES_AT_ONCE))
+
+    async def _put_on_each(self, batch: Batch, peers: Sequence[Peer]) -> None:
+        """Its lane is free again once the nodes can copy it from each other."""
+        size_bytes, paces, passing_on = sum(map(len, batch.values())), self._version_paces, None
+
+        def copy(to: Peer, source: Peer) -> Awaitable[bool]:
+            limit_s = _COPY_S + size_bytes / _SLOWEST_COPY_BYTES_PER_S
+            return self._peers.call(
+                to.url + messages.COPY, messages.Copying(list(batch), source.url), bool, limit_s
+            )
+
+        await self._version_lanes.acquire()
+        free_lane = functools.cache(self._version_lanes.release)
+        try:
+            if len(peers) >= relay.LEAST_NODES:
+                hop_s = max(PATIENCE_S, LATE * paces.usual_s(size_bytes))
+                passing_on = relay.Relay(copy, hop_s, free_lane)
+            await spread(batch, peers, True, paces, True, passing_on)
+        finally:
+            free_lane()
 
     def _is_for_each(self, batch: Batch, storage: StorageMap) -> bool:
         """A rescue may need every version from any one disk."""

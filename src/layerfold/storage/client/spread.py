@@ -1,16 +1,19 @@
 """Writes a piece of each blob to each node. For a late or failed node, the others get more."""
 
 import asyncio
+import random
 import statistics
 import time
 from collections import Counter, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage import messages
 from layerfold.storage.client.peer import REQUEST_BYTES, Peer, Transfer, best_first
+from layerfold.storage.client.relay import Relay
 from layerfold.storage.client.transfer import OtherHash
 from layerfold.storage.coding import pieces, rule
 from layerfold.support.sharing import wait_for_event
@@ -67,11 +70,16 @@ def batched(blobs: Mapping[str, names.Bytes]) -> Iterator[tuple[Batch, bool]]:
 
 
 async def spread(
-    batch: Batch, peers: Sequence[Peer], is_large: bool, paces: Paces, is_for_each: bool = False
+    batch: Batch,
+    peers: Sequence[Peer],
+    is_large: bool,
+    paces: Paces,
+    is_for_each: bool = False,
+    relay: Relay | None = None,
 ) -> None:
     """Return once the batch is durable on `peers`, which are all the listed nodes.
 
-    With `is_for_each`, every node that is neither late nor failing then has all of it.
+    With `is_for_each`, every node that is neither late nor failing then has all of it, perhaps by `relay`.
     """
     most_k = rule.MAX_PIECES if is_large and not is_for_each else 1
     if sum(peer.is_trusted for peer in peers) < messages.majority(len(peers)):
@@ -80,7 +88,7 @@ async def spread(
     while True:
         usable = sum(peer.is_trusted for peer in peers)
         k = min(most_k, rule.choose_k(usable, len(peers)))
-        if await _Spread(batch, peers, k, paces).run(is_for_each):
+        if await _Spread(batch, peers, k, paces, relay).run(is_for_each):
             return
         most_k = k - 1
 
@@ -94,7 +102,10 @@ class _Write:
 
 
 class _Spread:
-    def __init__(self, batch: Batch, peers: Sequence[Peer], k: int, paces: Paces) -> None:
+    def __init__(
+        self, batch: Batch, peers: Sequence[Peer], k: int, paces: Paces, relay: Relay | None
+    ) -> None:
+        self._relay = relay
         self._batch, self._peers, self._k = batch, peers, k
         self._paces, self._piece_bytes = paces, sum(map(len, batch.values())) / k
         self._held = dict.fromkeys(peers, 0)
@@ -114,6 +125,8 @@ class _Spread:
         # A node that has let us down is tried with a piece for which nothing waits.
         first = [peer for peer in self._peers if peer.is_trusted or peer.is_due_a_trial]
         first = [peer for peer in first if peer not in self._failures]
+        if self._relay:  # The first nodes send most, so each batch has others. One on trial comes last.
+            first = sorted(random.sample(first, len(first)), key=lambda peer: not peer.is_trusted)
         plan = first + self._plan(Counter(first))
         self._sound_rank = max(1, len(set(plan)) - (len(self._peers) - 1) // 2)
         began_s = time.monotonic()
@@ -165,7 +178,8 @@ class _Spread:
         for peer, count in Counter(plan).items():
             mine = dict(piece for cut in cuts for piece, to in zip(cut, plan, strict=True) if to is peer)
             transfer = peer.begin(sum(map(len, mine.values())), is_write=True)
-            task = asyncio.create_task(peer.link.put(mine, peer.take_doomed(DOOMED_A_WRITE)))
+            send = partial(_put, peer, mine)
+            task = asyncio.create_task(self._relay.put(transfer, send) if self._relay else send())
             self._watch(_Write(transfer, count, task))
 
     def _cut(self, numbers: range) -> list[list[tuple[str, memoryview]]]:
@@ -219,6 +233,10 @@ class _Spread:
         for write in self._writes:
             timer = asyncio.get_running_loop().call_later(self._time_left_s(write), _give_up, write)
             write.task.add_done_callback(lambda _, timer=timer: timer.cancel())  # type: ignore[misc]
+
+
+async def _put(peer: Peer, files: Mapping[str, memoryview]) -> None:
+    await peer.link.put(files, peer.take_doomed(DOOMED_A_WRITE))
 
 
 def _give_up(write: _Write) -> None:

@@ -12,6 +12,7 @@ from layerfold.storage import messages
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.gather import Stranded
 from layerfold.storage.coding import pieces
+from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.state import NodeState
 from layerfold.support.tasks import each
 
@@ -43,6 +44,20 @@ def in_turns(wanted: Iterable[str], nodes: Sequence[str], me: str) -> dict[str, 
         name: nodes[(nodes.index(me) + ahead) % len(nodes)] if ahead else None
         for (_, ahead, _), name in placed
     }
+
+
+def write_whole(disk: Disk, batch: Mapping[str, Bytes]) -> None:
+    """Blobs that have been checked against their names. They take the place of their pieces."""
+    sources = [memoryview(data) for data in batch.values() if data][::-1]
+
+    def fill(view: memoryview) -> None:
+        source = sources.pop()
+        view[:] = source[: len(view)]
+        if rest := source[len(view) :]:
+            sources.append(rest)
+
+    disk.write([(name, len(data)) for name, data in batch.items()], fill, are_checked=True)
+    disk.delete_files(filter(pieces.parse, disk.stored(batch)))
 
 
 class Refill:
@@ -123,18 +138,8 @@ class Refill:
         return None
 
     def _store(self, batch: Mapping[str, Bytes]) -> Iterable[str]:
-        sources = [memoryview(data) for data in batch.values() if data][::-1]
-
-        def fill(view: memoryview) -> None:
-            source = sources.pop()
-            view[:] = source[: len(view)]
-            if rest := source[len(view) :]:
-                sources.append(rest)
-
-        disk = self._state.disk
         try:
-            disk.write([(name, len(data)) for name, data in batch.items()], fill, are_checked=True)
-            disk.delete_files(filter(pieces.parse, disk.stored(batch)))
+            write_whole(self._state.disk, batch)
         except OSError as error:
             if len(batch) > 1:  # One name with a damaged inode must not keep the others out.
                 return [name for one in batch.items() for name in self._store(dict([one]))]

@@ -162,7 +162,9 @@ class _Handler:
             return self._send_small(state, self._json(list[str])[: messages.MAX_BATCH_BLOBS])
         if self.path == messages.BLOBS:
             return self._store(state)
-        if self.path == messages.DELETE:
+        if self.path == messages.COPY and state.copy:
+            state.copy(self._json(messages.Copying))
+        elif self.path == messages.DELETE:
             state.disk.delete(self._json(list[str]))
         elif self.path == messages.CHECK:
             for name in state.disk.stored(self._json(list[str])):

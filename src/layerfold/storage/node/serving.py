@@ -18,6 +18,7 @@ from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.listing import Listing
 from layerfold.storage.node import frozen, herald, scrub, server
+from layerfold.storage.node.copier import Copier
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, links, progress
@@ -113,6 +114,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             f"{settings.name}={settings.url}",
         )
         stack.push_async_callback(peers.close)
+        state.copy = Copier(state, peers).copy
         stack.callback(server.listen(state, embedded, descriptors.raise_limit()).close)
         loops: Loops = {
             "the repair": partial(keep, state, peers),

@@ -88,6 +88,8 @@ class NodeState:
         """For HTTP threads. It calls the node of this name."""
         self.relay: Callable[[messages.Relayed], object] = lambda _: None
         """For HTTP threads. It makes this call, and returns the answer."""
+        self.copy: Callable[[messages.Copying], None] | None = None
+        """For HTTP threads. It fetches those blobs and stores them."""
         self.frozen_members: Callable[[], list[str]] = list
         """For HTTP threads. It calls every etcd member."""
         self.etcd_version = ""
