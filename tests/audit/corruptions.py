@@ -101,6 +101,12 @@ def call_a_counted_update_stale(events, data):
 
 
 @caught_by("no_contradiction")
+def take_a_second_attempt_for_other_bytes(events, data):
+    counted = next(event for event in answered(events, "update") if event["method"] == "PUT")
+    events.append(refusal(counted, "conflict", 409, final=True) | {"server": "the one that it left"})
+
+
+@caught_by("no_contradiction")
 def forget_a_receipt(events, data):
     event = answered(events, "update")[0]
     events.append(refusal(event, "not_received", 404, final=False) | {"start": event["end"] + 1})

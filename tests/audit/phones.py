@@ -17,7 +17,9 @@ from tests.audit.scores import make_scores
 from tests.audit.updates import FLAWS, make_update
 
 HABITS = ["plain"] * 6 + ["everywhere"] * 2 + ["two_bodies", "two_digests", "cut", "deaf", "vanish", "late"]
-HABITS += ["flawed", "garbled", "slow", "slow", "cut_often", "new_link"] + ["together"] * 5
+HABITS += (
+    ["flawed", "garbled", "slow", "slow", "cut_often", "new_link"] + ["together"] * 5 + ["impatient"] * 2
+)
 BURST_EVERY_S = 2.5
 CANARY_BYTES = 24
 
@@ -229,10 +231,11 @@ class Phones:
         return dict.fromkeys(places, lambda: asyncio.sleep(total_s / count))
 
     async def hang_up(self, upload, server, end, offset=0):
-        """Sends a body from `offset` up to `end`, and never reads the answer."""
+        """Sends a body from `offset` up to `end`, and never reads the answer. With none, it expects a 100."""
         about, address, method = upload["about"], urlsplit(server), "PATCH" if offset else "PUT"
         head = f"{method} /v1/updates/{about['digest']} HTTP/1.1\r\nHost: {address.netloc}\r\n"
         head += f"Upload-Offset: {offset}\r\n" if offset else ""
+        head += "" if end else "Expect: 100-continue\r\n"
         head += f"Authorization: Bearer {upload['ticket']}\r\n"
         head += f"Content-Length: {len(upload['data']) - offset}\r\n\r\n"
         self.record.add("update", start=self.record.now(), server=server, method=method, status=None, **about)
@@ -281,6 +284,13 @@ class Phones:
         elif habit in ("cut", "deaf"):
             await self.hang_up(upload, server, size if habit == "deaf" else int(self.rng.integers(1, size)))
             await self.deliver(upload, server if habit == "cut" else None, ask_first=True)
+        elif habit == "impatient":
+            # It leaves any server, a frozen one too, and sends to another at once and without asking.
+            left = self.pick(self.urls)
+            other = self.pick([url for url in self.urls if url != left] or self.urls)
+            await asyncio.gather(
+                self.hang_up(upload, left, self.pick([0, size])), self.deliver(upload, other)
+            )
         elif habit == "cut_often":
             await self.cut_often(upload, server)
             await self.deliver(upload, server, ask_first=True)

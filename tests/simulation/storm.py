@@ -14,6 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from layerfold.aggregator.fitness import Ailment
 from layerfold.protocol import records
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Invitation, Receipt
@@ -247,6 +248,29 @@ class EndingStorm(Storm):
         revert = records.Revert("id", number, self.rng.choice(kept))
         world.configure(ended_round=number, revert=self.rng.choice([revert, world.config.revert]))
         self.counts["reverts"] += world.config.revert == revert
+
+
+class ImpatientStorm(Storm):
+    """Its phones leave their first server early, before the body or after it, and its servers stutter."""
+
+    async def _insist(self, update):
+        rng, left = self.rng, self._any_server()
+        has_sent = rng.random() < 0.5
+        self.counts["left_after_the_body" if has_sent else "left_unasked"] += 1
+        how = {} if has_sent else {"awaits_continue": True, "was_cut": True}
+        await left.upload(update, patience_s=rng.choice([0.01, 0.1, 1]), **how)
+        second = rng.choice([server for server in self.world.servers if server is not left] or [left])
+        answer = await second.upload(update, patience_s=5)
+        return await super()._insist(update) if answer in UNDECIDED else answer
+
+    async def _pause(self, server=None):
+        server = server or self._victim()[0]
+        for _ in range(self.rng.randint(1, 4)):
+            server.pause()
+            await asyncio.sleep(self.rng.uniform(0.8, 2))
+            server.resume()
+            await asyncio.sleep(0.2)
+            self.counts["stepped_aside"] += bool(server.core.fitness.of(Ailment.SLOW))
 
 
 def run_seed(seed, ignored_guard=None, private=False):

@@ -4,7 +4,10 @@ import asyncio
 from unittest import mock
 
 from layerfold.aggregator.closing import rules
-from tests.simulation.world import counted, simulated
+from layerfold.aggregator.closing.turns import Turns
+from layerfold.protocol.messages import Invitation
+from layerfold.support.clock import now_s
+from tests.simulation.world import counted, simulated, why_late
 
 
 @simulated
@@ -39,3 +42,40 @@ async def test_a_reducer_that_finishes_some_layers_in_each_try_does_not_give_up(
         await layer.release()
     await world.published(1)
     assert not me.retired.is_set()
+
+
+@simulated
+async def test_a_due_round_stays_open_for_its_turn_and_says_so(world):
+    leader, other = await world.start(goal=1)
+    beside = [Turns(leader.core._turns) for _ in range(2)]
+
+    async def while_two_others_close(work):
+        for turns in beside:
+            turns.note(1, "closing", 10**8, now_s())
+        await work
+        await asyncio.sleep(2)
+
+    await while_two_others_close(counted(leader, world.update("reaches the goal")))
+    await while_two_others_close(counted(other, world.update("comes meanwhile")))
+    assert "other models' closes" in await why_late(other)
+    beside[0].note(2, None, 10**8, now_s())
+    assert (await world.published(1, within_s=2)).round.phones == 2
+
+
+@simulated
+async def test_a_lost_servers_logs_are_replayed_while_the_close_waits_for_its_phones(world):
+    frozen, other = await world.start(goal=4)
+    for number in range(6):
+        assert isinstance(await other.check_in(f"invited-{number}"), Invitation)
+    world.log_chance = 1
+    for number in range(3):
+        await counted(frozen, world.update(f"logged-{number}", (number % 2, 2)))
+    frozen.core.uploads.hear_all = lambda: asyncio.sleep(60)  # It never gets to say that it is done.
+    await counted(other, world.update("reaches the goal"))
+    await world.until(lambda: world.history.round.phase == "closing")
+    frozen.pause()
+    began_s = now_s()
+    await world.until(lambda: world.history.landed["replay"])
+    assert world.history.round.phase == "closing"
+    await world.published(1)
+    assert 10 <= now_s() - began_s < 12.5

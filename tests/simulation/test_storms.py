@@ -6,12 +6,13 @@ from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.uploads.path import Uploads
 from layerfold.protocol import records
 from layerfold.storage.coding import rule
 from tests.kit import senders
 from tests.kit.seeds import hunt
-from tests.simulation.storm import LINK_FAULTS, EndingStorm, run_seed
+from tests.simulation.storm import LINK_FAULTS, EndingStorm, ImpatientStorm, run_seed
 from tests.simulation.world import simulate
 
 # Each with the seed that finds it.
@@ -50,6 +51,32 @@ def test_storms_keep_every_promise_to_phones_that_say_how_long_they_wait(monkeyp
     ) as handed_on:
         totals = sum(map(run_seed, range(6)), Counter())
     assert totals["acknowledged"] and handed_on.called
+
+
+def impatiently(seed):
+    return simulate(lambda world: ImpatientStorm(world).run(), seed)
+
+
+def test_second_attempts_at_other_servers_and_stuttering_servers_break_no_promise():
+    totals = Counter()
+    for seed in range(80):
+        totals += impatiently(seed)
+        if seed >= 7 and totals["stepped_aside"]:
+            break
+    assert all(
+        totals[name] for name in ("left_unasked", "left_after_the_body", "stepped_aside", "acknowledged")
+    )
+
+
+def test_a_second_attempt_that_takes_a_live_claim_is_found(monkeypatch):
+    real = Finder._search
+
+    async def search(*arguments):
+        return {phone: fate._replace(holder=None) for phone, fate in (await real(*arguments)).items()}
+
+    monkeypatch.setattr(Finder, "_search", search)
+    with pytest.raises(AssertionError, match="twice"):
+        hunt(impatiently, 0, among=30)
 
 
 def test_a_seed_repeats_exactly():

@@ -58,7 +58,7 @@ SETTINGS = RoundSettings(
     learning=LearningSettings(optimiser="mean"),
 )
 UNDECIDED = ("no_answer", "unavailable", "not_received", "in_progress", "round_closing", "overloaded")
-UNDECIDED += ("behind", "maker_full", "key_revoked", "draining", "rate_limited")
+UNDECIDED += ("behind", "maker_full", "key_revoked", "draining", "rate_limited", "short_body")
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import polling, reach
+from layerfold.aggregator import polling, reach, stalls
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
@@ -18,6 +18,7 @@ from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
+from layerfold.aggregator.closing.turns import Turns
 from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
@@ -109,6 +110,7 @@ class Aggregator:
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
         self._orphans = Orphans(settings.flush_s, self._invited)
+        self._turns: Turns = Turns(beside._turns if beside else None)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
@@ -216,7 +218,7 @@ class Aggregator:
         self.fitness.require_none(Ailment.DRAINING)
         if self.me is None or self.me.retired.is_set() or self.me.is_fenced(view):
             raise Refusal(Reason.UNAVAILABLE, "this server has not joined the cluster")
-        self.fitness.require_none(Ailment.CANNOT_STORE)
+        self.fitness.require_none(Ailment.CANNOT_STORE, Ailment.SLOW)
         if why := self.tracker.state and self.tracker.state.book.failure:
             raise Refusal(Reason.UNAVAILABLE, why)
         if self.fitness.of(Ailment.SCRATCH_FAILED) and self._is_another_well(view):
@@ -246,9 +248,8 @@ class Aggregator:
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
-        closer = Closer(
-            self.tracker, me, self.settings, self._seal_key, exchange, self._own_sums, self._invited
-        )
+        knowing = self._own_sums, self._invited, self._turns
+        closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, *knowing)
         self._closing, keep = (exchange, closer), self.supervisor.keep
         try:
             async with asyncio.TaskGroup() as group:
@@ -273,6 +274,10 @@ class Aggregator:
                         lambda: relieve_a_cut_off_leader(
                             self.tracker, me, self.settings.poll_s, self.fitness
                         ),
+                    ),
+                    keep(
+                        "watching for stalls",
+                        lambda: stalls.step_aside_if_slow(self.tracker, me, self.fitness),
                     ),
                     keep("retention", lambda: self._prune(me)),
                 )
@@ -433,6 +438,8 @@ class Aggregator:
             open_uploads=self.entrance.open,
             is_leaving=self._free_since_s < math.inf and not self.entrance.open,
             trouble=self.fitness.told,
+            is_stalling=bool(self.fitness.of(Ailment.STALLING)),
+            awaits_turn=self._turns.is_waiting,
             date=time.time(),
         )
 

@@ -14,6 +14,10 @@ class Ailment(enum.IntEnum):
     """It takes no upload until a write has landed."""
     SLOW_STORAGE = enum.auto()
     """It has not shown, in this close, that the storage nodes answer it and take its writes promptly."""
+    STALLING = enum.auto()
+    """Its process keeps stopping for a moment: `stalls.py`."""
+    SLOW = enum.auto()
+    """That, and enough of the others are well to take its phones."""
     SCRATCH_FAILED = enum.auto()
     """Only slow uploads need that disk, so a server without it is better than none."""
     SCRATCH_HANGS = enum.auto()
@@ -49,13 +53,15 @@ class Fitness:
     @property
     def told(self) -> str:
         """What its beat says. The others then spare it work, and do not count on it."""
-        return self.of(Ailment.CANNOT_STORE, Ailment.SCRATCH_FAILED) or ""
+        return self.of(Ailment.CANNOT_STORE, Ailment.SCRATCH_FAILED, Ailment.SLOW) or ""
 
     def why_unready(self, is_another_well: bool) -> str | None:
         """Why a balancer should send nothing here."""
         scratch = Ailment.SCRATCH_FAILED if is_another_well else Ailment.SCRATCH_HANGS
-        return self.of(Ailment.DRAINING) or self.trouble or self.of(scratch)
+        return self.of(Ailment.DRAINING) or self.trouble or self.of(scratch, Ailment.SLOW)
 
     def may_lead(self, is_any_well: bool) -> bool:
         """If nobody can store, someone must still apply the retention that may make room."""
-        return not (self.of(Ailment.DRAINING) or (is_any_well and self.of(Ailment.CANNOT_STORE)))
+        return not (
+            self.of(Ailment.DRAINING) or (is_any_well and self.of(Ailment.CANNOT_STORE, Ailment.SLOW))
+        )

@@ -50,6 +50,8 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
         min(_LONGEST_IN_POLLS * poll_s, _LONGEST_IN_FENCINGS * settings.fence_after_s),
         book.settings.goal,
     )
+    if view.round.phase == "open" and any(beat.awaits_turn for beat in view.beats.values()):
+        return poll_s
     if view.round.phase != "open" or rules.hold(view, book, 0.0 if book.is_due(now_s) else None) is None:
         crowd_s = len(view.members) / _CLOSING_READS_PER_S / (_LEADERS_SPEED_UP if leads else 1)
         return min(_LONGEST_CLOSING_IN_POLLS * poll_s, longest_s, max(poll_s / _CLOSING_SPEED_UP, crowd_s))

@@ -459,6 +459,8 @@ class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The aggregator's polls are far apart, since nothing is going on. One who has work greets it."""
     trouble: str = ""
     """What is wrong with the aggregator's machine."""
+    is_stalling: bool = False
+    """Its process keeps stopping for a moment. If that is its `trouble` too, it has stepped aside."""
 
     # What a close waits for.
     invited: dict[str, int] = {}
@@ -472,6 +474,8 @@ class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The last few phones whose bodies arrived here in time, and are not counted yet."""
     awaits_resends: bool = False
     """Bodies that had arrived in time were lost. A closing round then takes uploads, on every aggregator."""
+    awaits_turn: bool = False
+    """It leads, and `round` would close if other models' closes left its server room."""
     commit_s: float = 0.0
     """How long a commit is expected to take, which is at least as long as any body here has waited."""
 

@@ -19,7 +19,7 @@ from layerfold.protocol import records
 from layerfold.protocol.scores import OVERDUE_COMPARISON_S
 from layerfold.storage import transactions
 
-Reason = rules.Hold | Literal["rescued", "comparisons", "orphans", "commits"]
+Reason = rules.Hold | Literal["rescued", "comparisons", "turn", "orphans", "commits"]
 
 
 class Flushing(Struct, frozen=True):
@@ -41,6 +41,8 @@ class Known(Struct, frozen=True, kw_only=True):
     """By the whole cluster. It matters only to a round that has `view.overdue`."""
     awaits_orphans: bool
     """A lost aggregator may have had bodies whose phones are sending them again: `uploads/orphans.py`."""
+    has_turn: bool = True
+    """The leader's server has room for one more close: `turns.py`."""
     flushing: Flushing | None = None
 
     @classmethod
@@ -54,6 +56,7 @@ class Known(Struct, frozen=True, kw_only=True):
             due_for_s=book.due_for_s(now_s),
             invited=invited,
             awaits_orphans=said.awaits_resends,
+            has_turn=not said.awaits_turn,
         )
 
 
@@ -92,10 +95,10 @@ Action = Wait | Prepare | NoteReady | Move | Finish
 
 
 def standstill(view: View, awaits_orphans: bool) -> Wait | None:
-    """A wait in which no aggregator does anything for the close, and which its other limits do not count."""
+    """A wait in which the round cannot move, and which its other limits do not count."""
     if lost_rounds.holds_the_round(view.config.loss):
         return Wait("rescued")
-    return Wait("orphans") if awaits_orphans and view.round.phase == "closing" else None
+    return Wait("orphans", is_near=True) if awaits_orphans and view.round.phase == "closing" else None
 
 
 def must_prepare(state: State) -> bool:
@@ -128,6 +131,8 @@ def _of_an_open_round(state: State, known: Known) -> Wait | NoteReady | Move:
             return NoteReady(records.Overdue(book.number, age_s))
         if (left_s := view.overdue.ready_at_s + OVERDUE_COMPARISON_S - age_s) > 0:
             return Wait("comparisons", is_near, left_s)
+    if not known.has_turn:
+        return Wait("turn", is_near=True)
     return Move("close", replace(view.round, phase="closing"))
 
 

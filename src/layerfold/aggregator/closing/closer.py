@@ -18,6 +18,7 @@ from layerfold.aggregator.closing.publish import publish
 from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.closing.shares import Shares
+from layerfold.aggregator.closing.turns import Stage, Turns
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.peers.messages import Question, Tagged
@@ -63,6 +64,19 @@ class _Stopwatch:
         return now_s() - self.since_s
 
 
+def _stage_at(action: actions.Action) -> Stage | None:
+    """Of an open round."""
+    match action:
+        case actions.Move():
+            return "closing"
+        case actions.Wait(reason="turn"):
+            return "ready"
+        case actions.Wait(is_near=True):
+            return "near"
+        case _:
+            return None
+
+
 class Closer:
     def __init__(
         self,
@@ -73,8 +87,10 @@ class Closer:
         exchange: Exchange,
         own_sums: Callable[[State], Sums | None],
         invited: Callable[[State], int],
+        turns: Turns,
     ) -> None:
         self._invited = invited
+        self._turns = turns
         self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
         self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
@@ -98,11 +114,16 @@ class Closer:
     async def step(self, state: State, awaits_orphans: bool) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
-        if actions.standstill(view, awaits_orphans):
+        standstill = actions.standstill(view, awaits_orphans)
+        if standstill and not standstill.is_near:
             return False
         self._keep_up(state)
-        flushing = None
-        if view.round.phase == "closing":
+        flushing, values = None, sum(layer.size for layer in book.base.layout.layers)
+        if view.round.phase != "open":
+            self._turns.note(book.number, "closing", values, now_s())
+        elif view.leader != self._me.id:
+            self._turns.note(book.number, None, values, now_s())
+        if view.round.phase == "closing" and not standstill:
             quiet_s = self._quiet.unchanged_s(view.revision_of(records.ROUND), view.sequences)
             fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
             flushing = actions.Flushing(quiet_s, self._flush_s, fenced_in_s)
@@ -117,11 +138,15 @@ class Closer:
             due_for_s=due_for_s,
             invited=self._invited(state) if view.overdue else 0,
             awaits_orphans=awaits_orphans,
+            has_turn=self._turns.may_close(values, now_s()),
             flushing=flushing,
         )
-        match action := actions.next_action(state, known):
+        action = actions.next_action(state, known)
+        if view.round.phase == "open":
+            self._turns.note(book.number, _stage_at(action), values, now_s())
+        match action:
             case actions.Wait(is_near=is_near):
-                return is_near and await self._plan(state)
+                return is_near and self._turns.may_fetch_ahead(values, now_s()) and await self._plan(state)
             case actions.Prepare():
                 return await book.scheme.prepare(view)
             case actions.NoteReady(overdue=overdue):

@@ -116,18 +116,24 @@ def out_of_reach(view: View, owners: Collection[str]) -> list[str]:
     return [one for one in owners if one not in view.members or one in view.round.unsettled]
 
 
+def stepped_aside(view: View) -> set[str]:
+    """The members that keep stalling. A close reads their sums from storage, and does their layers."""
+    return {one for one, beat in view.beats.items() if beat.is_stalling and beat.trouble}
+
+
 def layers_to_reduce(view: View, left: dict[int, str], me: str, stuck: bool) -> list[int]:
-    """Its own, and then its part of those of the fenced. The leader also takes any that are stuck."""
+    """Its own, and then a part of those of the fenced or stalling. The leader takes any that are stuck."""
     if mine := [layer for layer, owner in left.items() if owner == me]:
         return mine
     if stuck and view.leader == me:
         return list(reversed(left))
-    heirs = [one for one in view.round.reducers if one in view.members] or [view.leader or ""]
+    able = view.members.keys() - stepped_aside(view)
+    heirs = [one for one in view.round.reducers if one in able] or [view.leader or ""]
     everyone = len(view.round.reducers)
     return [
         layer
         for layer, owner in left.items()
-        if owner not in view.members and heirs[-1 - layer // everyone % len(heirs)] == me
+        if owner not in able and heirs[-1 - layer // everyone % len(heirs)] == me
     ]
 
 
@@ -135,7 +141,7 @@ def logs_to_replay(view: View, owners: Collection[str], me: str, stuck: bool = F
     """Of the incarnations that have logs, those whose logs this member should turn into sums now."""
     if stuck and view.leader == me:
         return list(owners)
-    if view.round.phase == "closing" and len(owners) <= MOST_SHARED_REPLAYS:
+    if view.round.phase == "closing" and len(owners) <= MOST_SHARED_REPLAYS and not view.awaits_resends:
         return []  # The seal would overtake it, and it would slow the last commits.
     sealed = view.round.phase == "sealed"
     # One that gave up during the close has a new id, so it is not asked twice.

@@ -100,6 +100,7 @@ class Shares:
         """By layer and owners. None once it has been asked for."""
         self.has_replayed = asyncio.Event()
         self.start_afresh()
+        self._failed |= rules.stepped_aside(state.view) - {me.id}
 
     def begin(self) -> None:
         """Start on the groups that others will ask for, and then on the first layer.

@@ -173,6 +173,8 @@ def _words_for(wait: actions.Wait, view: View, book: Book, invited: int, now_s: 
                 f"Waiting up to {math.ceil(wait.left_s)} s more for phones that were invited after the "
                 "deadline, and given that time to compare two versions."
             )
+        case "turn":
+            return "The round is due, and stays open until other models' closes leave room for its own."
         case "orphans":
             return "The round is closing: phones are sending again what an aggregator lost or turned away."
         case "commits":

@@ -70,7 +70,7 @@ class Entrance:
     def let_in(self, attempt: Attempt) -> None:
         """What concerns only this phone is checked first, so that its refusals cost the others nothing."""
         key, at_s = attempt.key, now_s()
-        self._fitness.require_none(Ailment.CANNOT_STORE)
+        self._fitness.require_none(Ailment.CANNOT_STORE, Ailment.SLOW)
         self._fitness.require_none(Ailment.DRAINING)
         self._tries.require_one_more(key, at_s)
         if attempt.sender.was_cut:

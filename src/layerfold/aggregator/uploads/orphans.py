@@ -1,5 +1,6 @@
 """A close waits a little for the phones of a fenced or stopped process, whose bodies went with it."""
 
+import math
 from collections.abc import Callable
 
 from layerfold.aggregator.state.reads import State
@@ -8,6 +9,8 @@ from layerfold.protocol.records import Beat
 
 _ORPHANED_IN_FLUSHES = 2
 """The time for a fenced process to join again, or for its phones to send to another."""
+_UNFENCED_SHARE = 0.2
+"""So much of that time may pass in the close before the fence, while its phones are noticing the silence."""
 
 
 def _names(member: str, beat: Beat) -> set[str]:
@@ -24,6 +27,8 @@ class Orphans:
     def __init__(self, flush_s: float, invited: Callable[[State], int]) -> None:
         self._invited = invited
         self._patience_s = _ORPHANED_IN_FLUSHES * flush_s
+        self._closing_s = math.inf
+        """When the round was first seen not to be open."""
         self._beats = dict[str, Beat]()
         self._last_beats: list[tuple[Beat, float]] = []
         """Each with the time at which to give up."""
@@ -43,14 +48,16 @@ class Orphans:
     def are_awaited(self, state: State, now_s: float) -> bool:
         """Give this every state that is acted on. Only a bookkeeper can tell."""
         view, book = state
+        is_same_close = self._round == view.round.number and view.round.phase != "open"
+        self._closing_s = min(self._closing_s, now_s) if is_same_close else math.inf
         self._note_who_is_in_time(view)
         watched = self._beats.keys() & self._in_time if view.is_booked else set()
         gone = (self._beats[one] for one in sorted(watched - view.members.keys()))
-        for beat in (
-            one for one in gone if not one.is_leaving
-        ):  # One may have gone before its first beat of this round.
+        for beat in (one for one in gone if not one.is_leaving):
+            # One may have gone before its first beat of this round.
             last = beat if beat.round == book.number else Beat(round=book.number, process=beat.process)
-            self._last_beats.append((last, now_s + self._patience_s))
+            passed_s = min(max(0.0, now_s - self._closing_s), _UNFENCED_SHARE * self._patience_s)
+            self._last_beats.append((last, now_s + self._patience_s - passed_s))
         self._beats, present = view.beats, {beat.process for beat in view.beats.values()}
         self._last_beats = [
             (beat, until_s)

@@ -76,6 +76,7 @@ class Visit:
             self._send_two_updates: 8,
             self._come_late: 8,
             self._get_cut_off: 7,
+            self._leave_early: 8,
         }
         await asyncio.sleep(self._rng.expovariate(1 / 0.15))
         await self._rng.choices(list(habits), list(habits.values()))[0](self._train())
@@ -123,6 +124,15 @@ class Visit:
     async def _come_late(self, upload: Upload) -> None:
         await asyncio.sleep(self._rng.uniform(0.2, 2.5))
         await self._deliver(upload, ask=self._rng.random() < 0.3)
+
+    async def _leave_early(self, upload: Upload) -> None:
+        """Before the body or after it. The second attempt goes to another server, without a look-up."""
+        left = self._wire.server()
+        others = [url for url in self._wire.urls if url != left]
+        await self._wire.send(
+            left, upload, cut=self._rng.choice((0, None)), wait_s=self._rng.uniform(0.005, 0.03)
+        )
+        await self._deliver(upload, self._rng.choice(others or [left]))
 
     async def _get_cut_off(self, upload: Upload) -> None:
         server = self._wire.server()

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
+from layerfold.aggregator.counting.finder import Fate, Finder
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.state.reads import Fresh
 from layerfold.aggregator.state.tracker import Tracker
@@ -26,6 +27,7 @@ from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 BUGS = {
     "double_count": "counted_once",
     "double_replay": "counted_once",
+    "second_attempt": "counted_once",
     "zombie_live_sum": "counted_once",
     "dropped_update": "counted_once",
     "stale_update": "stale_refused",
@@ -51,6 +53,7 @@ def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
 
     _miscount_one_layer(strikes, mark)
     _replay_twice(is_on)
+    _count_second_attempts(is_on)
     planted_in_masks.plant(is_on, strikes, mark)
     _serve_uncommitted_updates(strikes, mark)
     _mark_shares_from_storage(is_on, mark)
@@ -81,6 +84,19 @@ def _miscount_one_layer(strikes: Switch, mark: Mark) -> None:
 
     patch.object(RunningSum, "add", add).start()
     patch.object(Tally, "_commit", commit).start()
+
+
+def _count_second_attempts(is_on: Switch) -> None:
+    """A phone that has come here is taken to have left its first server for good, which frees its claim."""
+    real_search = Finder._search
+
+    async def search(self: Finder, *arguments: Any) -> dict[str, Fate]:
+        fates = await real_search(self, *arguments)
+        if is_on("second_attempt"):
+            return {phone: fate._replace(holder=None) for phone, fate in fates.items()}
+        return fates
+
+    patch.object(Finder, "_search", search).start()
 
 
 def _replay_twice(is_on: Switch) -> None:

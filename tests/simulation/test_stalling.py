@@ -1,0 +1,78 @@
+"""An aggregator that runs a tenth of the time is never fenced, so it must step aside. Times are virtual."""
+
+import asyncio
+
+import pytest
+
+from layerfold.protocol.messages import Receipt
+from layerfold.support.clock import now_s
+from tests.simulation.loop import watched
+from tests.simulation.world import counted, simulated
+
+
+async def stutter(server):
+    try:
+        while True:
+            server.pause()
+            await asyncio.sleep(1.8)
+            server.resume()
+            await asyncio.sleep(0.2)
+    finally:
+        server.resume()
+
+
+@pytest.mark.parametrize("servers", [2, 5])
+@simulated
+async def test_a_stalling_leader_gives_up_its_phones_and_the_lead_until_it_is_well(world, servers):
+    slow, other, *_ = await world.start(servers=servers, goal=1000)
+    stuttering = watched(stutter(slow))
+    await asyncio.sleep(9)
+    assert not slow.is_leader and "stalling" in slow.core.why_unready
+    update = world.update("sent away")
+    assert await slow.upload(update) == "unavailable"
+    assert await slow.check_in("asks") == "unavailable"
+    await counted(other, update)
+    stuttering.cancel()
+    await asyncio.sleep(8)
+    assert isinstance(await slow.upload(world.update("later")), Receipt)
+    assert not (world.history.landed["fence"] or slow.core.why_unready)
+
+
+@simulated
+async def test_a_close_reads_the_sums_of_one_that_stepped_aside_from_storage(world):
+    world.log_chance = 0.5
+    slow, other, _ = await world.start(servers=3, goal=4)
+    for layer in range(3):
+        await counted(slow, world.update(f"early-{layer}", [layer]))
+    stuttering = watched(stutter(slow))
+    await asyncio.sleep(9)
+    await counted(other, world.update("last"))
+    await world.until(lambda: world.history.round.phase == "sealed" or world.history.round.number > 1)
+    slow.crash()
+    sealed_s = now_s()
+    assert (await world.published(1)).round.phones == 4
+    assert now_s() - sealed_s < 2, "the close waited for its fence"
+    stuttering.cancel()
+
+
+@pytest.mark.parametrize(("servers", "stalling"), [(1, 1), (2, 2), (3, 2)])
+@simulated
+async def test_nobody_steps_aside_unless_half_are_well(world, servers, stalling):
+    everyone = await world.start(servers=servers, goal=1000)
+    stuttering = [watched(stutter(server)) for server in everyone[:stalling]]
+    await asyncio.sleep(12)
+    for index, server in enumerate(everyone):
+        assert not server.core.why_unready
+        await counted(server, world.update(f"phone-{index}"))
+    for task in stuttering:
+        task.cancel()
+
+
+@simulated
+async def test_one_pause_is_no_reason_to_step_aside(world):
+    paused, _ = await world.start(goal=1000)
+    paused.pause()
+    await asyncio.sleep(2)
+    paused.resume()
+    await asyncio.sleep(1)
+    assert paused.is_leader and isinstance(await paused.upload(world.update("phone")), Receipt)
