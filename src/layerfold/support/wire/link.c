@@ -295,8 +295,6 @@ static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void 
         if (room < SENT_BYTES && size > PLAIN_BYTES && (room = room_in_socket(link)) <= 0) return WANTS_WRITE;
         do {
             int count = Py_MIN(size - plain_bytes, PLAIN_BYTES);
-            /* Read once, so it should not push the batch and the keys out of the cache. */
-            for (int line = 0; line < count; line += 64) __builtin_prefetch(at + plain_bytes + line, 0, 0);
             count = ssl.write(link->tls, at + plain_bytes, count);
             int record_bytes = count > 0 ? ssl.read_bio(sealed, batch + filled, RECORD_BYTES) : 0;
             if (record_bytes <= 0) return link->tls_error = ssl.take_error(), end(link, EPROTO);
