@@ -1,13 +1,16 @@
 """The rule against brute force, and the code against every choice of pieces."""
 
+import ctypes
 import itertools
 import os
 import random
 
+import numpy as np
 import pytest
 
 from layerfold.errors import Unavailable
-from layerfold.storage.coding import isal, pieces, rule
+from layerfold.protocol import names
+from layerfold.storage.coding import isal, pieces, proof, rule
 from layerfold.storage.coding.held_pieces import Census
 from tests.storage.rig import a_sum
 
@@ -86,14 +89,17 @@ def test_any_k_pieces_give_the_blob_and_fewer_do_not(size, k):
         assert (pieces.lacking(chosen), pieces.join(blob, chosen)) == (1, None)
 
 
-@pytest.mark.parametrize("size", [2999, 3000, 3001, 3002, 10_000])
-def test_strips_make_the_same_pieces(size, monkeypatch):
-    blob = a_sum(data := os.urandom(size))
-    whole = pieces.cut(blob, data, 3, range(6))
-    monkeypatch.setattr(pieces, "_CACHED_BYTES", 0)
-    monkeypatch.setattr(pieces, "_LEAST_STRIP_BYTES", 500)
-    assert pieces.cut(blob, data, 3, range(6)) == whole
-    assert pieces.cut(blob, data, 3, [1, 5]) == [whole[1], whole[5]]
+@pytest.mark.parametrize("size", [2999, 93_695, 93_696, 93_697, 93_698, 93_699, 187_394, 1_000_000])
+def test_strips_make_the_pieces_that_the_code_defines(size):
+    """Five rows have strips of 31,232 bytes."""
+    blob, row_bytes = a_sum(data := os.urandom(size)), -(-size // 3)
+    rows = np.frombuffer(data.ljust(3 * row_bytes, b"\0"), np.uint8).reshape(3, -1)
+    cut = pieces.cut(blob, data, 3, range(5))
+    assert b"".join(piece for _, piece in cut[:3]) == data and all(names.matches(*piece) for piece in cut)
+    for number in (3, 4):
+        terms = [proof._products()[proof._inverses()[number ^ row], rows[row]] for row in range(3)]
+        assert cut[number][1] == np.bitwise_xor.reduce(terms).tobytes()
+    assert pieces.cut(blob, data, 3, [1, 4]) == [cut[1], cut[4]]
 
 
 def test_the_widest_code_decodes_from_any_pieces():
@@ -116,16 +122,22 @@ def test_pieces_of_other_bytes_or_another_cut_give_nothing():
 
 
 @pytest.mark.parametrize("k", [2, 7])
-@pytest.mark.parametrize("size", [70_001, 9 << 20])
+@pytest.mark.parametrize("size", [70_001, 124_928, 218_624, 9 << 20])
 @pytest.mark.parametrize("wrong", [slice(0, 1), slice(-1, None), slice(5, None, 4096)])
-def test_wrong_parity_is_never_given_a_name(monkeypatch, k, size, wrong):
-    encode, data = isal.encode, random.Random(0).randbytes(size)
+@pytest.mark.parametrize("is_once", [False, True])
+def test_wrong_parity_is_never_given_a_name(monkeypatch, k, size, wrong, is_once):
+    """The encoder is wrong in its first call, or alike in each. Some sizes make an even number of calls."""
+    word, rows = ctypes.c_int, ctypes.POINTER(ctypes.c_void_p)
+    encoding, calls = ctypes.CFUNCTYPE(None, word, word, word, ctypes.c_void_p, rows, rows), itertools.count()
+    (address, tables), data = isal.encoder(k, tuple(range(k, 2 * k))), random.Random(0).randbytes(size)
 
-    def faulty(rows, numbers, into):
-        encode(rows, numbers, into)
-        into[-1][wrong] ^= 4
+    @encoding
+    def faulty(size_bytes, sources, targets, tables, given, into):
+        encoding(address)(size_bytes, sources, targets, tables, given, into)
+        if not (is_once and next(calls)):
+            np.frombuffer((ctypes.c_uint8 * size_bytes).from_address(into[targets - 1]), np.uint8)[wrong] ^= 4
 
     assert len(pieces.cut(a_sum(data), data, k, range(2 * k))) == 2 * k
-    monkeypatch.setattr(isal, "encode", faulty)
+    monkeypatch.setattr(isal, "encoder", lambda *_: (ctypes.cast(faulty, ctypes.c_void_p).value, tables))
     with pytest.raises(Unavailable, match="parity"):
         pieces.cut(a_sum(data), data, k, range(2 * k))

@@ -31,7 +31,7 @@ def _library() -> ctypes.PyDLL:
 
 
 @functools.cache
-def _update_address(kind: str) -> int:
+def update_address(kind: str = "XXH3_128bits") -> int:
     return ctypes.cast(_library()[kind + _UPDATE], ctypes.c_void_p).value or 0
 
 
@@ -58,12 +58,12 @@ class Hashing:
     def native(self) -> tuple[int, int, bytes | bytearray | memoryview]:
         """The addresses of the update function and of its state, and the bytes that it must be given."""
         assert self._state
-        return _update_address(self._KIND), self._state, self._body
+        return update_address(self._KIND), self._state, self._body
 
     def update(self, data: bytes) -> None:
         """For a few bytes that native code does not read."""
         assert self._state
-        _UpdateFunction(_update_address(self._KIND))(self._state, data, len(data))
+        _UpdateFunction(update_address(self._KIND))(self._state, data, len(data))
 
     def hexdigest(self) -> str:
         assert self._state

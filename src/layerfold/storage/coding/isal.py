@@ -48,20 +48,16 @@ def _generator(k: int) -> Row:
 
 
 @functools.lru_cache(64)
-def _encoding_tables(k: int, numbers: tuple[int, ...]) -> Row:
-    return _tables(_generator(k)[list(numbers)])
+def encoder(k: int, numbers: tuple[int, ...]) -> tuple[int, bytes]:
+    """The address of the function that writes the pieces with these numbers, and its tables."""
+    address = ctypes.cast(_library().ec_encode_data, ctypes.c_void_p).value or 0
+    return address, _tables(_generator(k)[list(numbers)]).tobytes()
 
 
 def _tables(matrix: Row) -> Row:
     tables = np.empty(_TABLE_BYTES * matrix.size, np.uint8)
     _library().ec_init_tables(*reversed(matrix.shape), _at(matrix), _at(tables))
     return tables
-
-
-def encode(data: Sequence[Row], numbers: Sequence[int], into: Sequence[Row]) -> None:
-    """Write the pieces with these numbers. A row of `data` that is too short counts as ending in zeros."""
-    if numbers:
-        _multiply(_encoding_tables(len(data), tuple(numbers)), data, into)
 
 
 def decode(pieces: Sequence[Row], numbers: Sequence[int], wanted: Sequence[int], into: Sequence[Row]) -> None:

@@ -4,22 +4,18 @@ A piece is stored as `BLOB~K-NUMBER-SIZE.HASH`, so it verifies itself as a blob 
 its blob's name. At k = 1 the piece is the blob, under its own name.
 """
 
+import contextlib
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from xxhash import xxh3_128
-
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage.coding.rule import MAX_PIECES
+from layerfold.support import xxh3
 
 _PIECE = re.compile(r"([^~]+)~([0-9]{1,3})-([0-9]{1,3})-([0-9]{1,15})\.[0-9a-f]{32}")
-_CACHED_BYTES = 7 << 20
-"""Pieces are hashed a strip at a time, while the code has left it in the processor's cache."""
-_LEAST_STRIP_BYTES = 1 << 20
-"""Each strip gives up the GIL."""
 
 
 class Piece(NamedTuple):
@@ -52,30 +48,24 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
     whole = memoryview(data).cast("B")
     if k == 1:
         return [(blob, whole)] * len(numbers)
-    import numpy as np  # Slow to import, and most commands never get here.
+    # These import NumPy, which is slow, and most commands never get here.
+    from layerfold.storage.coding import _strips, isal, proof
+    from layerfold.support.pages import recycled_buffer
 
-    from layerfold.storage.coding import isal, proof
-    from layerfold.support.pages import recycled_array
-
-    row_bytes, coded = -(-len(whole) // k), [number for number in numbers if number >= k]
-    rows = [np.frombuffer(whole, np.uint8)[row * row_bytes :][:row_bytes] for row in range(k)]
-    parity = list(recycled_array(len(coded) * row_bytes, np.uint8).reshape(len(coded), row_bytes))
-    made = dict(enumerate(rows)) | dict(zip(coded, parity, strict=True))
-    hashers = {number: xxh3_128() for number in numbers}
-    step = max(_LEAST_STRIP_BYTES, _CACHED_BYTES // len(made))
-    for start in range(0, row_bytes, step):
-        strips = {number: row[start : start + step] for number, row in made.items()}
-        given, derived = [strips[number] for number in range(k)], [strips[number] for number in coded]
-        isal.encode(given, coded, derived)
-        for number, hasher in hashers.items():
-            hasher.update(strips[number].data)
-        # After the hashes: what changes from here on, a node's own check refuses.
-        if not proof.is_parity(given, coded, derived):
+    row_bytes, coded = -(-len(whole) // k), tuple(number for number in numbers if number >= k)
+    parity = recycled_buffer(len(coded) * row_bytes)
+    rows = {number: whole[number * row_bytes :][:row_bytes] for number in range(k)}
+    rows |= {number: parity[place * row_bytes :][:row_bytes] for place, number in enumerate(coded)}
+    with contextlib.ExitStack() as stack:
+        hashes = {number: stack.enter_context(xxh3.Hashing(rows[number])) for number in numbers}
+        states = tuple(hashes[number].native[1] if number in hashes else 0 for number in rows)
+        folds = _strips.code(*isal.encoder(k, coded), k, tuple(rows.values()), xxh3.update_address(), states)
+        if not proof.is_parity(folds, k, coded):
             raise Unavailable(f"the parity of {blob} came out wrong: test this host's memory")
-    return [
-        (f"{blob}~{k}-{number}-{len(whole)}.{hashers[number].hexdigest()}", made[number].data)
-        for number in numbers
-    ]
+        return [
+            (f"{blob}~{k}-{number}-{len(whole)}.{hashes[number].hexdigest()}", rows[number])
+            for number in numbers
+        ]
 
 
 def lacking(stored: Iterable[str]) -> int:
