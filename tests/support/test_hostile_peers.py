@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import os
 import socket
 import ssl
 import struct
@@ -152,6 +153,25 @@ def test_bytes_that_came_before_a_reset_are_read_though_no_answer_can_go_back(id
         peer.socket.close()
         assert [link.receive([bytearray(1)], 1, 60) for _ in range(5)] == [1, 1, 1, 1, 0] and link.has_ended
         assert not link.send([b"p"], 60) and link.error
+
+
+@pytest.mark.parametrize("ending", ["the reader resets", "the server gives up"])
+async def test_a_download_that_has_filled_its_socket_ends_with_its_connection(identity, ending):
+    sent, lane = asyncio.Future(), Lane(Hearing(), "downloads", 1, 0)
+    with greeted(identity) as (link, peer, _), contextlib.closing(lane):
+
+        async def is_full():
+            return int.from_bytes(fcntl.ioctl(link.fd, SIOCOUTQNSD, bytes(4)), sys.byteorder) >= 32 << 10
+
+        lane.start(link, Job.SEND, [bytes(32 << 20)], 0, 3600, sent.set_result)
+        await until(is_full)
+        if ending == "the reader resets":
+            peer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            peer.socket.close()
+        else:
+            with socket.socket(fileno=os.dup(link.fd)) as own:
+                own.shutdown(socket.SHUT_RDWR)
+        assert await asyncio.wait_for(sent, 60) < 32 << 20 and link.error
 
 
 def test_a_trickle_without_a_certificate_does_not_keep_a_thread(identity, monkeypatch):

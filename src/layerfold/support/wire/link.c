@@ -286,13 +286,19 @@ static Py_ssize_t room_in_socket(Link *link) {
     return Py_MIN(room, FREE_QUEUE_BYTES + link->queue_bytes - queued_bytes);
 }
 
+/* A connection that was reset or shut down still counts its unsent bytes, and is always ready. Only a send tells. */
+static Progress wait_for_room(Link *link) {
+    Py_ssize_t count = send(link->fd, "", 0, MSG_NOSIGNAL);
+    return count < 0 && !would_block(count) ? end(link, errno) : WANTS_WRITE;
+}
+
 /* A batch is cut to the room in the socket, so that a waiting link holds little. */
 static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void *sealed) {
     Progress why = YIELDED;
     for (Py_ssize_t room = 0; why == YIELDED && link->moved < until;) {
         Py_ssize_t size, plain_bytes = 0, filled = 0;
         char *at = next_piece(link, &size);
-        if (room < SENT_BYTES && size > PLAIN_BYTES && (room = room_in_socket(link)) <= 0) return WANTS_WRITE;
+        if (room < SENT_BYTES && size > PLAIN_BYTES && (room = room_in_socket(link)) <= 0) return wait_for_room(link);
         do {
             int count = Py_MIN(size - plain_bytes, PLAIN_BYTES);
             count = ssl.write(link->tls, at + plain_bytes, count);
