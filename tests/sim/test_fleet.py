@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
+from layerfold.sim.bench.timeline import table
 from layerfold.sim.fleet import Churn, Fleet, FleetSettings
 from layerfold.sim.phones.population import Population
 from layerfold.support import config
@@ -103,9 +104,31 @@ async def test_slices_verify_together_and_not_alone(start_cluster, tiny_settings
     assert (status, alone["verified"]) == (1, False)
 
 
+async def test_slices_play_several_models_and_give_a_timeline(start_cluster, tmp_path):
+    cluster = await start_cluster()
+    options = ["-c", cluster.config_path, "--phones", 60, "--speed", 50]
+    rules = "invite_s=60", "deadline_s=300", "return_rate=0.1", "quorum_wait_s=0"
+    status, _, errors = await layerfold(
+        "bench", "add-models", 2, *options, *(f"--set={one}" for one in rules)
+    )
+    assert status == 0, errors
+    files = [tmp_path / f"{index}.json" for index in range(2)]
+    options += ["--models", 2, "--processes", 1]
+    await asyncio.gather(
+        *(layerfold("bench", "slice", index, 2, "--out", file, *options) for index, file in enumerate(files))
+    )
+    logs = [f"--log={node.log_path}" for node in cluster.aggregators]
+    status, (result,), errors = await layerfold("bench", "verify", *files, *logs, "--json")
+    assert (status, result["totals_recomputed"], set(result["by_model"])) == (0, 2, {"m0", "m1"}), errors
+    assert result["acknowledged"] >= 60
+    assert all(min(one["steps_s"]) >= 0 for one in result["timeline"]["slowest_closes"])
+    assert "| the whole close, over models |" in table.markdown(result)
+
+
 @pytest.mark.parametrize(("flags", "layer_gb"), [([], 75e-6), (["--lean", "--downloads", "--tls"], 13e-6)])
 async def test_bench_measures_and_verifies_a_round(flags, layer_gb):
     quick = ["--aggregator-set", "commit_interval_s=0.1", "--storage-nodes", 1, "--aggregators", 1]
+    quick.append("--timeline")
     status, lines, errors = await layerfold(
         "bench", "--phones", 30, "--model", "small", "--processes", 2, "--seed", 1, *quick, *flags, "--json"
     )
@@ -115,6 +138,9 @@ async def test_bench_measures_and_verifies_a_round(flags, layer_gb):
     assert result["uploaded_gb"] == pytest.approx(30 * 4 * layer_gb, rel=0.3, abs=0.001)
     for name in "round_seconds", "server_core_seconds", "receipt_p99_seconds", "close_seconds":
         assert result[name] > 0
+    work = result["timeline"]["work"]
+    assert (work["receipts"], work["parameters"]) == (30, 450_000)
+    assert "| Core-seconds |" in table.markdown(result)
     threads, whole = result["aggregator_core_seconds_by_thread"], result["server_core_seconds"]
     assert 0 < threads["loop"] < whole
     assert result["server_core_seconds_without_downloads"] == pytest.approx(

@@ -17,6 +17,7 @@ import msgspec
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster, Node, Placement
 from layerfold.operator import settings as operator_settings
+from layerfold.protocol import model_ids
 from layerfold.protocol.names import Bundle
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
@@ -177,10 +178,10 @@ async def _round(
     bench: Bench, cluster: LocalCluster, lit: Sequence[Node], pool: Path, say: Callable[[str], object]
 ) -> figures.Figures:
     operator, fleet = operator_settings.load(cluster.config_path), bench.load.fleet
-    round_s = round_settings(bench.phones, fleet.speed, bench.round_settings).deadline_s
+    rules = round_settings(bench.phones, fleet.speed, bench.round_settings)
     bundle = Bundle((await cluster.operator.version()).manifest, fleet.downloads or "float32").name
     async with (
-        overload.prepare(operator, bench.flood_per_s, round_s) as overloading,
+        overload.prepare(operator, bench.flood_per_s, rules.deadline_s) as overloading,
         prepare(operator, pool, bench.load, bench.processes) as load,
     ):
 
@@ -188,7 +189,8 @@ async def _round(
             is_wanted = bench.flood_per_s or bench.aggregator_cores
             return {"overload": await overloading.run(bundle, load.published)} if is_wanted else {}
 
-        (records, used), probed = await asyncio.gather(measured(bench, cluster, lit, load, say), probe())
+        playing = measured(bench, cluster, lit, load, {model_ids.UNNAMED: rules}, say)
+        (records, used), probed = await asyncio.gather(playing, probe())
     (record,) = records.values()
     result = (
         figures.of_round(record)
@@ -208,7 +210,12 @@ async def _round(
 
 
 async def measured(
-    bench: Bench, cluster: LocalCluster, lit: Sequence[Node], load: RunningLoad, say: Callable[[str], object]
+    bench: Bench,
+    cluster: LocalCluster,
+    lit: Sequence[Node],
+    load: RunningLoad,
+    rules: Mapping[str, RoundSettings],
+    say: Callable[[str], object],
 ) -> tuple[dict[str, Record], figures.Figures]:
     """Play the load through its faults. Return each model's record, and the servers' figures."""
     meter, watch = Meter(cluster), Watch(cluster, lit) if bench.has_timeline else None
@@ -227,7 +234,7 @@ async def measured(
         for task in striker, measuring, *others:
             task.cancel()
     used |= _of_faults(bench, records, struck)
-    return records, used | ({"timeline": await watch.timeline(records, struck)} if watch else {})
+    return records, used | ({"timeline": await watch.timeline(records, struck, rules)} if watch else {})
 
 
 def _of_faults(bench: Bench, records: Mapping[str, Record], struck: Struck) -> figures.Figures:

@@ -100,8 +100,9 @@ async def run(
     bench: local.Bench, count: int, has_idle: bool, say: Callable[[str], object]
 ) -> figures.Figures:
     first, *others = models = plan(count, bench.phones, bench.load.seed)
-    rules = first.rules(bench.shape, bench.load.fleet.speed, bench.round_settings)
-    of_first = dataclasses.replace(bench, phones=first.phones, round_settings=rules)
+    given = bench.shape, bench.load.fleet.speed, bench.round_settings
+    settings = {one.name: one.settings(*given) for one in models}
+    of_first = dataclasses.replace(bench, phones=first.phones, round_settings=first.rules(*given))
     async with local.fresh_cluster(of_first, say) as (cluster, pool):
         pools = {first.name: pool} | {one.name: pool.with_name(one.name) for one in others}
         for model in models:
@@ -112,7 +113,7 @@ async def run(
         jobs = [Job(operator, parts) for parts in share_out(bench.load, models, pools, bench.processes)]
         async with lit_nodes(cluster, bench.faults) as lit, started(jobs) as load:
             await asyncio.gather(*(cluster.operator_of(name).resume() for name in pools))
-            records, used = await local.measured(bench, cluster, lit, load, say)
+            records, used = await local.measured(bench, cluster, lit, load, settings, say)
         say("Recomputing the totals from what was sent")
         result = await verified_figures(records, pools, used.get("restart", {}).pop("at", None))
         idle = await _idle(cluster, records, say) if has_idle and others else {}

@@ -102,5 +102,7 @@ def _shares(role: str, processes: list[Counter[str]]) -> Figures:
     }
     if role == "etcd":  # It has no event loop.
         return found
-    busiest = max(processes, key=lambda amounts: amounts["loop_running"] + amounts["loop_locked"])
+    longest = max(amounts["samples"] for amounts in processes)
+    lasting = (one for one in processes if one["samples"] >= longest / 4)  # Else a mere start would win.
+    busiest = max(lasting, key=lambda amounts: amounts["loop_running"] + amounts["loop_locked"])
     return found | {name: busiest[name] / busiest["samples"] for name in ("loop_running", "loop_locked")}

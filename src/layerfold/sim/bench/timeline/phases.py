@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -10,6 +11,7 @@ from datetime import datetime
 from typing import Any, NamedTuple
 
 from layerfold.protocol import model_ids
+from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.bench.faults import Struck
 from layerfold.sim.bench.figures import Figures, percentile
 from layerfold.sim.bench.load import Record
@@ -100,23 +102,36 @@ def ends(records: Mapping[str, Record], closed: Mapping[str, Close], began_at: f
     }
 
 
+def overdue(
+    records: Mapping[str, Record], closed: Mapping[str, Close], rules: Mapping[str, RoundSettings]
+) -> list[float | None]:
+    """From a round's goal or deadline to its version. It includes waits for a quorum, or a turn to close."""
+
+    def due_at(model: str) -> float:
+        record, settings = records[model], rules[model]
+        full_at = sorted(one.ended_at for one in _counted(record))[settings.goal - 1 :][:1]
+        deadline_at = min(one.started_at for one in record.generators) + settings.deadline_s
+        return min(*full_at, deadline_at, closed[model].closing)
+
+    return spread(close.published - due_at(model) for model, close in closed.items())
+
+
 def _cause(outcome: Outcome, struck: Struck, closed: Iterable[Close]) -> str:
     """The first that fits. All but the phone's own doing are coincidences in time, and no proof."""
     began_at = outcome.first_byte_at or outcome.ended_at
-    if struck.all_killed_at and outcome.ended_at > struck.all_killed_at:
-        return "after the restart"
     if struck.at and outcome.ended_at > struck.at and began_at < (struck.over_at or struck.at) + _FELT_S:
         return "in the fault"
     if outcome.fate == "lost_receipt":
         return "lost its answer"
     if any(began_at < one.published and outcome.ended_at > one.closing for one in closed):
         return "in a close"
-    return "sent again" if outcome.sent_bytes > outcome.size_bytes else "in a slow commit"
+    return "sent again" if outcome.sent_bytes > outcome.size_bytes else "waited for its commit"
 
 
 def slowest_receipts(records: Mapping[str, Record], closed: Mapping[str, Close], struck: Struck) -> Figures:
-    """The slowest hundredth, by cause."""
-    counted = [one for record in records.values() for one in _counted(record)]
+    """The slowest hundredth, by cause, until every server was killed."""
+    end = struck.all_killed_at or math.inf
+    counted = [one for record in records.values() for one in _counted(record) if one.ended_at < end]
     counted.sort(key=lambda one: (one.last_byte_at or 0) - one.ended_at)
     slowest = counted[: 1 + len(counted) // 100]
     return dict(Counter(_cause(one, struck, closed.values()) for one in slowest).most_common())

@@ -5,6 +5,7 @@ import os
 from collections.abc import Mapping, Sequence
 
 from layerfold.local import LocalCluster, Node
+from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.bench import figures
 from layerfold.sim.bench.faults import Struck
 from layerfold.sim.bench.load import Record
@@ -14,16 +15,26 @@ from layerfold.sim.bench.timeline.counters import Counters
 from layerfold.storage.coding.rule import choose_k
 
 
-def of_records(records: Mapping[str, Record], logs: Mapping[str, str], struck: Struck) -> figures.Figures:
+def of_records(
+    records: Mapping[str, Record],
+    logs: Mapping[str, str],
+    struck: Struck,
+    rules: Mapping[str, RoundSettings] | None = None,
+) -> figures.Figures:
     """The part that needs no access to the servers' machines. `logs` has the aggregators', by name."""
     began_at = min(one.started_at for record in records.values() for one in record.generators)
     events = phases.read_events(logs, began_at)
     closed = phases.closes(records, events)
     outcomes = [one for record in records.values() for one in record.outcomes]
+    late = (
+        {"goal or deadline to published, over models": phases.overdue(records, closed, rules)}
+        if rules
+        else {}
+    )
     return {
         "seconds": max(one.published for one in closed.values()) - began_at,
         "phones_seconds": max(one.last_byte_at or 0 for one in outcomes if one.receipt) - began_at,
-        "phases": phases.ends(records, closed, began_at),
+        "phases": phases.ends(records, closed, began_at) | late,
         "waits": figures.of_waits(outcomes, struck.all_killed_at),
         "slowest_receipts": phases.slowest_receipts(records, closed, struck),
         "last_phones": phases.last_phones(records),
@@ -49,10 +60,12 @@ class Watch:
                 task.cancel()
         await self._counters.scrape()
 
-    async def timeline(self, records: Mapping[str, Record], struck: Struck) -> figures.Figures:
+    async def timeline(
+        self, records: Mapping[str, Record], struck: Struck, rules: Mapping[str, RoundSettings]
+    ) -> figures.Figures:
         """Call it once the load has ended, because it measures this machine."""
         logs = {node.name: node.log_path.read_text(errors="replace") for node in self._aggregators}
-        found, totals = of_records(records, logs, struck), self._counters.totals
+        found, totals = of_records(records, logs, struck, rules), self._counters.totals
         prices = await asyncio.to_thread(floors.measure, self._cluster.directory)
         work = self._work(records)
         receipts = (one.ended_at for each in records.values() for one in each.outcomes if one.receipt)
