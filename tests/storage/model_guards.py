@@ -1,10 +1,9 @@
-"""Each guard of the rules that `model_suspending.py` checks, taken away, to show that it is needed."""
+"""Each guard of `suspension.py` and `cuts.py`, taken away, for `model_suspending.py` to show its need."""
 
 from unittest.mock import patch
 
-from layerfold.storage.node.etcd import cuts
+from layerfold.storage.node.etcd import cuts, suspension
 from tests.storage import model_raft
-from tests.storage import model_suspension_rule as suspension
 
 
 def has_the_same_names(own, best):

@@ -1,9 +1,8 @@
 """Every order of elections, suspended votes, returns, stops and lost disks, within small bounds.
 
 `python -m tests.storage.model_suspending [ROW...]` prints the table in journal/suspended-votes.md.
-`model_raft.py` has Raft, with terms and forgotten votes. `model_suspension_rule.py`, and through it the
-product's `startup.decide`, takes the second way in. The first way and the changes of members are
-written out here.
+`model_raft.py` has Raft, with terms and forgotten votes. `suspension.decide`, and through it the product's
+`startup.decide`, takes the second way in. The first way and the changes of members are written out here.
 
 It checks that no commit is lost, that the nodes can always go on with no command once all answer, and that
 they can do so without a suspended node once its voters know of the suspension.
@@ -19,14 +18,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from layerfold.storage.messages import majority
-from layerfold.storage.node.etcd import startup, votes
+from layerfold.storage.messages import Report, Roll, majority
+from layerfold.storage.node.etcd import startup, suspension, votes
 from tests.storage import model_raft as raft
 from tests.storage import model_search
-from tests.storage import model_suspension_rule as suspension
 from tests.storage.model_guards import WEAKENED
 from tests.storage.model_raft import Budget, Entry, Node, State, Violation, changed, id_of, known_to, spent
-from tests.storage.model_suspension_rule import Report, Roll
 
 UNBOUNDED = Budget(*[10**6] * len(Budget._fields))
 
@@ -151,8 +148,7 @@ class Model(NamedTuple):
     def join_anew(self, state, i, lead):
         known, less = known_to(state, lead), spent(state, "changes")
         me, has_room = known.id_of(i), not any(state.nodes[who[0]].runs for who in known.learners)
-        is_suspension = 0 < state.proven == len(known.removed)
-        can_spare_it = is_suspension and suspension.outlasts_losses(len(state.listed), len(known.voters))
+        can_spare_it = known.removed and suspension.outlasts_losses(len(state.listed), len(known.voters))
         lacks_one = me in known.voters and len(known.voters) < len(state.listed)
         if not (less and has_room) or (lacks_one and not can_spare_it):
             return
@@ -220,7 +216,7 @@ class Model(NamedTuple):
             return "count as empty", "", ()
         decision = suspension.decide(str(i), names, by_name, word)
         counted = suspension.voters_left(names, by_name, word) or by_name
-        return decision.action, getattr(decision, "source", ""), tuple(map(int, counted))
+        return decision.action, decision.source, tuple(map(int, counted))
 
     def copied(self, state, i, source):
         other, me = state.nodes[source], raft.members(state.founders, state.nodes[source].log).id_of(i)

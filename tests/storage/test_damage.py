@@ -88,6 +88,10 @@ async def test_a_single_node_names_a_damaged_record(tmp_path):
             await LedgerClient(rig.peers, deadline_s=2).read("x")
 
 
+KEEPS_ITS_VOTE = {"suspend_vote_after_s": 3600}
+"""A node that is to miss a snapshot must be the same member afterwards, however long the writes take."""
+
+
 async def miss_a_snapshot(rig, away):
     """Return the leader, whose database `away` will be sent."""
 
@@ -101,7 +105,7 @@ async def miss_a_snapshot(rig, away):
 
 
 async def test_a_damaged_database_that_was_copied_is_replaced_on_both_nodes(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
+    async with Rig(tmp_path, 3, **KEEPS_ITS_VOTE) as rig:
         await rig.set({"x": KEPT})
         await flip_a_bit(await miss_a_snapshot(rig, away := rig.nodes[2]), KEPT)
         await rig.start(away)
@@ -112,7 +116,7 @@ async def test_a_damaged_database_that_was_copied_is_replaced_on_both_nodes(tmp_
 
 
 async def test_a_copy_of_a_database_without_checksums_does_not_outvote_the_original(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
+    async with Rig(tmp_path, 3, **KEEPS_ITS_VOTE) as rig:
         await write_as_an_older_release(rig, "x", KEPT)
         await flip_a_bit(rotten := await miss_a_snapshot(rig, away := rig.nodes[2]), KEPT)
         # etcd 3.5 can answer from a buffer until its next write. Both originals would then be right.
@@ -344,7 +348,7 @@ async def test_a_database_that_is_damaged_under_the_page_cache_is_replaced(tmp_p
 
 
 async def test_a_snapshot_that_is_damaged_while_its_member_runs_is_replaced(tmp_path):
-    async with Rig(tmp_path, 3, scrub_interval_s=1) as rig:
+    async with Rig(tmp_path, 3, scrub_interval_s=1, **KEEPS_ITS_VOTE) as rig:
         rotten = await miss_a_snapshot(rig, away := rig.nodes[2])
         await rig.start(away)
         assert not any("ledger_set_aside" in node.log.read_text() for node in rig.nodes)
@@ -366,7 +370,7 @@ async def test_a_log_is_checked_across_its_files(tmp_path):
 
 
 async def test_a_damaged_tree_is_not_sent_to_a_node_that_is_far_behind(tmp_path):
-    async with Rig(tmp_path, 3) as rig:
+    async with Rig(tmp_path, 3, **KEEPS_ITS_VOTE) as rig:
         await leave_deleted_records(rig, rotten := await miss_a_snapshot(rig, away := rig.nodes[2]))
         damage_the_tree(rotten)
         away.start()

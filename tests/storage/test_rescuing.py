@@ -575,14 +575,18 @@ async def test_a_rescue_does_without_a_declared_node_that_is_only_frozen(tmp_pat
         assert await rig.get(records.RESCUE)
 
 
-async def test_five_nodes_are_rescued_twice_beside_one_dead_host(tmp_path):
-    """The list of nodes has changed, so no emptied node may keep its identity."""
+@pytest.mark.parametrize(("lost_later", "rescues"), [([0, 1, 3], 2), ([0, 1], 1)])
+async def test_five_nodes_are_rescued_twice_beside_one_dead_host(tmp_path, lost_later, rescues):
+    """The list of nodes has changed, so no emptied node may keep its identity.
+
+    The first rescue leaves four voters. Any two of those have every write, and need no second one.
+    """
     async with Rig(tmp_path, 5) as rig:
         *running, dead = rig.nodes
         await rig.set({records.RESHAPED: b"{}", records.STORAGE: await rig.get(records.STORAGE)})
         await asyncio.gather(*(value_at(node, records.RESHAPED) for node in running))
         dead.kill()
-        for emptied in (running[2:], running[:2]):
+        for emptied in (running[2:], [running[at] for at in lost_later]):
             for node in running:
                 node.wipe() if node in emptied else node.kill()
             for node in running:
@@ -592,7 +596,7 @@ async def test_five_nodes_are_rescued_twice_beside_one_dead_host(tmp_path):
             assert await voters_of(emptied[0]) == ["s0", "s1", "s2", "s3"]
         running[0].kill()
         await rig.start(running[0])
-        assert len(read_memory(running[0].data).follows) == 2
+        assert len(read_memory(running[0].data).follows) == rescues
 
 
 async def test_a_rescue_waits_while_two_declared_nodes_are_silent(tmp_path):

@@ -5,6 +5,7 @@ import shutil
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import astuple
 
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -136,10 +137,10 @@ async def test_a_members_files_say_who_votes_before_and_after_a_snapshot(tmp_pat
 
         await until(lambda: admin.add_learner(Node(rig, "never started").url))
         await until(admin.barrier)
-        assert roll.read(folder)[1:] == (urls, urls, urls)
+        assert astuple(roll.read(folder))[1:] == (urls, urls, urls, 0)
         await asyncio.gather(*(write() for _ in range(50)))
-        assert roll.read(folder)[1:] == (urls, urls, urls)
+        assert astuple(roll.read(folder))[1:] == (urls, urls, urls, 0)
         await membership.retire(rig.cluster, "s2")
         await until(admin.barrier)
     left = urls - {infos[2].peer_url}
-    assert roll.read(folder) == (wal.last_position(folder), left, left, left)
+    assert astuple(roll.read(folder)) == (wal.last_position(folder), left, left, left, 1)

@@ -20,6 +20,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import Cluster, messages, roles, transactions
 from layerfold.storage.last_copies import LastCopies
+from layerfold.storage.node.etcd import suspension
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import checked_name, checked_url
 
@@ -291,6 +292,13 @@ class _Change:
         voting = [member.name for member in members if not member.is_learner]
         joining = [name for name in old.voters if not any(is_listed(one, [name]) for one in voting)]
         if joining and len(new.voters) > len(old.voters):
+            raise Unavailable(f"waiting for {min(joining)} to join first, or to be retired")
+        staying = [one for one in voting if is_listed(one, new.voters)]
+        if (
+            joining
+            and len(staying) < len(voting)
+            and not suspension.outlasts_losses(len(new.voters), len(staying))
+        ):
             raise Unavailable(f"waiting for {min(joining)} to join first, or to be retired")
         for name, url in self.newcomers.items() & new.everyone.items() - old.everyone.items():
             try:

@@ -18,6 +18,8 @@ DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it
 LEAD = "/v1/lead"  # POST: the caller has no leader, so take the lead if that reaches more members
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
+LEDGER_FILES = "/v1/ledger-files"  # GET: a LedgerFile for each file of its member, which must be stopped
+LEDGER_BYTES = "/v1/ledger-bytes"  # POST [a LedgerFile's path, an offset]: up to a MiB from there
 ETCD_ID = "/v1/etcd-id"  # GET: the number by which its member's log names their etcd cluster
 LIFE_OF = "/v1/life-of"  # POST a node's name: the `life` that answers at that node's URL, or ""
 RELAY = "/v1/relay"  # POST a Relayed: what that node answers now, for a caller whose own link to it is cut
@@ -97,7 +99,7 @@ class Position(NamedTuple):
     entry: int
 
 
-class Roll(NamedTuple):
+class Roll(Struct, frozen=True):
     """Who has a vote by one member's log, as peer URLs."""
 
     end: Position
@@ -107,6 +109,8 @@ class Roll(NamedTuple):
     """With those whose removal it does not know to be committed, which its etcd still counts."""
     settled: frozenset[str]
     """By what it knows to be committed. Its etcd asks these for their votes when it starts."""
+    removals: int = 0
+    """How many members it knows to have been removed. Its etcd ignores those."""
 
 
 class Report(Struct, frozen=True):
@@ -131,6 +135,10 @@ class Report(Struct, frozen=True):
     """So it cannot start by the second way, and loses every tie between logs."""
     cut_from: frozenset[str] = frozenset()
     """The nodes that it hears only through a third. Empty once its member runs."""
+    goes_alone: bool = False
+    """Its member was started as the only voter, and has not served since. Its log may not show that yet."""
+    proven_removals: int = 0
+    """See `Memory.proof`."""
     peer_url: str = ""
     roll: Roll | None = None
     """A member that runs gives its own only at ROLL, since its log grows."""
@@ -142,6 +150,15 @@ class Word(Struct, frozen=True):
     life: str = ""
     """The node's. Its etcd member starts once in a life, so the word cannot reach a later start."""
     lost: frozenset[str] = frozenset()
+
+
+class LedgerFile(Struct, frozen=True):
+    path: str
+    """Within etcd's folder."""
+    size_bytes: int
+    """Without the zeros that etcd has set aside at a log's end."""
+    mark: str
+    """Changes when the file does."""
 
 
 class Relayed(Struct, frozen=True):

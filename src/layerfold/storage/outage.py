@@ -6,6 +6,11 @@ from layerfold.protocol.operator import Cause, Fault, NodeHealth
 from layerfold.storage.messages import majority
 
 _UNSOUND: tuple[Cause, ...] = "unreadable", "damaged", "disputed", "parted"
+_NECESSARY = (
+    " The wait is necessary while a silent node has a vote, since no node can tell that its own disk has not "
+    "been put back from a copy."
+)
+"""Among four it is not, in principle: see journal/a-fourth-voter.md."""
 
 
 def _with(nodes: Sequence[NodeHealth], *faults: Fault) -> list[str]:
@@ -175,7 +180,7 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         return (
             f"Once the ledger has stopped, it waits for every {kind}. Start {', '.join(down)}, or go "
             f"on without: `layerfold nodes declare-lost {' '.join(down)}` loses nothing beside sound disks."
-        )
+        ) + _NECESSARY * (len(nodes) != 4)
     whole = "the ledger" if kind == "ledger node" else "storage"
     said = [f"Rounds have stopped, because {whole} has no majority."]
     if strangers:

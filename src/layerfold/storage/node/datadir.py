@@ -25,6 +25,14 @@ MEMORY_FILE = "node.json"
 BLOB_FOLDER = "blobs"
 
 
+class Proof(Struct, frozen=True):
+    """The voters that were left after so many removals have committed an entry by themselves."""
+
+    follows: frozenset[str]
+    """A rescue counts the removals anew."""
+    removals: int
+
+
 class Memory(Struct, frozen=True, kw_only=True):
     """It may be as old as the rest of the disk, so it is only ever a lower bound."""
 
@@ -60,6 +68,12 @@ class Memory(Struct, frozen=True, kw_only=True):
     """That which last started on its ledger. The database has such a note too, but with no checksum."""
     database_id: int = 0
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
+    proof: Proof | None = None
+    """Without one, a start waits for a node whose vote is suspended. See `etcd/suspension.py`."""
+
+    @property
+    def proven_removals(self) -> int:
+        return self.proof.removals if self.proof and self.proof.follows == self.follows else 0
 
     @property
     def listing(self) -> Listing:
@@ -104,6 +118,7 @@ class DataDir:
         self.blobs = self.path / BLOB_FOLDER
         self.etcd = self.path / "etcd"
         self.etcd_set_aside = self.path / "etcd.old"
+        self.etcd_arriving = self.path / "etcd.new"
         self.sqlite = self.path / "ledger.sqlite"
         self.memory = Memory(name=settings.name, ledger=settings.ledger, is_refilling=True)
 

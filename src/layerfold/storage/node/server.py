@@ -19,6 +19,7 @@ from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
 from layerfold.storage.node.disk import BadBlob, WrongBytes
+from layerfold.storage.node.etcd import copying
 from layerfold.storage.node.etcd.folder import cluster_id, read_roll
 from layerfold.storage.node.listener import Listener
 from layerfold.storage.node.sqlite import SqliteLedger
@@ -127,6 +128,8 @@ class _Handler:
             self._reply_json(state.has_sound_tree())
         elif self.path == messages.ROLL:
             self._reply_json(read_roll(state.data))
+        elif self.path == messages.LEDGER_FILES:
+            self._reply_json(copying.offer(state))
         elif self.path == messages.ETCD_ID:
             self._reply_json(cluster_id(state.data))
         elif self.path == messages.PUBLISHED:
@@ -156,6 +159,8 @@ class _Handler:
             return self._reply_json(set(state.disk.stored(self._json(list[str]))) - state.disk.set_aside)
         if self.path == messages.LIFE_OF:
             return self._reply_json(state.life_of(self._json(str)))
+        if self.path == messages.LEDGER_BYTES:
+            return self._reply_json(copying.read(state, *self._json(tuple[str, int])))
         if self.path == messages.RELAY:
             return self._reply_json(state.relay(self._json(messages.Relayed)))
         if self.path == messages.SMALL:

@@ -21,7 +21,7 @@ from layerfold.storage.node import frozen, herald, scrub, server
 from layerfold.storage.node.copier import Copier
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
-from layerfold.storage.node.etcd import child, links, progress
+from layerfold.storage.node.etcd import child, links, progress, suspender
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
 from layerfold.storage.node.etcd.upkeep import SETTLED_POLL_S, keep_up, watch_files
@@ -133,6 +133,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             loops["the watch on etcd's files"] = partial(watch_files, state)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
             loops["the watch on etcd's links"] = partial(links.mend, state, peers)
+            loops["the watch on silent voters"] = partial(suspender.keep_watch, state, peers)
             if settings.start_without_silent_s:
                 loops["noting the members' progress"] = partial(progress.keep_noted, state, peers)
         await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})

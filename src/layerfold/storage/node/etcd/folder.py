@@ -22,6 +22,8 @@ from layerfold.support import files, logs
 
 log = logging.getLogger(__name__)
 
+COPIED = -1
+"""As `Memory.database_id`. A later database could have an earlier one's inode."""
 _LOG_FILE_BYTES = 64 << 20
 _SLACK_BYTES = 12 << 20
 _GROWTH_BYTES = 4 << 20
@@ -90,6 +92,11 @@ def set_aside(data: DataDir) -> None:
         _delete(data.etcd)
 
 
+def take_the_copy(data: DataDir) -> None:
+    _rename(data.etcd_arriving, data.etcd)
+    data.remember(learner=False, may_vote=False, database_id=COPIED)
+
+
 def keep_as_lost(data: DataDir) -> None:
     """Under its usual name, the folder that was set aside would be put back if the next start failed."""
     _rename(data.etcd_set_aside, data.path / f"etcd.lost-{secrets.token_hex(4)}")
@@ -117,6 +124,15 @@ def fence(data: DataDir, barrier: Position) -> None:
 
 def commit_all(data: DataDir, began_from: Position) -> None:
     wal.commit_all(data.etcd, began_from)
+
+
+def note_as_committed(data: DataDir, entry: int) -> None:
+    wal.note_as_committed(data.etcd, entry)
+
+
+def note_the_last_change(data: DataDir) -> None:
+    if entry := roll.replay(data.etcd).last_change:
+        wal.note_as_committed(data.etcd, entry)
 
 
 def database_of(data: DataDir) -> Path:

@@ -12,7 +12,7 @@ from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import messages
 from layerfold.storage.client.peers import INFO_S, Down, Peers
 from layerfold.storage.messages import NodeInfo, Roll
-from layerfold.storage.node.etcd import certificates, child, database, folder, space, upkeep, wal
+from layerfold.storage.node.etcd import certificates, child, copying, database, folder, space, upkeep, wal
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
@@ -129,6 +129,13 @@ class Hands:
             logs.event(log, "ledger_set_aside", logging.WARNING, node=self._state.settings.name)
             await asyncio.to_thread(folder.set_aside, self._data)
 
+    async def copy_folder(self, url: str) -> None:
+        """Put the ledger of the waiting node at this URL in the place of this node's."""
+        await copying.fetch(self._state, self._peers, url)
+        await self.set_folder_aside()
+        await asyncio.to_thread(folder.take_the_copy, self._data)
+        logs.event(log, "ledger_copied", logging.WARNING, node=self._state.settings.name, source=url)
+
     async def compare(self, others: Survey) -> Finding:
         state, was_doubted, self._state.is_doubted = self._state, self._state.is_doubted, False
         try:
@@ -164,12 +171,14 @@ class Hands:
         self._inspection.before_start(is_founder=bool(launch.founding_token))
         if launch.empty_as:
             await asyncio.to_thread(wal.begin, self._data.etcd, launch.empty_as)
+        if launch.fence:
+            await asyncio.to_thread(folder.fence, self._data, launch.fence)
         copies = stack.enter_context(certificates.copies_of(self._tls.current())) if self._tls else None
         identity, descriptors = (copies.identity, copies.descriptors) if copies else (None, ())
         command = child.command(
             state.settings, self._data.etcd, launch.peer_urls, launch.founding_token, identity
         )
-        command += [child.AS_THE_ONLY_VOTER] if launch.begins_rescue else []
+        command += [child.AS_THE_ONLY_VOTER] if launch.begins_rescue or launch.as_the_only_voter else []
         tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
         process = await stack.enter_async_context(child.running(command, tuning, descriptors))
         self.ending = asyncio.create_task(self._until_it_ends(process, copies))

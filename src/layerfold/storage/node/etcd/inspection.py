@@ -18,11 +18,9 @@ from layerfold.storage.messages import NodeInfo
 from layerfold.storage.node.etcd import comparison, folder
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness
+from layerfold.storage.node.etcd.folder import COPIED
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
-
-COPIED = -1
-"""As `Memory.database_id`. A later database could have an earlier one's inode."""
 
 
 class Finding(NamedTuple):

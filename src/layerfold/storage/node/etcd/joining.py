@@ -10,7 +10,17 @@ from layerfold.protocol import records
 from layerfold.storage import listing, messages, roles
 from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Report, majority
-from layerfold.storage.node.etcd import folder, hearing, history, outgrown, silence, startup, votes, wal
+from layerfold.storage.node.etcd import (
+    folder,
+    hearing,
+    history,
+    outgrown,
+    silence,
+    startup,
+    suspension,
+    votes,
+    wal,
+)
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
@@ -23,6 +33,7 @@ from layerfold.storage.node.etcd.states import (
     Next,
     Passing,
     Queueing,
+    Record,
     Starting,
     Stopped,
     Survey,
@@ -111,7 +122,11 @@ class _Start:
 
     def _launch(self, launch: Launch, generation: str = "") -> Next:
         # Nobody joins a rescued ledger before it is marked.
-        self._announce("starting" if launch.begins_rescue else "running", generation)
+        roll = self._wait.log.roll
+        was_alone = bool(roll and roll.removals and roll.voters == {self._peer_url} and self._own_position)
+        report = self._report("starting" if launch.begins_rescue else "running")
+        report = structs.replace(report, goes_alone=launch.as_the_only_voter or was_alone)
+        self._turn.node(NodeState.announce, report, generation)
         return Next(Launching(self._wait.record, launch))
 
     def _on_its_log(self) -> Launch:
@@ -133,7 +148,8 @@ class _Start:
         formed = [info for info in running if info.formed and info.name not in self._wait.relays]
         is_rescue = all(info.in_rescue for info in running)
         # etcd may not list this node, or may list a learner.
-        if not formed or (len(running) < majority(size - 1) and not is_rescue):
+        is_alone = any(info.report and info.report.goes_alone for info in running)
+        if not formed or (len(running) < majority(size - 1) and not (is_rescue or is_alone)):
             return None
         if is_rescue and (self._own_position or self._wait.log.unreadable):  # It has not been given up.
             return None
@@ -193,7 +209,8 @@ class _Start:
         if not (me and position):
             joins_anew = not me or bool(has_changed) or not self._none_may_stand(members)
             return Next(Queueing(self._wait, guide, members, state.is_rescue, joins_anew))
-        if not self._none_may_stand(members) and (me.is_learner or not self._fence(guide)):
+        must_fence = not (me.is_learner or self._knows_the_removals(guide, members))
+        if (must_fence or not self._none_may_stand(members)) and (me.is_learner or not self._fence(guide)):
             return Next(Queueing(self._wait, guide, members, state.is_rescue, joins_anew=True))
         turn.remember(learner=me.is_learner)
         return self._launch(self._on_its_log())
@@ -233,6 +250,19 @@ class _Start:
             raise Blocked("waiting for the other members to catch up")
         return False
 
+    def _knows_the_removals(self, guide: NodeInfo, members: list[EtcdMember]) -> bool:
+        """If not, it could give a suspended member that runs on the last vote of an old election."""
+        nodes, voting = self._me.voters, {member.name for member in members if not member.is_learner}
+        if len(voting) >= len(nodes):
+            return True
+        roll = self._turn.do(Hands.roll_at, guide.url)
+        if (roll and not roll.removals) or suspension.knows_the_removals(self._wait.log.roll, roll):
+            return True
+        # Two removals have raced. With the removed members, this log would be a majority of the old list.
+        if not suspension.outlasts_losses(len(nodes), len(voting)):
+            raise Blocked(f"waiting for {listed(nodes.keys() - voting)} to join first, or to be retired")
+        return False
+
     def _fence(self, guide: NodeInfo) -> bool:
         if is_whole := self._turn.disk(folder.can_stand_alone):
             self._turn.disk(folder.fence, self._turn.etcd(guide.ledger_url, EtcdAdmin.last_commit))
@@ -258,7 +288,10 @@ class _Start:
             running = [name for name, info in others.items() if info.running]
             turn.etcd(state.guide.ledger_url, EtcdAdmin.move_leader, members, sound, running)
         turn.remember(learner=me.is_learner)
-        return self._launch(self._empty_among(members, cluster_id))
+        launch = self._empty_among(members, cluster_id)
+        if not (me.is_learner or self._knows_the_removals(state.guide, members)):
+            launch = launch._replace(fence=turn.etcd(state.guide.ledger_url, EtcdAdmin.last_commit))
+        return self._launch(launch)
 
     def _join_anew(self, state: Queueing, others: Survey, cluster_id: int) -> Next:
         """As a learner. One node at a time, or the voters left would be a minority of the nodes."""
@@ -270,8 +303,9 @@ class _Start:
         if any(member.is_learner and member.peer_urls[0] in alive for member in members):
             raise Blocked("waiting for another node to join first: etcd takes one learner at a time")
         if me in voters and len(voters) < len(self._me.voters) and not state.is_rescue:
-            awaited = listed(self._me.voters.keys() - {member.name for member in voters})
-            raise Blocked(f"waiting for {awaited} to join first, or to be retired")
+            awaited = self._me.voters.keys() - {member.name for member in voters}
+            if awaited & others.keys() or not self._is_a_suspension(state.guide, len(voters)):
+                raise Blocked(f"waiting for {listed(awaited)} to join first, or to be retired")
         turn.remember(learner=True, may_vote=me in voters or bool(me and self._me.memory.may_vote))
         for member in members:
             if member is me or member.is_learner or member.name == self._name:
@@ -280,6 +314,11 @@ class _Start:
         self._set_folder_aside()  # Not sooner: while it has a vote, that would be one more lost disk.
         members = turn.etcd(url, EtcdAdmin.add_learner, self._peer_url)
         return self._launch(self._empty_among(members, cluster_id))
+
+    def _is_a_suspension(self, guide: NodeInfo, voters: int) -> bool:
+        """Silent nodes have lost their votes, and no more than may. Those are not waited for."""
+        roll = self._turn.do(Hands.roll_at, guide.url)
+        return bool(roll and roll.removals) and suspension.outlasts_losses(len(self._me.voters), voters)
 
     def _give_way(self, others: Survey) -> None:
         if first := [name for name, info in others.items() if info.starting and name < self._name]:
@@ -299,7 +338,7 @@ class _Start:
         self._free_a_place(others)
         if self._wait.has_no_vote and self._running_in_reach(others):
             self._members(others)  # One that has just started lists too few.
-        if self._decide(others) == "found":
+        if self._decide(others)[0] == "found":
             return self._found(others)
         self._require_own_url(others)
         outgrown.require_to_have_listened(self._me)
@@ -308,8 +347,13 @@ class _Start:
 
     def confirm(self) -> Next:
         turn, others = self._turn, self._with_relayed(hearing.survey(self._turn))
-        if self._decide(others) == "rescue":
+        action, others = self._decide(others)
+        if action == "rescue":
             return self._begin_rescue()
+        if action == "go on alone":
+            return self._go_on_alone()
+        if left := suspension.voters_left(self._me.voters, self._reports(others), self._excused):
+            others = {name: info for name, info in others.items() if name in left}
         if silent := self._me.voters.keys() - {self._name, *others}:
             turn.say(f"starting without {listed(silent)}")
         current = hearing.generation(self._me, others)
@@ -344,6 +388,13 @@ class _Start:
         self._turn.remember(in_rescue=True, rescued_from=began_from)
         self._turn.disk(folder.commit_all, began_from)
         return self._launch(self._on_its_log()._replace(begins_rescue=True))
+
+    def _go_on_alone(self) -> Next:
+        """Clients believe no member alone, so nothing is acknowledged before the third node has joined."""
+        if not ((position := self._own_position) and self._turn.disk(folder.can_stand_alone)):
+            raise Blocked("its ledger is damaged, and the only other voter's is declared lost", "damaged")
+        self._turn.disk(folder.note_as_committed, position.entry)
+        return self._launch(self._on_its_log()._replace(as_the_only_voter=True))
 
     def _found(self, others: Survey) -> Next:
         storage = self._me.listing.map
@@ -385,10 +436,13 @@ class _Start:
 
     def _with_relayed(self, others: Survey) -> Survey:
         """A link may be cut, so the nodes that answer are asked to call those that do not."""
-        relayed = hearing.through_others(self._turn, others, self._awaited(others))
+        is_enough = suspension.voters_left(self._me.voters, self._reports(others), self._excused)
+        relayed = hearing.through_others(self._turn, others, () if is_enough else self._awaited(others))
         others = {**others, **{name: info for name, (info, _) in relayed.items()}}
         relays = {name: url for name, (_, url) in relayed.items()}
-        self._wait = replace(self._wait, misses_a_node=bool(self._awaited(others)), relays=relays)
+        self._wait = replace(
+            self._wait, misses_a_node=not is_enough and bool(self._awaited(others)), relays=relays
+        )
         return others
 
     def _running_in_reach(self, others: Survey) -> list[NodeInfo]:
@@ -413,11 +467,15 @@ class _Start:
                 lives = [self._turn.do(Hands.call, info.url, messages.LIFE_OF, one, str) for one in rest]
                 self._stop([info] if 1 + sum(map(bool, lives)) < needed else [])
 
-    def _decision(self, others: Survey) -> startup.Decision:
+    def _reports(self, others: Survey) -> dict[str, Report]:
         reports = {name: info.report for name, info in others.items() if info.report}
-        reports[self._name] = self._report("waiting")
-        me, limit_s = self._me, self._me.settings.start_without_silent_s
-        decision = startup.decide(me.name, me.voters, reports, self._excused)
+        return reports | {self._name: self._report("waiting")}
+
+    def _decision(self, others: Survey) -> startup.Decision:
+        me, limit_s, reports = self._me, self._me.settings.start_without_silent_s, self._reports(others)
+        decision = suspension.decide(me.name, me.voters, reports, self._excused)
+        if suspension.voters_left(me.voters, reports, self._excused):
+            return decision
         is_due = limit_s and me.memory.formed and me.now_s - self._wait.since_s >= limit_s
         if not (is_due and me.voters.keys() - reports.keys() - self._excused):
             return decision
@@ -428,9 +486,10 @@ class _Start:
         }
         if why := silence.objection(me.voters, survivors):
             return decision._replace(reason=f"{decision.reason}, since {why.words}", cause=why.cause)
-        return startup.decide(me.name, me.voters, reports, self._excused, passes_over=True)
+        return suspension.decide(me.name, me.voters, reports, self._excused, passes_over=True)
 
-    def _decide(self, others: Survey) -> str:
+    def _decide(self, others: Survey) -> tuple[str, Survey]:
+        """The action, and the survey with all the rolls that it rests on."""
         if (log := self._wait.log).position and log.judged_by != (newness := self._me.listing.newness):
             log = log._replace(is_outgrown=outgrown.lacks_the_lists(self._turn), judged_by=newness)
             self._wait = replace(self._wait, log=log)
@@ -443,6 +502,8 @@ class _Start:
         decision = self._decision(others)
         if decision.action == "stop others":
             self._stop([info for info in others.values() if info.running])
+        if decision.action in ("copy", "note a change"):
+            self._mend_the_log(others.get(decision.source))
         if decision.reason:
             raise Blocked(decision.reason, decision.cause)
         for name, info in others.items() if self._own_position else ():
@@ -451,14 +512,28 @@ class _Start:
                 info.starting or (info.running and info.follows != self._me.memory.follows)
             ):
                 raise Blocked(f"waiting for {name} to give up its rescue")
-        return decision.action
+        return decision.action, others
+
+    def _mend_the_log(self, source: NodeInfo | None) -> None:
+        """By a copy of that node's, or else by noting that its own last change of members is committed."""
+        turn, record = self._turn, self._wait.record
+        self._announce("waiting")
+        if source:
+            turn.say(words := f"copying the ledger of {source.name}")
+            turn.do(Hands.copy_folder, source.url)
+            turn.remember(formed=True, cluster=source.cluster, follows=source.follows)
+            record = Record()
+        else:
+            turn.disk(folder.note_the_last_change)
+            words = "noting who votes"
+        self._wait = Waiting(record, read_log(turn), self._me.now_s)
+        raise Blocked(words)
 
     def _with_rolls(self, others: Survey) -> Survey:
         """Of the members that run too, if those can decide anything. Each has to read its whole log."""
-        me = self._me
-        reports = [self._report("waiting"), *(info.report for info in others.values() if info.report)]
-        must_wait = self._awaited(others) and not me.settings.start_without_silent_s
-        return others if must_wait or votes.are_plain(len(me.voters), reports) else self._ask_rolls(others)
+        may_pass_over = any(one.proven_removals for one in self._reports(others).values())
+        must_wait = self._awaited(others) and not (may_pass_over or self._me.settings.start_without_silent_s)
+        return others if must_wait else self._ask_rolls(others)
 
     def _ask_rolls(self, others: Survey) -> Survey:
         found = dict(others)
@@ -583,6 +658,8 @@ class _Start:
             in_rescue=memory.in_rescue,
             misses_a_node=self._wait.misses_a_node,
             cut_from=frozenset(self._wait.relays if phase != "running" else ()),
+            # Without a log, nothing shows that its note is of the others' history.
+            proven_removals=memory.proven_removals if position or phase == "running" else 0,
             peer_url=self._peer_url,
             roll=self._wait.log.roll if position and phase != "running" else None,
         )

@@ -1,6 +1,9 @@
 """Who has a vote, by one member's files. etcd shows only what it has applied, and only while it runs."""
 
+import functools
+import time
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct, field
@@ -9,6 +12,16 @@ from layerfold.storage.messages import Position, Roll
 from layerfold.storage.node.etcd import wal
 
 _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3
+_AT_REST_NS = 2_000_000_000
+"""A file's times are coarse, so one that has just changed may change again unseen."""
+
+
+class Replay(NamedTuple):
+    roll: Roll | None
+    ids: dict[str, int]
+    """Of the members at the log's end, by peer URL."""
+    last_change: int
+    """The entry of the last change of members since the snapshot, or 0."""
 
 
 class _Member(Struct, rename="camel"):
@@ -32,29 +45,47 @@ class _Store(Struct, rename="pascal"):
 
 def read(folder: Path) -> Roll | None:
     """None if there is no log. `LookupError` or `ValueError` if it is damaged."""
+    return replay(folder).roll
+
+
+def replay(folder: Path) -> Replay:
+    """Waiting nodes ask again and again, so the last answer is kept for as long as the files are the same."""
+    paths = [*wal.log_files(folder), *sorted(folder.glob("member/snap/*.snap"))]
+    marks = tuple((path, (one := path.stat()).st_ino, one.st_size, one.st_ctime_ns) for path in paths)
+    is_at_rest = all(time.time_ns() - mark[-1] > _AT_REST_NS for mark in marks)
+    return _replayed(folder, marks) if is_at_rest else _replayed.__wrapped__(folder, marks)
+
+
+@functools.lru_cache(1)
+def _replayed(folder: Path, _: object) -> Replay:
     taken_at, store = wal.last_snapshot(folder) or (Position(0, 0), b"")
-    members, tail = _members_in(store) if store else {}, wal.tail_after(folder, taken_at)
+    members, removals = _members_in(store) if store else ({}, 0)
+    tail = wal.tail_after(folder, taken_at)
     lists = list[frozenset[str]]()
     for change in tail.changes:
         if change.entry > tail.committed:
             lists.append(_voters(members))
         if change.kind == _REMOVE:
-            members.pop(change.member_id, None)
+            removals += members.pop(change.member_id, None) is not None and change.entry <= tail.committed
         elif change.kind in (_ADD_VOTER, _ADD_LEARNER):
             if not (member := msgspec.json.decode(change.context, type=_Member)).is_promote:
                 members.setdefault(change.member_id, member)
             elif change.member_id in members:
                 members[change.member_id].is_learner = False
     lists.append(_voters(members))
-    return Roll(tail.end, lists[-1], lists[0].union(*lists), lists[0]) if members else None
+    roll = Roll(tail.end, lists[-1], lists[0].union(*lists), lists[0], removals) if members else None
+    ids = {url: member_id for member_id, one in members.items() for url in one.peer_urls or ()}
+    return Replay(roll, ids, tail.changes[-1].entry if tail.changes else 0)
 
 
-def _members_in(store: bytes) -> dict[int, _Member]:
-    listed = msgspec.json.decode(store, type=_Store).root.below["0"].below["members"].below
-    return {
+def _members_in(store: bytes) -> tuple[dict[int, _Member], int]:
+    """With the number that have been removed."""
+    cluster = msgspec.json.decode(store, type=_Store).root.below["0"].below
+    members = {
         int(member_id, 16): msgspec.json.decode(node.below["raftAttributes"].value, type=_Member)
-        for member_id, node in listed.items()
+        for member_id, node in cluster["members"].below.items()
     }
+    return members, len(cluster.get("removed_members", _Node()).below)
 
 
 def _voters(members: dict[int, _Member]) -> frozenset[str]:

@@ -37,9 +37,13 @@ NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new
 
 
 class Decision(NamedTuple):
-    action: Literal["found", "start", "wait", "stop others", "rescue", "join"]
+    action: Literal[
+        "found", "start", "wait", "stop others", "rescue", "join", "copy", "note a change", "go on alone"
+    ]
     reason: str = ""
     cause: Cause | None = None
+    source: str = ""
+    """The node whose ledger is to be copied."""
 
 
 def decide(

@@ -58,6 +58,10 @@ class Launch(NamedTuple):
     begins_rescue: bool = False
     empty_as: Identity | None = None
     """For a member that joins with no folder."""
+    fence: Position | None = None
+    """For such a member. See `wal.fence`."""
+    as_the_only_voter: bool = False
+    """As in a rescue, but on a log that has every write."""
 
 
 class Stop(NamedTuple):

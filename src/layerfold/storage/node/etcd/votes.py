@@ -7,12 +7,6 @@ from msgspec.structs import replace
 from layerfold.storage.messages import Position, Report, Roll, majority
 
 
-def are_plain(size: int, reports: Collection[Report]) -> bool:
-    """Whether no roll is needed. Of an odd number, a majority is the same with one voter fewer."""
-    whole = [one for one in reports if (one.position or one.phase == "running") and not one.learner]
-    return size % 2 == 1 and len(whole) == size and not any(one.cut_from for one in reports)
-
-
 def believed(reports: Mapping[str, Report]) -> dict[str, Report]:
     """A node's word that it has no vote may be as old as its disk, so the best log can overrule it.
 

@@ -163,13 +163,36 @@ def begin(folder: Path, identity: Identity) -> None:
     members. On this log it asks nobody, and waits for the leader's call.
     """
     path, log, checksum = folder / f"member/wal/{0:016x}-{0:016x}.wal", b"", 0
-    named = b"\x08%b\x10%b" % (_as_varint(identity.member), _as_varint(identity.cluster))
-    for kind, payload in ((_CHECKSUM, b""), (_IDENTITY, named), (_SNAPSHOT, b"\x08\0\x10\0")):
+    for kind, payload in ((_CHECKSUM, b""), (_IDENTITY, _named(identity)), (_SNAPSHOT, b"\x08\0\x10\0")):
         log += _framed(kind, payload, checksum := _crc32c(payload, checksum))
     for directory in reversed(path.parents[:3]):
         directory.mkdir(0o700)
         files.sync_directory(directory.parent)
     files.write(path, log)
+
+
+def adopt(folder: Path, member: int) -> None:
+    """Make another member's log this member's. `LookupError` if it is damaged, which that would hide."""
+    named, old_sum, new_sum = _named(identity_in(folder)._replace(member=member)), None, 0
+    for path in log_files(folder):
+        frames = []
+        for numbers, payload in map(_fields, _records(memoryview(path.read_bytes()))):
+            if old_sum is None:  # The first file's checksums go on from one that has been deleted.
+                old_sum = new_sum = numbers[2]
+            if numbers[2] != (old_sum := _crc32c(payload, old_sum)):
+                raise LookupError("a checksum of the log fails")
+            content = named if numbers[1] == _IDENTITY else bytes(payload)
+            frames.append(_framed(numbers[1], content, new_sum := _crc32c(content, new_sum)))
+        files.write(path, b"".join(frames))
+
+
+def _named(identity: Identity) -> bytes:
+    return b"\x08%b\x10%b" % (_as_varint(identity.member), _as_varint(identity.cluster))
+
+
+def note_as_committed(folder: Path, entry: int) -> None:
+    """Up to this entry. The term rises by one, since the note holds no vote."""
+    _move_on(folder, 0, entry)
 
 
 def commit_all(folder: Path, began_from: Position) -> None:

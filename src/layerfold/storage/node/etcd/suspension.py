@@ -11,38 +11,14 @@ change of the voters. So hearing from them is enough. A node notes on its disk t
 A removed member may still run, and count by the old list. A log that knows of its removal ignores it, and any
 other could help to elect it. So such a log does not start: it is first replaced by a copy of the best one.
 
-The product does not call this yet. `model_suspending.py` checks it. See journal/suspended-votes.md.
+`tests/storage/model_suspending.py` checks this. See journal/suspended-votes.md.
 """
 
 from collections.abc import Collection, Mapping
-from typing import NamedTuple
 
-from layerfold.storage import messages
-from layerfold.storage.messages import Position, majority
+from layerfold.storage.messages import Report, Roll, majority
 from layerfold.storage.node.etcd import startup, votes
-
-
-class Roll(NamedTuple):
-    """As the product's, with one more field."""
-
-    end: Position
-    voters: frozenset[str]
-    counted: frozenset[str]
-    settled: frozenset[str]
-    removals: int
-    """How many members it knows to have been removed. Its etcd ignores those."""
-
-
-class Report(messages.Report, frozen=True):
-    proven_removals: int = 0
-    """The voters that were left after so many removals have committed an entry by themselves."""
-
-
-class Decision(NamedTuple):
-    action: str
-    reason: str = ""
-    source: str = ""
-    """The node whose ledger is to be copied."""
+from layerfold.storage.node.etcd.startup import Decision
 
 
 def outlasts_losses(nodes: int, voters: int) -> bool:
@@ -84,7 +60,7 @@ def decide(
         is_stopped = reports[best].phase == "waiting"
         return Decision("wait" if is_stopped else "stop others", f"waiting for {best} to note who votes")
     if _is_the_survivor(best, nodes, reports, lost):
-        if running := _may_be_running(reports, reports):
+        if not reports[best].goes_alone and (running := _may_be_running(reports, reports)):
             return Decision("stop others", f"waiting for {_listed(running)} to restart etcd")
         return Decision("go on alone") if me == best else Decision("wait", f"waiting for {best} to start")
     if not (left := voters_left(nodes, reports, lost)):

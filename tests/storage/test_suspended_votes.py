@@ -1,0 +1,207 @@
+"""Real nodes go on, with no command, beside a node whose vote they have taken."""
+
+import asyncio
+import signal
+from unittest.mock import AsyncMock
+
+import pytest
+
+from layerfold.errors import Unavailable
+from layerfold.protocol import records
+from layerfold.protocol.operator import NodeHealth
+from layerfold.storage import membership, messages, outage
+from layerfold.storage.client.peers import Rejected
+from layerfold.storage.node.datadir import read_memory
+from layerfold.storage.node.etcd import roll, wal
+from layerfold.storage.node.etcd.admin import EtcdAdmin
+from tests.kit.node_faults import one_node_in_this_process, value_at
+from tests.storage.rig import Node, Rig, until
+
+
+def rig_of(folder, size):
+    return Rig(folder, size, suspend_vote_after_s=2)
+
+
+async def voters_at(node):
+    admin = EtcdAdmin(node.rig.peers, (await node.info()).ledger_url)
+    await admin.ping()
+    return {member.name for member in await admin.members() if not member.is_learner}
+
+
+async def suspend(rig, count, how=Node.kill):
+    """The last `count` nodes. Return the rest, once each has noted that it can start without them."""
+    alive = rig.nodes[:-count]
+    for node in rig.nodes[-count:]:
+        how(node)
+
+    async def is_noted():
+        if await voters_at(alive[0]) != {node.name for node in alive}:
+            return False
+        removals = roll.read(alive[0].data / "etcd").removals
+        return all(read_memory(node.data).proven_removals == removals > 0 for node in alive)
+
+    await until(is_noted)
+    return alive
+
+
+async def all_vote(rig):
+    async def has_all():
+        return await voters_at(rig.nodes[0]) == {node.name for node in rig.nodes}
+
+    await until(has_all)
+    await rig.ready()
+
+
+async def cut_the_power(rig, nodes, meanwhile=list):
+    for node in nodes:
+        node.kill()
+    meanwhile()
+    await rig.start(*nodes)
+
+
+@pytest.mark.parametrize(("size", "dead"), [(3, 1), (4, 1), (6, 2)])
+async def test_beside_a_dead_site_the_rest_restart_and_lose_power_with_an_old_disk(tmp_path, size, dead):
+    async with rig_of(tmp_path, size) as rig:
+        alive = await suspend(rig, dead)
+        await rig.set({"x": b"1"})
+        await cut_the_power(rig, alive[:1])
+        await cut_the_power(rig, alive)
+        put_back = alive[0].copy_disk()
+        await rig.set({"x": b"2"})
+        await cut_the_power(rig, alive, put_back)
+        assert [await value_at(node, "x") for node in alive] == [b"2"] * len(alive)
+        assert len((await rig.storage()).nodes) == size, "blobs still count every node"
+        await rig.start(*rig.nodes[-dead:])
+        await all_vote(rig)
+        assert (await value_at(rig.nodes[-1], "x"), await rig.get(records.RESCUE)) == (b"2", None)
+
+
+@pytest.mark.parametrize("disk", ["from before the death", "empty"])
+async def test_a_voter_that_does_not_know_of_the_suspension_copies_the_other_ones_ledger(tmp_path, disk):
+    """The suspended member is only frozen, and thaws with a list by which it could outvote the sound one."""
+    async with rig_of(tmp_path, 3) as rig:
+        forgets, knows, frozen = rig.nodes
+        put_back = forgets.wipe if disk == "empty" else forgets.copy_disk()
+        await suspend(rig, 1, lambda node: node.signal(signal.SIGSTOP))
+        await rig.set({"x": b"1"})
+        put_back()
+        await rig.start(forgets)
+        assert "ledger_copied" in forgets.log.read_text()
+        frozen.signal(signal.SIGCONT)
+        await all_vote(rig)
+        assert [await value_at(node, "x") for node in (forgets, knows, frozen)] == [b"1"] * 3
+
+
+async def test_a_ledger_with_a_snapshot_and_two_files_of_log_is_copied_whole(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        emptied, knows = await suspend(rig, 1)
+
+        async def write():
+            while not wal.last_snapshot(knows.data / "etcd"):
+                await rig.set({}, ["nothing"])
+
+        while len(wal.log_files(knows.data / "etcd")) < 2:
+            await rig.set({"big": bytes(1 << 20)})
+        await asyncio.gather(*(write() for _ in range(50)))
+        await rig.set({"x": b"1"})
+        await cut_the_power(rig, [emptied, knows], emptied.wipe)
+        assert await value_at(emptied, "x") == b"1"
+
+
+@pytest.mark.parametrize("disk", ["its own", "old", "empty"])
+async def test_a_node_that_returns_votes_again_by_itself(tmp_path, disk):
+    async with rig_of(tmp_path, 3) as rig:
+        first, second, returns = rig.nodes
+        change_disk = {"its own": lambda: list, "old": returns.copy_disk, "empty": lambda: returns.wipe}[
+            disk
+        ]()
+        await rig.set({"x": b"1"})
+        await suspend(rig, 1)
+        change_disk()
+        await rig.start(returns)
+        await all_vote(rig)
+        first.kill()
+        await rig.set({"y": b"2"})
+        assert (await value_at(returns, "x"), await value_at(second, "y")) == (b"1", b"2")
+
+
+async def test_the_survivor_of_two_voters_goes_on_with_the_third_on_an_operators_word(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        dies, survivor, returns = rig.nodes
+        await suspend(rig, 1)
+        await rig.set({"x": b"1"})
+        dies.kill()
+        returns.start()
+        await returns.says("waiting for s0")
+        await membership.declare_lost(rig.cluster, [dies.name])
+        await rig.ready(survivor, returns)
+        await rig.set({"y": b"2"})
+        assert (await value_at(returns, "x"), await rig.get(records.RESCUE)) == (b"1", None)
+        await rig.start(dies)
+        await all_vote(rig)
+        assert await value_at(dies, "y") == b"2"
+
+
+async def test_the_others_join_a_survivor_that_restarted_while_it_was_the_only_voter(tmp_path, monkeypatch):
+    async with rig_of(tmp_path, 3) as rig:
+        dies, survivor, returns = rig.nodes
+        await suspend(rig, 1)
+        await rig.set({"x": b"1"})
+        dies.kill()
+        with monkeypatch.context() as slow:
+            slow.setattr(EtcdAdmin, "add_learner", held := AsyncMock(side_effect=Unavailable("held")))
+            async with one_node_in_this_process(rig, returns):
+                await returns.says("waiting for s0")
+                await membership.declare_lost(rig.cluster, [dies.name])
+                await until(lambda: held.called)
+        await cut_the_power(rig, rig.nodes)
+        await all_vote(rig)
+        assert (await value_at(survivor, "x"), await rig.get(records.RESCUE)) == (b"1", None)
+
+
+async def test_an_emptied_voter_of_four_returns_beside_a_suspended_member_that_may_run(tmp_path):
+    async with rig_of(tmp_path, 4) as rig:
+        emptied, *_ = await suspend(rig, 1, lambda node: node.signal(signal.SIGSTOP))
+        await rig.set({"x": b"1"})
+        emptied.wipe()
+        await rig.start(emptied)
+        status = await EtcdAdmin(rig.peers, (await emptied.info()).ledger_url).status()
+        assert status.term > wal._FENCE_TERMS and await value_at(emptied, "x") == b"1"
+
+
+async def test_five_nodes_keep_four_votes(tmp_path):
+    """With three voters a write would be on two disks, and two may be lost."""
+    async with rig_of(tmp_path, 5) as rig:
+        alive = await suspend(rig, 1)
+        alive[-1].kill()
+        await asyncio.sleep(10)
+        assert len(await until(lambda: voters_at(alive[0]))) == 4
+
+
+async def test_a_suspended_node_is_replaced_and_none_is_added_meanwhile(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        await suspend(rig, 1)
+        rig.nodes[2] = new = Node(rig, "s3")
+        new.start()
+        await until(new.info)
+        with pytest.raises(Unavailable, match="waiting for s2 to join first, or to be retired"):
+            await membership.add(rig.cluster, new.name, new.url, 10)
+        await membership.replace(rig.cluster, "s2", new.name, new.url, 90)
+        await all_vote(rig)
+
+
+@pytest.mark.parametrize(("size", "is_necessary"), [(3, True), (4, False)])
+def test_status_says_when_a_wait_is_necessary_and_gives_the_command(size, is_necessary):
+    waiting = [NodeHealth(f"s{index}", "", False, "") for index in range(1, size)]
+    said = outage.no_ledger([NodeHealth("s0", "", False, "", fault="down"), *waiting])
+    assert "`layerfold nodes declare-lost s0`" in said
+    assert ("The wait is necessary" in said) == is_necessary
+
+
+async def test_a_node_gives_out_only_the_files_of_a_ledger_at_rest(tmp_path):
+    async with Rig(tmp_path, 1) as rig:
+        url = rig.nodes[0].url
+        with pytest.raises(Rejected, match="not at rest"):
+            await rig.peers.call(url + messages.LEDGER_FILES, None, list, 10)
+        with pytest.raises(Rejected, match="its ledger has no"):
+            await rig.peers.call(url + messages.LEDGER_BYTES, ("../node.json", 0), bytes, 10)
