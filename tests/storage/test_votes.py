@@ -140,6 +140,7 @@ async def test_a_members_files_say_who_votes_before_and_after_a_snapshot(tmp_pat
         assert astuple(roll.read(folder))[1:] == (urls, urls, urls, 0)
         await asyncio.gather(*(write() for _ in range(50)))
         assert astuple(roll.read(folder))[1:] == (urls, urls, urls, 0)
+        rig.nodes[2].kill()  # Or it might join anew before the list changes, and remove the idle learner.
         await membership.retire(rig.cluster, "s2")
         await until(admin.barrier)
     left = urls - {infos[2].peer_url}

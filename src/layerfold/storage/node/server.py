@@ -184,6 +184,8 @@ class _Handler:
             state.is_doubted = self._json(bool) or state.is_doubted
         elif self.path == messages.LEAD:
             state.is_asked_to_lead = self._json(bool)
+        elif self.path == messages.WATCH:
+            state.is_asked_to_watch = self._json(bool) or state.is_asked_to_watch
         elif self.path == messages.LOST:
             state.word = self._json(messages.Word)
         else:

@@ -82,6 +82,7 @@ class NodeState:
         self.launched_in = ""
         self.life_to_end = ""
         self.is_asked_to_lead = False
+        self.is_asked_to_watch = False
         self.is_doubted = False
         """Someone has had a damaged record from its member."""
         self.life_of: Callable[[str], str] = lambda _: ""

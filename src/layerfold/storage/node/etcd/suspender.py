@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 
@@ -20,47 +21,85 @@ from layerfold.support.sharing import tick
 
 log = logging.getLogger(__name__)
 
-POLL_S = 4.0
+POLL_S = 2.0
+CALM_POLL_S = 10.0
+"""While no vote is about to go. A sound cluster then pays one call for each node."""
 PROVE_AGAIN_S = 300.0
 """A learner that comes and goes between two looks leaves the same members, and one more removal."""
 
 
 async def keep_watch(state: NodeState, peers: Peers) -> None:
-    watch = _Watch(state, peers)
+    watch, due_s = _Watch(state, peers), 0.0
+    after_s = state.settings.suspend_vote_after_s
     while True:
-        await tick(min(POLL_S, state.settings.suspend_vote_after_s))
-        try:
-            await watch.look()
-        except Unavailable:  # The next look tries again.
-            continue
-        except OSError as error:
-            state.disk_failed(error)
+        await tick(min(POLL_S, after_s))
+        size, now_s = len(state.map.voters), time.monotonic()
+        if not (state.serving and suspension.may_suspend(size, size)):
+            watch, due_s = _Watch(state, peers), 0.0
+        elif state.is_asked_to_watch or now_s >= due_s:
+            try:
+                is_urgent = await watch.look()
+                due_s = now_s if is_urgent else now_s + min(CALM_POLL_S, after_s) - POLL_S / 2
+            except Unavailable:  # The next look tries again.
+                due_s = now_s
+            except OSError as error:
+                state.disk_failed(error)
 
 
 class _Watch:
+    """Lasts while the member serves. Every node times a silence, so a change of leader loses no time."""
+
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers = state, peers
         self._own = EtcdAdmin(peers, state.settings.etcd_client_url)
         self._silent_since_s: dict[str, float] = {}
         self._proven_for: object = None
+        self._told_of: object = None
+        self._is_all_well = False
 
-    async def look(self) -> None:
-        state, silent_since_s, self._silent_since_s = self._state, self._silent_since_s, {}
-        if not (state.serving and suspension.may_suspend(len(state.map.voters), len(state.map.voters))):
-            return
-        status = await self._own.status()
-        if status.leader == status.header.member_id:
-            others = {name: url for name, url in state.map.voters.items() if name != state.settings.name}
-            found, now_s = await self._peers.survey(others), time.monotonic()
-            silent = (name for name in others if not _takes_part(found.get(name)))
-            self._silent_since_s = {name: silent_since_s.get(name, now_s) for name in silent}
-            for name, since_s in sorted(self._silent_since_s.items()):
-                if now_s - since_s >= state.settings.suspend_vote_after_s:
-                    await self._suspend(name, found)
-        if status.leader:
-            await self._prove()
+    async def look(self) -> bool:
+        """Return whether some vote is about to go."""
+        state = self._state
+        is_asked, state.is_asked_to_watch = state.is_asked_to_watch, False
+        if self._is_all_well and not is_asked and await self._next_node_serves():
+            return False
+        self._is_all_well = False
+        others = {name: url for name, url in state.map.voters.items() if name != state.settings.name}
+        found, now_s = await self._peers.survey(others), time.monotonic()
+        silent = [name for name in others if not _takes_part(found.get(name))]
+        self._silent_since_s = {name: self._silent_since_s.get(name, now_s) for name in silent}
+        for name, since_s in sorted(self._silent_since_s.items()):
+            if now_s - since_s >= state.settings.suspend_vote_after_s:
+                await self._suspend(name, found)
+        members = await self._own.members()
+        voters = [member for member in members if not member.is_learner]
+        ids = sorted(member.id for member in members)
+        self._is_all_well = not silent and len(voters) > len(others)
+        if not self._is_all_well and self._told_of != (silent, ids):
+            await asyncio.gather(*(self._tell(info) for info in found.values() if info.serving))
+        self._told_of = silent, ids
+        if len(voters) <= len(others) and self._proven_for != (seen := (ids, now_s // PROVE_AGAIN_S)):
+            await self._note_a_commit(voters)
+            self._proven_for = seen
+        has_silent_voter = any(member.name in silent for member in voters)
+        return has_silent_voter and suspension.may_suspend(len(state.map.voters), len(voters))
+
+    async def _next_node_serves(self) -> bool:
+        """In a ring by name, so of any nodes that fail, one follows a node that has not."""
+        voters, own = self._state.map.voters, self._state.settings.name
+        name = min(voters, key=lambda other: (other <= own, other))
+        info = (await self._peers.survey({name: voters[name]})).get(name)
+        return bool(info and info.serving and _takes_part(info))
+
+    async def _tell(self, info: NodeInfo) -> None:
+        with contextlib.suppress(Unavailable):  # The others tell it too.
+            await self._peers.call(info.url + messages.WATCH, True, bool, TIMEOUT_S)
 
     async def _suspend(self, name: str, found: dict[str, NodeInfo]) -> None:
+        """Only the leader does, so that two removals seldom race."""
+        status = await self._own.status()
+        if status.leader != status.header.member_id:
+            return
         await self._own.ping()  # Its list of members is then up to date.
         voters = [member for member in await self._own.members() if not member.is_learner]
         going = next((member for member in voters if member.name == name), None)
@@ -76,17 +115,6 @@ class _Watch:
                 return
         await self._own.remove(going)
         logs.event(log, "vote_suspended", logging.WARNING, node=self._state.settings.name, of=name)
-
-    async def _prove(self) -> None:
-        state, members = self._state, await self._own.members()
-        voters = [member for member in members if not member.is_learner]
-        if len(voters) >= len(state.map.voters):
-            self._proven_for = None
-            return
-        seen = state.life, sorted(member.id for member in members), time.monotonic() // PROVE_AGAIN_S
-        if self._proven_for != seen:
-            await self._note_a_commit(voters)
-            self._proven_for = seen
 
     async def _note_a_commit(self, voters: list[EtcdMember]) -> None:
         state, follows = self._state, self._state.data.memory.follows
