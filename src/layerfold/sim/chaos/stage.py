@@ -28,8 +28,8 @@ Role = Literal["aggregator", "storage"]
 DISK_SIZE = "size=2g"
 AGGREGATOR_SETTINGS = {"commit_interval_s": 0.15, "poll_s": 0.2, "fence_after_s": 1.5, "flush_s": 2}
 """Quicker than the defaults, for more rounds and more fences a second."""
-STORAGE_SETTINGS = {"scrub_interval_s": 15, "scrub_mb_per_s": 100}
-"""By default a scrub comes round in hours, and no run would see one."""
+STORAGE_SETTINGS = {"scrub_interval_s": 15, "scrub_mb_per_s": 100, "suspend_vote_after_s": 5}
+"""By default a scrub comes round in hours, and few faults would last until a vote is suspended."""
 
 
 @dataclass

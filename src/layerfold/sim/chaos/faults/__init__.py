@@ -15,6 +15,7 @@ from layerfold.sim.chaos.faults import (
     pieces,
     placement,
     processes,
+    sites,
     steps,
     strangers,
 )
@@ -24,6 +25,7 @@ FAULTS = (
     *partitions.FAULTS,
     *disks.FAULTS,
     *ledger.FAULTS,
+    *sites.FAULTS,
     *pieces.FAULTS,
     *membership.FAULTS,
     *steps.FAULTS,

@@ -98,7 +98,7 @@ async def _copy(source: Path, target: Path) -> None:
     await asyncio.to_thread(network.run, "cp", "-a", f"{source}/.", str(target))
 
 
-async def _back_up(stage: Stage, node: Node) -> None:
+async def back_up(stage: Stage, node: Node) -> None:
     """A frozen node's disk is what a snapshot of its volume would hold."""
     if node.name not in stage.backups:
         stage.backups[node.name] = node.directory / "backup"
@@ -108,7 +108,7 @@ async def _back_up(stage: Stage, node: Node) -> None:
         node.resume()
 
 
-async def _restore(stage: Stage, rng: Random, nodes: Sequence[Node]) -> None:
+async def put_back(stage: Stage, rng: Random, nodes: Sequence[Node]) -> None:
     """Half of the copies are kept, to come back a second time when they are much older."""
     await stage.wipe(nodes)
     stage.note("restore an old copy of", nodes)
@@ -121,11 +121,11 @@ async def _restore(stage: Stage, rng: Random, nodes: Sequence[Node]) -> None:
 async def _old(with_everything: bool, stage: Stage, rng: Random) -> bool:
     nodes = stage.minority(rng)
     for node in nodes:
-        await _back_up(stage, node)
+        await back_up(stage, node)
     await stage.load.progress()
     stopped = stage.aggregators + stage.storage if with_everything else nodes
     fired = await stage.kill(stopped)
-    await _restore(stage, rng, nodes)
+    await put_back(stage, rng, nodes)
     await start_one_by_one(stage, rng, stopped)
     return fired
 
@@ -136,13 +136,13 @@ async def _old_with_witness_down(stage: Stage, rng: Random) -> bool:
     most, order = (len(voters) - 1) // 2, rng.sample(voters, len(voters))
     old, behind, witnesses = order[:most], order[most : 2 * most], order[2 * most :]
     for node in old:
-        await _back_up(stage, node)
+        await back_up(stage, node)
     stage.note("cut off", behind)
     others = partitions.names(old + witnesses + stage.aggregators)
     with stage.network.cut(partitions.both_ways(partitions.names(behind), others)) as dropped:
         await stage.load.progress()
         fired = await stage.kill(old + witnesses) and dropped() > 0
-        await _restore(stage, rng, old)
+        await put_back(stage, rng, old)
     await stage.start(old)
     await asyncio.sleep(rng.uniform(4, 6))
     await stage.start(witnesses)
