@@ -121,4 +121,5 @@ def main(years):
         print(f"| {name} | {'in an hour' if operator_s == HOUR_S else 'never'} |", " | ".join(minutes), "|")
 
 
-main(int(sys.argv[1]) if sys.argv[1:] else 3000)
+if __name__ == "__main__":
+    main(int(sys.argv[1]) if sys.argv[1:] else 3000)
