@@ -5,7 +5,7 @@ the rules, and runs no node. A removal is safe at any moment, so every policy he
 
 - `after_s`: the silence after which the vote goes.
 - `at_a_stop`: it also goes when another node is told to stop. The mixes' restarts are all of that kind.
-- `learns`: once so many cuts have ended within 30 days, only a stop takes a vote.
+- `learns`: the silence is six hours once six cuts of ten minutes have ended within 30 days, as in `grace.py`.
 """
 
 import heapq
@@ -15,26 +15,24 @@ import statistics
 import sys
 from typing import NamedTuple
 
-from journal.experiments.waits_by_design import HOUR_S, MIXES, SITES, YEAR_S, schedule
-
-MONTH_S = 30 * 86400
+from journal.experiments.waits_by_design import HOUR_S, MIXES, SITES, USUAL, YEAR_S, Fault, schedule
+from layerfold.storage.node.etcd import grace
 
 
 class Policy(NamedTuple):
     after_s: float
     at_a_stop: bool = False
-    learns: float = math.inf
+    learns: bool = False
 
 
 POLICIES = {
     "never": Policy(math.inf),
     "40 s": Policy(40),
-    "1 h": Policy(HOUR_S),
     "at a stop": Policy(math.inf, True),
-    "40 s, or a stop": Policy(40, True),
     "1 h, or a stop": Policy(HOUR_S, True),
     "6 h, or a stop": Policy(6 * HOUR_S, True),
-    "learns from 6": Policy(40, True, 6),
+    "learns": Policy(40, learns=True),
+    "learns, or a stop": Policy(40, True, True),
 }
 
 
@@ -53,8 +51,8 @@ def waited_s(policy, events, operator_s):
             if policy.at_a_stop and (kind, step, blame) == ("restart", 1, None) and site in near:
                 voters = set(near)
             (cut if kind == "cut" else down)[site] += step
-            if (kind, step) == ("cut", -1):
-                cuts_ended_s = [at_s for at_s in cuts_ended_s if at_s > now_s - MONTH_S] + [now_s]
+            if (kind, step, cut[site]) == ("cut", -1, 0) and now_s - silent_since_s[site] >= grace.LONG_CUT_S:
+                cuts_ended_s = [*cuts_ended_s, now_s][-grace.MANY_CUTS :]
             if event and event[0] == now_s:
                 running -= {one for one in SITES if down[one]}
                 continue
@@ -69,12 +67,14 @@ def waited_s(policy, events, operator_s):
             elif silent_since_s[one] is None:
                 silent_since_s[one] = now_s
                 heapq.heappush(timers, now_s + min(policy.after_s, YEAR_S) + 1e-3)
+                heapq.heappush(timers, now_s + grace.AMID_CUTS_S + 1e-3)
         is_told = stalled_since_s is not None and now_s - stalled_since_s >= operator_s
         if len(running & near & voters) >= 2 or voters <= near or (is_told and len(near) == 2):
             voters = near if len(voters) == 2 else voters
             running, stalled_since_s, blame = running | near, None, None
-            is_shy = sum(at_s > now_s - MONTH_S for at_s in cuts_ended_s) >= policy.learns
-            if not is_shy and any(s is not None and now_s - s >= policy.after_s for s in silent_since_s):
+            is_amid_cuts = policy.learns and grace.has_many_cuts(cuts_ended_s, now_s)
+            after_s = grace.AMID_CUTS_S if is_amid_cuts else policy.after_s
+            if any(s is not None and now_s - s >= after_s for s in silent_since_s):
                 voters = set(near)
         else:
             blame = int(len(near) < 2)
@@ -84,9 +84,10 @@ def waited_s(policy, events, operator_s):
     return waits_s
 
 
-def main(years, seeds=(11, 12, 13)):
+def main(years, seeds=(21, 22, 23)):
+    mixes = MIXES | {"monthly cuts": USUAL | {"cut": Fault(20, HOUR_S / 2)}}
     print("| Faults | Operator | Unavoidable |", " | ".join(POLICIES), "|")
-    for (name, mix), operator_s in itertools.product(MIXES.items(), (math.inf, HOUR_S)):
+    for (name, mix), operator_s in itertools.product(mixes.items(), (math.inf, HOUR_S)):
         schedules = [schedule(mix, years, seed) for seed in seeds]
         waits_s = [[waited_s(policy, one, operator_s) for one in schedules] for policy in POLICIES.values()]
         means_s = [statistics.mean(one[1] for one in waits_s[0])]

@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import time
 from unittest.mock import AsyncMock
 
 import pytest
@@ -11,9 +12,10 @@ from layerfold.protocol import records
 from layerfold.protocol.operator import NodeHealth
 from layerfold.storage import membership, messages, outage
 from layerfold.storage.client.peers import Rejected
-from layerfold.storage.node.datadir import read_memory
-from layerfold.storage.node.etcd import roll, wal
+from layerfold.storage.node.datadir import DataDir, read_memory
+from layerfold.storage.node.etcd import grace, roll, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.settings import StorageSettings
 from tests.kit.node_faults import one_node_in_this_process, value_at
 from tests.storage.rig import Node, Rig, until
 
@@ -167,6 +169,61 @@ async def test_an_emptied_voter_of_four_returns_beside_a_suspended_member_that_m
         await rig.start(emptied)
         status = await EtcdAdmin(rig.peers, (await emptied.info()).ledger_url).status()
         assert status.term > wal._FENCE_TERMS and await value_at(emptied, "x") == b"1"
+
+
+@pytest.mark.parametrize("size", [3, 4])
+async def test_a_node_that_is_told_to_stop_first_has_a_dead_nodes_vote_suspended(tmp_path, monkeypatch, size):
+    monkeypatch.setattr(grace, "STOP_WAIT_S", 90.0)
+    async with Rig(tmp_path, size, suspend_vote_after_s=3600) as rig:
+        stops, *_, dead = rig.nodes
+        await rig.set({"x": b"1"})
+        async with one_node_in_this_process(rig, stops):
+            await rig.ready()
+            dead.kill()
+        await rig.start(stops)
+        assert await value_at(stops, "x") == b"1" and dead.name not in await voters_at(stops)
+
+
+async def test_amid_many_cuts_only_a_node_that_surely_has_stopped_loses_its_vote_at_once(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        for node in rig.nodes:
+            node.kill()
+            settings = StorageSettings(name=node.name, data_dir=str(node.data), nodes={})
+            async with DataDir(settings) as data:
+                data.remember(cuts_ended_at=(time.time() - 60,) * grace.MANY_CUTS)
+        for node in rig.nodes:
+            node.start()
+        await all_vote(rig)
+        rig.nodes[2].signal(signal.SIGSTOP)
+        await asyncio.sleep(12)
+        assert len(await until(lambda: voters_at(rig.nodes[0]))) == 3
+        await suspend(rig, 1)
+
+
+@pytest.mark.parametrize(
+    ("stops_s", "may_run_on", "grace_s"),
+    [
+        ({}, False, 30),
+        ({}, True, grace.AMID_CUTS_S),
+        ({"a": 999}, True, grace.HURRIED_S),
+        ({"a": 900}, False, 30),
+        ({"a": 999, "b": 999}, True, 30),
+        ({"a": 999, "silent": 990}, False, 30),
+        ({"a": 999, "silent": 100}, False, grace.HURRIED_S),
+    ],
+    ids=["usual", "amid cuts", "a stop", "an old stop", "a full stop", "a full stop in turn", "long stopped"],
+)
+def test_how_long_a_silent_node_keeps_its_vote(stops_s, may_run_on, grace_s):
+    assert grace.Silences(30, {"silent": 995}).due_s("silent", stops_s, may_run_on, 1000) == 995 + grace_s
+
+
+@pytest.mark.parametrize(
+    ("lasted_s", "uptime_s", "is_a_long_cut"), [(700, 9000, True), (700, 650, False), (120, 9000, False)]
+)
+def test_a_silence_was_a_long_cut_only_if_its_node_ran_through_it(lasted_s, uptime_s, is_a_long_cut):
+    silences = grace.Silences(30)
+    assert not silences.note(["a"], {}, 0) and not silences.note(["a"], {}, lasted_s)
+    assert silences.note([], {"a": uptime_s}, lasted_s) == is_a_long_cut
 
 
 async def test_five_nodes_keep_four_votes(tmp_path):

@@ -16,7 +16,7 @@ GROWN = "/v1/grown"  # POST a Listing: the node takes it if that outgrows its ow
 RESTART = "/v1/restart"  # POST a `life`: stop the etcd member of that life, and start it by the rule
 DOUBT = "/v1/doubt"  # POST: its copy of the ledger seems damaged, so compare it now
 LEAD = "/v1/lead"  # POST: the caller has no leader, so take the lead if that reaches more members
-WATCH = "/v1/watch"  # POST: some voter is silent or has no vote, so look at them all
+WATCH = "/v1/watch"  # POST "" or the name of a voter that is about to stop: look at all the voters now
 WALK = "/v1/walk"  # GET: whether its database is sound, by a walk through its tree now
 ROLL = "/v1/roll"  # GET: the Roll of its member's log as that is now, or null
 LEDGER_FILES = "/v1/ledger-files"  # GET: a LedgerFile for each file of its member, which must be stopped
@@ -222,6 +222,7 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     fault: Fault | None = None
     cause: Cause | None = None
     date: float | None = None
+    uptime_s: float = 0.0
     etcd_version: str = ""
     newest_format: int = 0
     """The newest format of the ledger that it reads. Releases up to 0.6.0 do not say."""

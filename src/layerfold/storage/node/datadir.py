@@ -70,6 +70,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """Of etcd's database, when that was last known to be no mere copy of another member's."""
     proof: Proof | None = None
     """Without one, a start waits for a node whose vote is suspended. See `etcd/suspension.py`."""
+    cuts_ended_at: tuple[float, ...] = ()
+    """The dates of the last few long cuts between nodes. They only time a suspension. See `etcd/grace.py`."""
 
     @property
     def proven_removals(self) -> int:

@@ -185,7 +185,7 @@ class _Handler:
         elif self.path == messages.LEAD:
             state.is_asked_to_lead = self._json(bool)
         elif self.path == messages.WATCH:
-            state.is_asked_to_watch = self._json(bool) or state.is_asked_to_watch
+            state.ask_to_watch(self._json(str))
         elif self.path == messages.LOST:
             state.word = self._json(messages.Word)
         else:

@@ -21,9 +21,10 @@ from layerfold.storage.node import frozen, herald, scrub, server
 from layerfold.storage.node.copier import Copier
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
-from layerfold.storage.node.etcd import child, links, progress, suspender
+from layerfold.storage.node.etcd import child, links, progress
 from layerfold.storage.node.etcd.leadership import resign_when_slow
 from layerfold.storage.node.etcd.member import Member
+from layerfold.storage.node.etcd.suspender import Suspender
 from layerfold.storage.node.etcd.upkeep import SETTLED_POLL_S, keep_up, watch_files
 from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
@@ -116,6 +117,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
         stack.push_async_callback(peers.close)
         state.copy = Copier(state, peers).copy
         stack.callback(server.listen(state, embedded, descriptors.raise_limit()).close)
+        suspender = Suspender(state, peers)
         loops: Loops = {
             "the repair": partial(keep, state, peers),
             "the scrub": partial(scrub.scrub, state),
@@ -133,11 +135,27 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             loops["the watch on etcd's files"] = partial(watch_files, state)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)
             loops["the watch on etcd's links"] = partial(links.mend, state, peers)
-            loops["the watch on silent voters"] = partial(suspender.keep_watch, state, peers)
+            loops["the watch on silent voters"] = suspender.keep_watch
             if settings.start_without_silent_s:
                 loops["noting the members' progress"] = partial(progress.keep_noted, state, peers)
-        await _supervise(state, loops | {"trimming the heap": heap.keep_trimmed})
+        loops["trimming the heap"] = heap.keep_trimmed
+        await _with_notice(_supervise(state, loops), suspender.prepare_to_stop)
     return state
+
+
+async def _with_notice(work: Awaitable[None], prepare: Callable[[], Awaitable[None]]) -> None:
+    """If this is cancelled, the work goes on until `prepare` has ended, or until a second cancellation."""
+    working = asyncio.ensure_future(work)
+    try:
+        await asyncio.wait([working])
+    except asyncio.CancelledError:
+        try:
+            await prepare()
+        finally:
+            working.cancel()
+            await asyncio.gather(working, return_exceptions=True)
+        raise
+    working.result()
 
 
 async def _supervise(state: NodeState, loops: Loops) -> None:

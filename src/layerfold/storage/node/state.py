@@ -83,6 +83,8 @@ class NodeState:
         self.life_to_end = ""
         self.is_asked_to_lead = False
         self.is_asked_to_watch = False
+        self.stops_s: dict[str, float] = {}
+        """When each voter last said that it is about to stop."""
         self.is_doubted = False
         """Someone has had a damaged record from its member."""
         self.life_of: Callable[[str], str] = lambda _: ""
@@ -187,6 +189,11 @@ class NodeState:
     def ask_to_stop(self, life: str) -> None:
         with self._life_lock:
             self.life_to_end = life
+
+    def ask_to_watch(self, stopping: str) -> None:
+        if stopping in self.map.voters:
+            self.stops_s[stopping] = time.monotonic()
+        self.is_asked_to_watch = True
 
     def end_rescue(self, /, **remembered: Any) -> bool:
         """Not if it has been asked to stop. Its new life makes void any such request that is on its way."""
@@ -416,6 +423,7 @@ class NodeState:
             fault=self._fault(),
             cause=cause,
             date=time.time(),
+            uptime_s=time.monotonic() - self.listening_since_s,
             etcd_version=self.etcd_version,
             newest_format=records.LEDGER_FORMAT,
             follows=memory.follows,

@@ -1,20 +1,22 @@
 """Takes the vote of a node that stays silent, and notes once the other voters can start without it.
 
-`suspension.py` has the rule. The clock affects only progress: a removal at any moment loses nothing.
+`suspension.py` says which votes may go, and `grace.py` says when. A removal at any moment loses nothing.
 """
 
 import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Collection, Iterable
 
 from layerfold.errors import Unavailable
 from layerfold.storage import messages
-from layerfold.storage.client.peers import Peers
+from layerfold.storage.client.peers import Down, Peers
 from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.node.datadir import Proof
-from layerfold.storage.node.etcd import folder, suspension
+from layerfold.storage.node.etcd import folder, grace, suspension
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember
+from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
 from layerfold.support.sharing import tick
@@ -24,96 +26,174 @@ log = logging.getLogger(__name__)
 POLL_S = 2.0
 CALM_POLL_S = 10.0
 """While no vote is about to go. A sound cluster then pays one call for each node."""
+STOP_POLL_S = 0.5
+TELL_S = 1.0
 PROVE_AGAIN_S = 300.0
 """A learner that comes and goes between two looks leaves the same members, and one more removal."""
 
 
-async def keep_watch(state: NodeState, peers: Peers) -> None:
-    watch, due_s = _Watch(state, peers), 0.0
-    after_s = state.settings.suspend_vote_after_s
-    while True:
-        await tick(min(POLL_S, after_s))
-        size, now_s = len(state.map.voters), time.monotonic()
-        if not (state.serving and suspension.may_suspend(size, size)):
-            watch, due_s = _Watch(state, peers), 0.0
-        elif state.is_asked_to_watch or now_s >= due_s:
-            try:
-                is_urgent = await watch.look()
-                due_s = now_s if is_urgent else now_s + min(CALM_POLL_S, after_s) - POLL_S / 2
-            except Unavailable:  # The next look tries again.
-                due_s = now_s
-            except OSError as error:
-                state.disk_failed(error)
-
-
-class _Watch:
-    """Lasts while the member serves. Every node times a silence, so a change of leader loses no time."""
+class Suspender:
+    """Every node times a silence, so a change of leader loses no time."""
 
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers = state, peers
         self._own = EtcdAdmin(peers, state.settings.etcd_client_url)
-        self._silent_since_s: dict[str, float] = {}
+        self._looking = asyncio.Lock()
+        self._forget()
+
+    def _forget(self) -> None:
+        self._silences = grace.Silences(self._state.settings.suspend_vote_after_s)
         self._proven_for: object = None
         self._told_of: object = None
         self._is_all_well = False
 
-    async def look(self) -> bool:
-        """Return whether some vote is about to go."""
-        state = self._state
-        is_asked, state.is_asked_to_watch = state.is_asked_to_watch, False
-        if self._is_all_well and not is_asked and await self._next_node_serves():
+    @property
+    def _others(self) -> dict[str, str]:
+        return {
+            name: url for name, url in self._state.map.voters.items() if name != self._state.settings.name
+        }
+
+    @property
+    def _has_work(self) -> bool:
+        size = len(self._state.map.voters)
+        return self._state.serving and suspension.may_suspend(size, size)
+
+    async def keep_watch(self) -> None:
+        state, due_s = self._state, 0.0
+        usual_s = state.settings.suspend_vote_after_s
+        while True:
+            await tick(min(POLL_S, usual_s))
+            now_s = time.monotonic()
+            if not self._has_work:
+                async with self._looking:
+                    self._forget()
+                due_s = 0.0
+            elif state.is_asked_to_watch or now_s >= due_s:
+                due_s = now_s + min(CALM_POLL_S, usual_s) - POLL_S / 2
+                is_asked, state.is_asked_to_watch = state.is_asked_to_watch, False
+                try:
+                    if is_asked or not (self._is_all_well and await self._next_node_serves()):
+                        due_s = 0.0 if await self._look(2 * CALM_POLL_S) else due_s
+                except Unavailable:
+                    due_s = 0.0
+                except OSError as error:
+                    state.disk_failed(error)
+
+    async def prepare_to_stop(self) -> None:
+        """If this node could not start again beside a silent one, first have that one's vote suspended."""
+        if not self._has_work:
+            return
+        name = self._state.settings.name
+        self._state.stops_s[name] = time.monotonic()
+        with contextlib.suppress(Unavailable, OSError):
+            async with asyncio.timeout(grace.STOP_WAIT_S):
+                await self._tell(self._others.values(), stopping=name)
+                while await self._is_worth_waiting():
+                    await asyncio.sleep(STOP_POLL_S)
+
+    async def _is_worth_waiting(self) -> bool:
+        found = await self._peers.survey(self._others)
+        serving = [info for info in found.values() if info.serving and not info.is_hung]
+        if len(serving) >= majority(len(self._state.map.voters)):
             return False
-        self._is_all_well = False
-        others = {name: url for name, url in state.map.voters.items() if name != state.settings.name}
-        found, now_s = await self._peers.survey(others), time.monotonic()
-        silent = [name for name in others if not _takes_part(found.get(name))]
-        self._silent_since_s = {name: self._silent_since_s.get(name, now_s) for name in silent}
-        for name, since_s in sorted(self._silent_since_s.items()):
-            if now_s - since_s >= state.settings.suspend_vote_after_s:
-                await self._suspend(name, found)
-        members = await self._own.members()
-        voters = [member for member in members if not member.is_learner]
-        ids = sorted(member.id for member in members)
-        self._is_all_well = not silent and len(voters) > len(others)
-        if not self._is_all_well and self._told_of != (silent, ids):
-            await asyncio.gather(*(self._tell(info) for info in found.values() if info.serving))
-        self._told_of = silent, ids
-        if len(voters) <= len(others) and self._proven_for != (seen := (ids, now_s // PROVE_AGAIN_S)):
-            await self._note_a_commit(voters)
-            self._proven_for = seen
-        has_silent_voter = any(member.name in silent for member in voters)
-        return has_silent_voter and suspension.may_suspend(len(state.map.voters), len(voters))
+        if all(_takes_part(found.get(name)) for name in self._others) or not serving:
+            return False
+        await self._own.ping()
+        try:
+            if await self._look(grace.STOP_WAIT_S / 2):
+                return True
+        except Unavailable:  # The ledger has a majority, so this may pass.
+            return True
+        proven = self._state.data.memory.proven_removals
+        return any(info.report and info.report.proven_removals < proven for info in serving)
 
     async def _next_node_serves(self) -> bool:
         """In a ring by name, so of any nodes that fail, one follows a node that has not."""
-        voters, own = self._state.map.voters, self._state.settings.name
-        name = min(voters, key=lambda other: (other <= own, other))
-        info = (await self._peers.survey({name: voters[name]})).get(name)
+        others, own = self._others, self._state.settings.name
+        name = min(others, key=lambda other: (other < own, other))
+        info = (await self._peers.survey({name: others[name]})).get(name)
         return bool(info and info.serving and _takes_part(info))
 
-    async def _tell(self, info: NodeInfo) -> None:
-        with contextlib.suppress(Unavailable):  # The others tell it too.
-            await self._peers.call(info.url + messages.WATCH, True, bool, TIMEOUT_S)
+    async def _look(self, soon_s: float) -> bool:
+        """At every voter. Return whether some vote may go within that time."""
+        async with self._looking:
+            self._is_all_well = False
+            found = await self._survey()
+            due_s = {name: await self._due_s(name) for name in sorted(self._silences.since_s)}
+            for name in (name for name, at_s in due_s.items() if at_s <= time.monotonic()):
+                await self._suspend(name, found)
+            members = await self._own.members()
+            voters = [member for member in members if not member.is_learner]
+            lacks_a_vote = len(voters) < len(self._state.map.voters)
+            self._is_all_well = not (due_s or lacks_a_vote)
+            ids = sorted(member.id for member in members)
+            if not self._is_all_well and self._told_of != (list(due_s), ids):
+                await self._tell(info.url for info in found.values() if info.serving)
+            self._told_of = list(due_s), ids
+            if lacks_a_vote and self._proven_for != (seen := (ids, time.monotonic() // PROVE_AGAIN_S)):
+                await self._note_a_commit(voters)
+                self._proven_for = seen
+            soon = (name for name, at_s in due_s.items() if at_s <= time.monotonic() + soon_s)
+            return any(self._may_go(name, voters, found) for name in soon)
 
-    async def _suspend(self, name: str, found: dict[str, NodeInfo]) -> None:
+    async def _survey(self) -> Survey:
+        data, found = self._state.data, await self._peers.survey(others := self._others)
+        for name, said_s in list(self._state.stops_s.items()):
+            if name in found and found[name].uptime_s < time.monotonic() - said_s:
+                del self._state.stops_s[name]  # It has started again.
+        silent = [name for name in others if not _takes_part(found.get(name))]
+        if self._silences.note(silent, {n: info.uptime_s for n, info in found.items()}, time.monotonic()):
+            data.remember(cuts_ended_at=(*data.memory.cuts_ended_at, time.time())[-grace.MANY_CUTS :])
+            if grace.has_many_cuts(data.memory.cuts_ended_at, time.time()):
+                logs.event(log, "votes_kept_longer", logging.WARNING, node=self._state.settings.name)
+        return found
+
+    async def _due_s(self, name: str) -> float:
+        state = self._state
+        may_run_on = grace.has_many_cuts(state.data.memory.cuts_ended_at, time.time())
+        may_run_on = may_run_on and await self._is_out_of_reach(state.map.voters.get(name, ""))
+        return self._silences.due_s(name, dict(state.stops_s), may_run_on, time.monotonic())
+
+    async def _is_out_of_reach(self, url: str) -> bool:
+        """Not if its host answers that no node runs there."""
+        try:
+            await self._peers.info(url)
+        except Unavailable as error:
+            return not isinstance(error, Down)
+        return False
+
+    async def _tell(self, urls: Iterable[str], stopping: str = "") -> None:
+        async def tell(url: str) -> None:
+            with contextlib.suppress(Unavailable):  # The others tell it too.
+                await self._peers.call(url + messages.WATCH, stopping, bool, TELL_S)
+
+        await asyncio.gather(*map(tell, urls))
+
+    def _may_go(self, name: str, voters: Collection[EtcdMember], found: Survey) -> bool:
+        staying = [found.get(one.name) for one in voters if one.name != name]
+        serving = 1 + sum(bool(info and info.serving and not info.is_hung) for info in staying)
+        is_allowed = suspension.may_suspend(len(self._state.map.voters), len(voters))
+        return is_allowed and len(staying) < len(voters) and serving >= majority(len(staying))
+
+    async def _suspend(self, name: str, found: Survey) -> None:
         """Only the leader does, so that two removals seldom race."""
         status = await self._own.status()
         if status.leader != status.header.member_id:
             return
         await self._own.ping()  # Its list of members is then up to date.
         voters = [member for member in await self._own.members() if not member.is_learner]
-        going = next((member for member in voters if member.name == name), None)
-        serving = [found[one.name] for one in voters if one.name in found and one is not going]
-        serving = [info for info in serving if info.serving and not info.is_hung]
-        if not (going and suspension.may_suspend(len(self._state.map.voters), len(voters))):
-            return
-        if 1 + len(serving) < majority(len(voters) - 1):
+        if not self._may_go(name, voters, found):
             return
         # Across a cut link it would join through another node at once, only to be suspended again.
-        for info in serving if name not in found else ():
-            if await self._peers.call(info.url + messages.LIFE_OF, name, str, 2 * TIMEOUT_S):
-                return
-        await self._own.remove(going)
+        witnesses = [
+            info for info in found.values() if info.serving and not info.is_hung and name not in found
+        ]
+        asked = (
+            self._peers.call(info.url + messages.LIFE_OF, name, str, 2 * TIMEOUT_S) for info in witnesses
+        )
+        if any(await asyncio.gather(*asked, return_exceptions=True)):
+            return
+        await self._own.remove(next(member for member in voters if member.name == name))
         logs.event(log, "vote_suspended", logging.WARNING, node=self._state.settings.name, of=name)
 
     async def _note_a_commit(self, voters: list[EtcdMember]) -> None:
