@@ -449,6 +449,15 @@ def elected(state, i):
 
 
 SUSPENDED = (("remove", 2),)
+
+
+def half_of_the_voters_lost(size):
+    """Four voters are left, two of them are declared lost, and node 3 has just gone on alone."""
+    past = tuple(("remove", i) for i in range(4, size))
+    opening = [f"{i} stop" for i in range(size)] + [f"{i} counts as lost, on a sound disk" for i in (0, 1)]
+    return Model(size, past=past, opening=(*opening, "3 goes on alone"), movable=2, operator="declare lost")
+
+
 LARGER = [
     lambda: Model(3, Budget(1, 1, 1, 1, 1)).check(),
     lambda: Model(3, Budget(2, 1, 0, 1, 2), SUSPENDED).check(),
@@ -466,6 +475,8 @@ LARGER = [
     lambda: Model(3, operator="add").wander(range(300)),
     lambda: Model(4, movable=2, operator="retire").wander(range(300)),
     lambda: Model(3, past=SUSPENDED, operator="declare lost").wander(range(1000), needs_progress=False),
+    lambda: half_of_the_voters_lost(5).wander(range(200), needs_progress=False),
+    lambda: half_of_the_voters_lost(6).wander(range(200), needs_progress=False),
     lambda: Model(3, movable=3, has_late_removals=True).wander(range(500), needs_progress=False),
     lambda: Model(5, movable=3, has_late_removals=True).wander(range(300), needs_progress=False),
 ]

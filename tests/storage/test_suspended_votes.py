@@ -127,21 +127,43 @@ async def test_a_node_that_returns_votes_again_by_itself(tmp_path, disk):
         assert (await value_at(returns, "x"), await value_at(second, "y")) == (b"1", b"2")
 
 
-async def test_the_survivor_of_two_voters_goes_on_with_the_third_on_an_operators_word(tmp_path):
-    async with rig_of(tmp_path, 3) as rig:
-        dies, survivor, returns = rig.nodes
-        await suspend(rig, 1)
+@pytest.mark.parametrize(("size", "suspended"), [(3, 1), (5, 1), (6, 2)])
+async def test_half_of_the_voters_go_on_with_the_suspended_nodes_on_an_operators_word(
+    tmp_path, size, suspended
+):
+    async with rig_of(tmp_path, size) as rig:
+        voters, returning = await suspend(rig, suspended), rig.nodes[-suspended:]
+        dying, survivors = voters[: len(voters) // 2], voters[len(voters) // 2 :]
         await rig.set({"x": b"1"})
-        dies.kill()
-        returns.start()
-        await returns.says("waiting for s0")
-        await membership.declare_lost(rig.cluster, [dies.name])
-        await rig.ready(survivor, returns)
+        for node in dying:
+            node.kill()
+        for node in returning:
+            node.start()
+        for node in returning:
+            await node.says("waiting for s0")
+        await membership.declare_lost(rig.cluster, [node.name for node in dying])
+        await rig.ready(*survivors, *returning)
         await rig.set({"y": b"2"})
-        assert (await value_at(returns, "x"), await rig.get(records.RESCUE)) == (b"1", None)
-        await rig.start(dies)
+        assert (await value_at(returning[0], "x"), await rig.get(records.RESCUE)) == (b"1", None)
+        await rig.start(*dying)
         await all_vote(rig)
-        assert await value_at(dies, "y") == b"2"
+        assert await value_at(dying[0], "y") == b"2"
+
+
+async def test_a_suspended_nodes_log_does_not_hide_that_the_ledger_may_have_gone_back(tmp_path):
+    """Two disks of four are sound, but one is the suspended node's. The last write was on the other two."""
+    async with rig_of(tmp_path, 4) as rig:
+        *emptied, behind = await suspend(rig, 1)
+        behind.kill()
+        await rig.set({"x": b"1"})
+        for node in emptied:
+            node.wipe()
+        for node in rig.nodes:
+            node.start()
+        for node in rig.nodes:
+            await node.says("too few nodes have a ledger")
+        await membership.declare_lost(rig.cluster, [node.name for node in emptied])
+        assert await rig.get(records.RESCUE)
 
 
 async def test_the_others_join_a_survivor_that_restarted_while_it_was_the_only_voter(tmp_path, monkeypatch):

@@ -137,7 +137,7 @@ class Report(Struct, frozen=True):
     cut_from: frozenset[str] = frozenset()
     """The nodes that it hears only through a third. Empty once its member runs."""
     goes_alone: bool = False
-    """Its member was started as the only voter, and has not served since. Its log may not show that yet."""
+    """Its member went on as the only voter, and too few have joined it yet. Its log may not show that."""
     proven_removals: int = 0
     """See `Memory.proof`."""
     peer_url: str = ""

@@ -123,7 +123,8 @@ class _Start:
     def _launch(self, launch: Launch, generation: str = "") -> Next:
         # Nobody joins a rescued ledger before it is marked.
         roll = self._wait.log.roll
-        was_alone = bool(roll and roll.removals and roll.voters == {self._peer_url} and self._own_position)
+        has_few = roll and roll.removals and len(roll.voters) < majority(len(self._me.voters))
+        was_alone = bool(has_few and roll and self._peer_url in roll.voters and self._own_position)
         report = self._report("starting" if launch.begins_rescue else "running")
         report = structs.replace(report, goes_alone=launch.as_the_only_voter or was_alone)
         self._turn.node(NodeState.announce, report, generation)
@@ -390,9 +391,9 @@ class _Start:
         return self._launch(self._on_its_log()._replace(begins_rescue=True))
 
     def _go_on_alone(self) -> Next:
-        """Clients believe no member alone, so nothing is acknowledged before the third node has joined."""
+        """Clients believe no member alone, so nothing is acknowledged before enough nodes have joined."""
         if not ((position := self._own_position) and self._turn.disk(folder.can_stand_alone)):
-            raise Blocked("its ledger is damaged, and the only other voter's is declared lost", "damaged")
+            raise Blocked("its ledger is damaged, and half of the voters are declared lost", "damaged")
         self._turn.disk(folder.note_as_committed, position.entry)
         return self._launch(self._on_its_log()._replace(as_the_only_voter=True))
 

@@ -283,7 +283,7 @@ class _Watch:
         elif not turn.node(NodeState.end_rescue, **served):
             return
         outgrown.inherit_former_voters(turn, others.values())
-        turn.node(NodeState.amend_report, formed=True, learner=False, goes_alone=False)
+        turn.node(NodeState.amend_report, formed=True, learner=False)
         self.state = replace(state, record=Record())
         turn.node(NodeState.set_serving, True)
         turn.say(*(Obstacle(LAST_COPY, "damaged") if self._me.has_damaged_folder else Obstacle()))

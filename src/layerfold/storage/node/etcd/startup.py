@@ -111,12 +111,15 @@ def may_go_back(size: int, reports: Collection[Report]) -> bool:
     """Whether a write that a majority had can be in none of these nodes' logs.
 
     A learner passed the barrier, so a majority of the others had all that it ever held. An empty node
-    that has only found itself unlisted did not.
+    that has only found itself unlisted did not. A node whose vote was suspended lacks every later write.
     """
     usable = [one for one in reports if not one.in_rescue]
     voters = size - sum(map(_is_spared, usable))
-    logs = sum(_has_log(one) and not one.learner for one in usable)
-    return logs + majority(voters) <= voters
+    logs = [one.peer_url for one in usable if _has_log(one) and not one.learner]
+    roll = votes.best_roll(usable)
+    left = roll.counted if roll and roll.removals and len(roll.counted) < voters else None
+    lacks_voters = left is not None and len(left.intersection(logs)) + majority(len(left)) <= len(left)
+    return lacks_voters or len(logs) + majority(voters) <= voters
 
 
 def rescuers_needed(size: int) -> int:

@@ -125,6 +125,8 @@ class Suspender:
             members = await self._own.members()
             voters = [member for member in members if not member.is_learner]
             lacks_a_vote = len(voters) < len(self._state.map.voters)
+            if len(voters) >= majority(len(self._state.map.voters)):
+                self._state.amend_report(goes_alone=False)
             self._is_all_well = not (due_s or lacks_a_vote)
             ids = sorted(member.id for member in members)
             if not self._is_all_well and self._told_of != (list(due_s), ids):

@@ -99,15 +99,18 @@ def _unfit(left: Mapping[str, Report], reports: Mapping[str, Report]) -> set[str
 def _is_the_survivor(
     name: str, nodes: Collection[str], reports: Mapping[str, Report], lost: Collection[str]
 ) -> bool:
-    """One of two voters has every write. It may go on with the third node only on an operator's word.
+    """Half of the voters have every write, but no quorum. On an operator's word their best log goes on alone.
 
-    The other voter would not know, and beside an old copy of this disk it would start without the third.
+    The suspended nodes then join it. It takes that word because the other half would not know, and beside old
+    copies of these disks they would start without the suspended nodes.
     """
     roll, silent = reports[name].roll, set(nodes) - reports.keys()
-    if not (roll and roll.removals and len(nodes) == 3 and len(silent) == 1 and silent.issubset(lost)):
+    if not (roll and roll.removals and len(roll.counted) < len(nodes)) or _is_rescue(reports):
         return False
-    heard = roll.counted & {one.peer_url for one in reports.values()}
-    return len(roll.counted) == 2 and heard == {reports[name].peer_url} and not _is_rescue(reports)
+    heard = [one for one in reports.values() if one.peer_url in roll.counted]
+    is_half = 2 * len(heard) == len(roll.counted) and reports[name] in heard
+    has_word = silent.issubset(lost) and len(reports) >= majority(len(nodes))
+    return is_half and has_word and not startup.may_go_back(len(nodes), votes.believed(reports).values())
 
 
 def _must_be_told(best: Report, reports: Mapping[str, Report]) -> bool:

@@ -15,7 +15,7 @@ def believed(reports: Mapping[str, Report]) -> dict[str, Report]:
     the furthest of those whose own logs give them no vote.
     """
     usable = {name: one for name, one in reports.items() if not one.in_rescue}
-    roll = _best_roll(usable.values())
+    roll = best_roll(usable.values())
     voting = {name for name, one in usable.items() if not roll or one.peer_url in roll.voters}
     found, learners = dict(reports), []
     for name, one in usable.items():
@@ -41,7 +41,7 @@ def may_be_needed(own: Report, reports: Collection[Report], voters: int) -> bool
     A learner may have a vote and not know. Among an even number, the others would then be too few. And
     whatever list they count by, the best log can help to elect no worse one.
     """
-    roll, may_make_even = _best_roll(reports), own.learner and voters % 2 == 1
+    roll, may_make_even = best_roll(reports), own.learner and voters % 2 == 1
     if not roll or own.peer_url not in roll.counted:
         return may_make_even and not roll
     running = [one.roll for one in reports if one.phase == "running" and not one.is_spared]
@@ -105,7 +105,7 @@ def as_empty(report: Report) -> Report:
     return Report(report.phase, report.formed, peer_url=report.peer_url)
 
 
-def _best_roll(reports: Iterable[Report]) -> Roll | None:
+def best_roll(reports: Iterable[Report]) -> Roll | None:
     return max(reports, key=lambda one: (end_of(one), bool(one.roll)), default=Report()).roll
 
 
