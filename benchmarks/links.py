@@ -126,7 +126,7 @@ async def etcd_leader(cluster: LocalCluster) -> int:
 async def measure(name: str, count: int, seconds: float, scratch: Path) -> bool:
     case, hosts = CASES[name], Hosts(scratch / "hosts")
     sites = {f"storage-{i}": NODE_SITES[i] if count == 5 else i % 3 for i in range(count)}
-    ledger_sites = {f"ledger-{i}": NODE_SITES[i] for i in range(roles.usual_ledger_nodes(count))}
+    ledger_sites = {f"ledger-{i}": i % 3 for i in range(roles.usual_ledger_nodes(count))}
     voters, everywhere = list(ledger_sites or sites), sites | ledger_sites
     placements = {node: hosts.add(node, case.storage_mbit, site) for node, site in everywhere.items()}
     writers = [hosts.add(f"writer-{i}", case.writer_mbit, i % 3) for i in range(case.writers)]

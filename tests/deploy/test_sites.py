@@ -87,4 +87,11 @@ def test_certs_says_when_a_new_number_of_nodes_cannot_outlast_one_of_three_sites
     assert notes(3) == ""
     assert "4 storage nodes outlast the loss of a site only on 4 sites" in notes(4)
     assert notes(4) == notes(6) == ""
+    assert "Give the ledger 3 or 6 nodes" in notes(5) and "Give the ledger 3 or 6 nodes" in notes(7)
     assert "4 ledger nodes" in notes(6, ledger=4)
+    assert "With 5 ledger nodes" in notes(6, ledger=5)
+    assert notes(11, ledger=6) == ""
+
+
+def test_only_three_or_six_voters_can_do_without_any_one_of_three_sites():
+    assert [n for n in range(1, 16) if sites.can_suspend_a_site(n) and sites.sites_needed(n) == 3] == [3, 6]

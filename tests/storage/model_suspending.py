@@ -173,7 +173,7 @@ class Model(NamedTuple):
                 action, source, heard = self.decide(i, state.listed, reports, word)
                 running = [j for j in heard if state.nodes[j].runs]
                 stale = [j for j in running if state.nodes[j].stale]
-                if action == "rescue":
+                if action == "rescue" and not self.is_growing_again(state):
                     raise Violation("an allowed loss needs a rescue")
                 if action == "count as empty":
                     yield f"{i} counts as empty", emptied(state, i, phase="waiting")
@@ -195,6 +195,12 @@ class Model(NamedTuple):
                     yield f"{i} says starting {words}", changed(state, i, phase="starting")
                 else:
                     yield from ((f"{i} starts {words}", one) for one in self.starts(state, i, running))
+
+    def is_growing_again(self, state):
+        """From one voter, among five nodes or more. A further stop may then need a rescue, which says so."""
+        best = max(state.nodes, key=lambda one: one.position)
+        has_few = len(raft.members(state.founders, best.log[: best.applied]).voters) < majority(self.size)
+        return self.operator == "declare lost" and self.size >= 5 and has_few
 
     def views(self, state, i, silent):
         """Who is not heard, and which link is cut. Silence that only makes a node wait changes nothing."""

@@ -269,11 +269,15 @@ async def test_a_suspended_node_is_replaced_and_none_is_added_meanwhile(tmp_path
         await all_vote(rig)
 
 
-@pytest.mark.parametrize(("size", "is_necessary"), [(3, True), (4, False)])
-def test_status_says_when_a_wait_is_necessary_and_gives_the_command(size, is_necessary):
-    waiting = [NodeHealth(f"s{index}", "", False, "") for index in range(1, size)]
-    said = outage.no_ledger([NodeHealth("s0", "", False, "", fault="down"), *waiting])
-    assert "`layerfold nodes declare-lost s0`" in said
+@pytest.mark.parametrize(
+    ("size", "silent", "starting", "is_necessary"),
+    [(3, 1, 1, True), (4, 1, 3, False), (5, 2, 1, True), (6, 1, 5, False), (6, 2, 1, False), (6, 2, 4, True)],
+)
+def test_status_says_when_a_wait_is_necessary_and_gives_the_command(size, silent, starting, is_necessary):
+    down = [NodeHealth(f"s{index}", "", False, "", fault="down") for index in range(silent)]
+    rest = [NodeHealth(f"t{at}", "", False, "", is_starting=at < starting) for at in range(size - silent)]
+    said = outage.no_ledger([*down, *rest])
+    assert f"`layerfold nodes declare-lost {' '.join(node.name for node in down)}`" in said
     assert ("The wait is necessary" in said) == is_necessary
 
 

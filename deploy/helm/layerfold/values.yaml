@@ -14,6 +14,7 @@ sites:
   label: topology.kubernetes.io/zone
   # Without any one site, the rest of the storage nodes must be a majority, and so must the rest of the ledger nodes.
   # So a site may hold 1 of 3 or 4 nodes, and 2 of 5 or 6. The chart refuses whatever could give a site more.
+  # The ledger should have 3 or 6 nodes: only then can the other sites restart while one is lost, with no operator.
   # With fewer sites than `least`, nodes stay Pending. Four nodes need 4. Below 3, nothing is checked, and the loss of
   # a site can stop the rounds.
   least: 3

@@ -17,7 +17,7 @@ def certs(
     ] = None,
     ledger: Annotated[
         list[str] | None,
-        typer.Option(metavar="HOST[:PORT],...", help="The ledger's own hosts: 5, above 7 storage hosts."),
+        typer.Option(metavar="HOST[:PORT],...", help="The ledger's own hosts: 6, above 7 storage hosts."),
     ] = None,
     aggregator: Annotated[
         list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Aggregator hosts to add (port 8443).")

@@ -130,7 +130,7 @@ def move_ledger(
 ) -> None:
     """Move the ledger off the storage nodes, to machines of its own, while rounds run.
 
-    Name four machines, and `nodes add` the fifth. With over six storage nodes, retire the rest meanwhile.
+    Name four machines, and `nodes add` two more. With over six storage nodes, retire the rest meanwhile.
 
     Both kinds of node vote on the way, so a move is refused unless a minority of each can safely be lost.
     From one storage node, name 1 or 2 machines. From two, name 2 to 4, and from three, 3 or 4.

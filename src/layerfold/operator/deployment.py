@@ -99,7 +99,8 @@ def _cautions_on_sites(old: Hosts, hosts: Hosts) -> list[str]:
     """A number of nodes is remarked on when it changes, and not at each year's renewal."""
     lists = {"storage node": (old.storage, hosts.storage), "ledger node": (old.ledger, hosts.ledger)}
     changed = {kind: len(now) for kind, (was, now) in lists.items() if now and len(now) != len(was)}
-    return [words for kind, count in changed.items() if (words := sites.caution(count, kind))]
+    voting = "ledger node" if hosts.ledger else "storage node"
+    return [words for kind, count in changed.items() if (words := sites.caution(count, kind, kind == voting))]
 
 
 def _authorities_elsewhere(folder: Path) -> list[str]:

@@ -79,6 +79,8 @@ class NodeHealth(Struct, frozen=True):
     certificates: tuple[Expiry, ...] = ()
     free_files: int | None = None
     """The inodes that are left, beyond the reserve for etcd. None if its file system has no limit."""
+    is_starting: bool = False
+    """It keeps the ledger, and waits to start its etcd member."""
 
 
 class AggregatorHealth(Struct, frozen=True):

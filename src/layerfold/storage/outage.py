@@ -10,7 +10,6 @@ _NECESSARY = (
     " The wait is necessary while a silent node has a vote, since no node can tell that its own disk has not "
     "been put back from a copy."
 )
-"""Among four it is not, in principle: see journal/a-fourth-voter.md."""
 
 
 def _with(nodes: Sequence[NodeHealth], *faults: Fault) -> list[str]:
@@ -156,6 +155,12 @@ def _unsound(node: NodeHealth, down: Sequence[str]) -> str:
     return said if node.cause == "parted" else f"{said} {remedy}"
 
 
+def _is_necessary(nodes: Sequence[NodeHealth], silent: int) -> bool:
+    """Whether the silent nodes and disks that may be old could be a write's only holders."""
+    may_be_old = min(len(nodes) - majority(len(nodes)), sum(node.is_starting for node in nodes))
+    return silent + may_be_old >= majority(len(nodes))
+
+
 def _no_majority(nodes: Sequence[NodeHealth]) -> str:
     down, strangers, empty = (_with(nodes, fault) for fault in ("down", "stranger", "empty"))
     lost, kind = sorted(down + strangers + empty), kind_of(*nodes)
@@ -180,7 +185,7 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
         return (
             f"Once the ledger has stopped, it waits for every {kind}. Start {', '.join(down)}, or go "
             f"on without: `layerfold nodes declare-lost {' '.join(down)}` loses nothing beside sound disks."
-        ) + _NECESSARY * (len(nodes) != 4)
+        ) + _NECESSARY * _is_necessary(nodes, len(down))
     whole = "the ledger" if kind == "ledger node" else "storage"
     said = [f"Rounds have stopped, because {whole} has no majority."]
     if strangers:

@@ -11,7 +11,8 @@ from layerfold.storage.messages import majority
 
 MOST_WITH_LEDGER = 7
 """Above this many storage nodes, the ledger is better on machines of its own."""
-LEDGER_MACHINES = 5
+LEDGER_MACHINES = 6
+"""Two on each of three sites. Of five, a lost site of two would keep one of its votes."""
 MOST_TO_MOVE_FROM = 6
 """With more, some step of any move has three storage voters, and a minority of each kind is most voters."""
 

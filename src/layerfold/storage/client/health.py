@@ -65,4 +65,5 @@ def _described(
         newest_format=info.newest_format,
         certificates=info.certificates,
         free_files=info.free_files,
+        is_starting=bool(info.report) and not info.running,
     )

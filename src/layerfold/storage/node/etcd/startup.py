@@ -117,9 +117,10 @@ def may_go_back(size: int, reports: Collection[Report]) -> bool:
     voters = size - sum(map(_is_spared, usable))
     logs = [one.peer_url for one in usable if _has_log(one) and not one.learner]
     roll = votes.best_roll(usable)
-    left = roll.counted if roll and roll.removals and len(roll.counted) < voters else None
-    lacks_voters = left is not None and len(left.intersection(logs)) + majority(len(left)) <= len(left)
-    return lacks_voters or len(logs) + majority(voters) <= voters
+    left = roll.counted if roll and roll.removals and len(roll.counted) < voters else frozenset()
+    # However few the voters, clients believe a write only on more disks than may be lost.
+    holders = max(majority(len(left)), size - majority(size) + 1)
+    return len(left.difference(logs)) >= holders or len(logs) + majority(voters) <= voters
 
 
 def rescuers_needed(size: int) -> int:
