@@ -22,26 +22,27 @@ Disk = Literal["own", "old", "empty"]
 DISKS: tuple[Disk, ...] = "own", "old", "empty"
 
 
-async def _can_start_alone(peers: Peers, nodes: Sequence[Node]) -> bool:
+async def _can_start_alone(peers: Peers, nodes: Sequence[Node], listed: int) -> bool:
     """Whether these are the only voters, and each has noted that."""
     for node in nodes:
         roll = await peers.call(node.url + messages.ROLL, None, messages.Roll, 10.0)
         report = (await peers.info(node.url)).report
-        if not (report and len(roll.counted) == len(nodes) and report.proven_removals == roll.removals):
+        is_noted = report and (report.proven_removals == roll.removals or len(nodes) == listed)
+        if not (is_noted and len(roll.counted) == len(nodes)):
             return False
     return True
 
 
-async def _until_suspended(stage: Stage, rest: Sequence[Node]) -> None:
+async def until_only_voters(stage: Stage, rest: Sequence[Node]) -> None:
     wire = stage.load.wire
     deadline_s = wire.recorder.now_s() + wire.stall_s
     async with operating(stage) as cluster:
         while wire.recorder.now_s() < deadline_s:
             with suppress(Unavailable):
-                if await _can_start_alone(cluster.peers, rest):
+                if await _can_start_alone(cluster.peers, rest, len(stage.groups[-1])):
                     return
             await asyncio.sleep(1)
-    raise Stall(f"the silent nodes kept their votes for {wire.stall_s:g} s")
+    raise Stall(f"the voters did not change in {wire.stall_s:g} s")
 
 
 async def change_disk(stage: Stage, rng: Random, node: Node, disk: Disk) -> None:
@@ -75,7 +76,7 @@ async def _second_fault(is_cut_off: bool, is_power_cut: bool, stage: Stage, rng:
     site, rest = voters[:site_size], voters[site_size:]
     await back_up(stage, rest[0])
     async with (cut_off if is_cut_off else dead)(stage, rng, site) as fired:
-        await _until_suspended(stage, rest)
+        await until_only_voters(stage, rest)
         await stage.load.progress()
         everything = [node for node in stage.aggregators + stage.storage if node not in site]
         stopped = everything if is_power_cut else rest[:1]
