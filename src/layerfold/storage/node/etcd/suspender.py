@@ -94,15 +94,13 @@ class Suspender:
     async def _is_worth_waiting(self) -> bool:
         found = await self._peers.survey(self._others)
         serving = [info for info in found.values() if info.serving and not info.is_hung]
-        if len(serving) >= majority(len(self._state.map.voters)):
+        is_the_last_of_a_majority = len(serving) + 1 == majority(len(self._state.map.voters))
+        if not is_the_last_of_a_majority or all(_takes_part(found.get(name)) for name in self._others):
             return False
-        if all(_takes_part(found.get(name)) for name in self._others) or not serving:
-            return False
-        await self._own.ping()
         try:
             if await self._look(grace.STOP_WAIT_S / 2):
                 return True
-        except Unavailable:  # The ledger has a majority, so this may pass.
+        except Unavailable:  # The silent node may have led, and the rest are electing.
             return True
         proven = self._state.data.memory.proven_removals
         return any(info.report and info.report.proven_removals < proven for info in serving)
