@@ -73,7 +73,7 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """The largest that etcd's file may grow."""
     untested_etcd: bool = False
     """Allows etcd 3.6 and later. It is for a cluster that already runs one, since its data cannot go back."""
-    suspend_vote_after_s: Annotated[float, Meta(gt=0)] = 30.0
+    suspend_vote_after_s: Annotated[float, Meta(gt=0)] = 20.0
     """A node that has been silent this long [loses its vote](docs/storage.md#when-a-node-stays-silent) in
     the ledger until it is back, so that the others can restart without it."""
     start_without_silent_s: Annotated[float, Meta(gt=0)] | None = None
