@@ -248,6 +248,17 @@ def test_a_silence_was_a_long_cut_only_if_its_node_ran_through_it(lasted_s, upti
     assert silences.note([], {"a": uptime_s}, lasted_s) == is_a_long_cut
 
 
+async def test_old_disks_from_a_suspension_wait_for_the_later_nodes_in_their_settings(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        voters, later = await suspend(rig, 1), [Node(rig, "s3"), Node(rig, "s4")]
+        for node in voters:
+            node.kill()
+        for node in voters:
+            node.start([*rig.nodes, *later])
+        for node in voters:
+            await node.says("waiting for s3, s4, which its disk has never known")
+
+
 async def test_five_nodes_keep_four_votes(tmp_path):
     """With three voters a write would be on two disks, and two may be lost."""
     async with rig_of(tmp_path, 5) as rig:

@@ -231,6 +231,15 @@ async def _is_frozen(cluster: Cluster, name: str) -> bool:
     return False
 
 
+def _require_all_to_know(
+    lists: records.StorageMap, found: Mapping[str, messages.NodeInfo], reshaped: int
+) -> None:
+    """Five voters may lose two disks. Two old ones and one that never heard could start as three of four."""
+    unaware = [name for name in lists.voters if name not in found or found[name].reshaped < reshaped]
+    if unaware and len(lists.voters) == 5:
+        raise Unavailable(f"{unaware[0]} has yet to hear of the change: start it, or retire it")
+
+
 @dataclass
 class _Change:
     """Each step follows from the ledger's lists alone, so a change that was cut short goes on from there."""
@@ -285,6 +294,8 @@ class _Change:
             if name not in old.voters and not is_going:
                 raise Unavailable(f"etcd still lists {name}")
         if new == old:
+            if self.newcomers:
+                _require_all_to_know(old, found, snapshot.revision_of(records.RESHAPED))
             for name in retired.keys() & set(self.leavers):
                 await self._require_not_needed(name, retired[name], found)
             return True

@@ -21,6 +21,11 @@ def usual_ledger_nodes(storage_nodes: int) -> int:
     return LEDGER_MACHINES if storage_nodes > MOST_WITH_LEDGER else 0
 
 
+def is_half_moved(storage: StorageMap) -> bool:
+    """Both kinds of node vote, so a minority of each may be lost, which can be half of the voters."""
+    return not storage.ledger_nodes.keys().isdisjoint(storage.nodes)
+
+
 def _without(nodes: Mapping[str, str], name: str) -> dict[str, str]:
     return {other: url for other, url in nodes.items() if other != name}
 

@@ -335,7 +335,7 @@ class _Start:
         if self._is_down:
             why = self._wait.log.unreadable
             raise Blocked(f"cannot read the ledger, and the others have no majority: {why}", "unreadable")
-        self._require_later_nodes()
+        self._require_later_nodes(others)
         self._free_a_place(others)
         if self._wait.has_no_vote and self._running_in_reach(others):
             self._members(others)  # One that has just started lists too few.
@@ -414,14 +414,19 @@ class _Start:
         peer_urls = {name: info.peer_url for name, info in others.items()} | {self._name: self._peer_url}
         return self._launch(Launch(peer_urls, token), token)
 
-    def _require_later_nodes(self) -> None:
-        """If its settings list many nodes that its disk never knew, that may be from before they came."""
+    def _require_later_nodes(self, others: Survey) -> None:
+        """If its settings list nodes that its disk never knew, that may be from before they came.
+
+        Most of those in its settings must then answer. All the later ones must, beside a silent node that
+        the operator has not spoken for, since that may be the only earlier one with a sound disk.
+        """
         me, own = self._me, self._me.settings.map.voters
         known = me.memory.known_urls.union(me.listing.map.everyone.values())
         later = {name: url for name, url in own.items() if url not in known}
-        if self._wait.log.position and len(own) - len(later) < majority(len(own)):
+        needed = len(own) if self._awaited(others) and self._may_pass_over(others) else majority(len(own))
+        if self._wait.log.position and len(own) - len(later) < needed:
             silent = later.keys() - hearing.ask(self._turn, later).keys()
-            if len(own) - len(silent) < majority(len(own)) or me.listing != self._me.listing:
+            if len(own) - len(silent) < needed or me.listing != self._me.listing:
                 raise Blocked(
                     f"waiting for {listed(silent or later)}, which its disk has never known, in case that "
                     "is an old one: start them, or take them out of its settings"
@@ -532,9 +537,12 @@ class _Start:
 
     def _with_rolls(self, others: Survey) -> Survey:
         """Of the members that run too, if those can decide anything. Each has to read its whole log."""
-        may_pass_over = any(one.proven_removals for one in self._reports(others).values())
-        must_wait = self._awaited(others) and not (may_pass_over or self._me.settings.start_without_silent_s)
-        return others if must_wait else self._ask_rolls(others)
+        may_decide = self._may_pass_over(others) or self._me.settings.start_without_silent_s
+        return self._ask_rolls(others) if may_decide or not self._awaited(others) else others
+
+    def _may_pass_over(self, others: Survey) -> bool:
+        """Whether the rolls could show that some silent node need not be heard."""
+        return any(one.proven_removals for one in self._reports(others).values())
 
     def _ask_rolls(self, others: Survey) -> Survey:
         found = dict(others)

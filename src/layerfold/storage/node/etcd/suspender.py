@@ -10,7 +10,7 @@ import time
 from collections.abc import Collection, Iterable
 
 from layerfold.errors import Unavailable
-from layerfold.storage import messages
+from layerfold.storage import messages, roles
 from layerfold.storage.client.peers import Down, Peers
 from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.node.datadir import Proof
@@ -56,7 +56,8 @@ class Suspender:
     @property
     def _has_work(self) -> bool:
         size = len(self._state.map.voters)
-        return self._state.serving and suspension.may_suspend(size, size)
+        is_possible = suspension.may_suspend(size, size) and not roles.is_half_moved(self._state.map)
+        return self._state.serving and is_possible
 
     async def keep_watch(self) -> None:
         state, due_s = self._state, 0.0
