@@ -147,6 +147,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The ledger on machines of its own](ledger-machines.md)
 - [A rescued ledger that has forgotten versions](forgotten-versions.md)
 - [Suspending a silent node's vote](suspended-votes.md)
+- [When a silent node's vote goes](when-to-suspend.md)
 - [Starting the ledger across one cut link](one-cut-link.md)
 - [A fourth voter, for a power cut from which a site never returns](a-fourth-voter.md)
 

@@ -1,6 +1,6 @@
 # Suspending a silent node's vote
 
-**Modelled and built, but not in the product yet.** The rule is `tests/storage/model_suspension_rule.py`. The build is `experiments/suspended-votes.patch`, and the settings and commands below are the patch's. [Its state](#the-state-of-the-patch) says what is left.
+The rule is `storage/node/etcd/suspension.py`. [When a vote goes](when-to-suspend.md) has its own entry.
 
 ## The problem
 
@@ -27,7 +27,7 @@ The last row matters most. An old disk is usually last night's snapshot, and so 
 
 ## The rule
 
-1. etcd's leader removes a member that has been silent for 30 s, if a majority of the voters left is more than *f*. So 3 may become 2, 4 become 3, 5 or 6 become 4, and 7 become 6.
+1. etcd's leader removes a member that has been silent for 20 s, if a majority of the voters left is more than *f*. So 3 may become 2, 4 become 3, 5 or 6 become 4, and 7 become 6.
 2. Once every voter has applied the removal, each commits one more entry and notes that on its disk.
 3. A start takes the voters from the best log. It passes over the other nodes if it hears from every voter, and some node has that note.
 4. Only a log that knows of every removal may start that way. If those are too few, the others first copy the best log's files.
@@ -92,6 +92,7 @@ The first draft had steps 1, 3 and 4, and no note at all. We thought that the lo
 | 3 | The operator adds a node | 300 seeds | 24,000 |
 | 4 | The operator retires one | 300 seeds | 24,000 |
 | 3 | `declare-lost`, for safety only | 1,000 seeds | 80,000 |
+| 5, 6 | Half of the voters are declared lost, for safety only | HALF |
 | 3, 5 | Removals race, for safety only | 500 and 300 seeds | 64,000 |
 
 Every row passed. The first three random rows ran on a slightly earlier draft. **No exhaustive run finished for five nodes or more:** six, with one election, stop and lost disk, was stopped after four minutes.
@@ -104,7 +105,7 @@ The model leaves out time, rescues, damaged databases, and a look at the others 
 
 ## On real nodes
 
-`experiments/dead_site_then_restart.py` ran on the patch, with default settings and one aggregator, on three crowded cores over loopback, once for each size. A third of the nodes had been dead for a minute. The table has the seconds from starting the stopped nodes until a round of two real uploads had closed. The old disk was from before the death. The load was only those uploads.
+`experiments/dead_site_then_restart.py` ran on the first build, with default settings and one aggregator, on three crowded cores over loopback, once for each size. A third of the nodes had been dead for a minute. The table has the seconds from starting the stopped nodes until a round of two real uploads had closed. The old disk was from before the death. The load was only those uploads.
 
 | Nodes, dead | One restarts | All lose power | The same, with an old disk | The dead return, until all are ready |
 |---|---|---|---|---|
@@ -118,27 +119,23 @@ Real nodes showed three faults that the model could not, since it has no such st
 - Nobody would join a member that ran alone, since a node tried the barrier only beside a majority.
 - An emptied voter that must join anew waited for the suspended node, under a guard that let etcd lack only one voter. The model had that guard too, but checks only that a majority serves, and not that every node gets back in.
 
-## The state of the patch
+## What a second reading found
 
-`git am journal/experiments/suspended-votes.patch` applies it. It moves the rule into `storage/node/etcd/`, turns it on by default, and rewrites the manual's pages. Nobody but its author has tried to break it. All runs below were on three crowded cores.
+The first build waited as a patch, with two failures that nobody had traced.
 
-| Check | Result |
+**A stall in `chaos`, seed 52012.** STALL
+
+**An unsteady assertion.** A test retired a running node, and expected one removal in the log. Between leaving etcd and leaving the list, such a node may begin to join anew, which removes the test's idle learner too. The product allows that, since the learner must claim its place. The test now stops the node first, and still expects exactly one.
+
+Reading the rule against the rest of the product then found five more things, all outside the model:
+
+| Found | Now |
 |---|---|
-| Its 15 tests on real nodes: a dead site, old and empty disks, returns, `declare-lost`, `nodes replace` | Passed |
-| The rest of `tests/storage`, and `tests/operator/test_rescue.py` | Passed but for one, in two parts. The first ran before three small last changes. |
-| That one, `test_a_members_files_say_who_votes_before_and_after_a_snapshot` | **Failed** in one run of two, on a line that the patch adds: it counted two removals where it expects one. The log shows the node that was being retired begin to join anew, which removes the test's idle learner. So that line is probably too strict. |
-| `chaos` with votes suspended after 1 s, so that its short faults reach the rule: seeds 52001 to 52005, on three to six nodes | All passed. The first four had 11 suspensions, and the fifth's were not counted. |
-| `chaos` with defaults | 52011 and 52013 passed, and 52014 passed. **52012 failed** with a stall, and no violation: under `minority_keeps_restarting` on seven nodes, 12 rounds took over 45 s. Its cores were 0% idle, since tests ran beside it. One vote was suspended in that run, so the patch is not cleared. It was not run again. |
-| `tests/audit`, `tests/chaos`, the rest of `tests/operator`, TLS, ledger nodes, the storms | Not run |
-
-Before it goes in:
-
-1. Trace those two failures. A node that keeps restarting can be silent at each of the leader's looks, which are 4 s apart, and then loses its vote and its log.
-2. Give `chaos` and the audit a fault that keeps a site dead for a minute. Today's faults are mostly too short to reach a suspension.
-3. Look for tests that keep a node dead and assume that it keeps its vote. On a slow machine they will fail by chance. The patch pins the setting in four tests of `test_damage.py`, after one failed that way.
-4. Have a second reader check those four, and `test_five_nodes_are_rescued_twice_beside_one_dead_host`. Its second loss, of two disks among four voters, no longer needs a rescue, so it now also loses three.
-5. Teach `model_world.py` the patch's new calls. The model drives the rule, and not the steps of `joining.py` around it, which is where real nodes found the three faults above.
-6. Have `certs` and the chart advise three or six voters on three sites.
+| [A suspended node's log hid a loss](bugs/a-suspended-log-hid-a-loss.md) beyond the promise, among four or six. | It is marked as a rescue. |
+| Among six, with one site suspended and a second dead, the first site's return left half of the voters. `declare-lost` then asked for the dead hosts to be started empty, which a burnt site cannot do. | The best log goes on alone at every size, as it did among three. |
+| While the ledger moves, a minority of each kind of node may be lost, which is two of four voters. Three voters would not outlast that. | No vote is suspended in a move. |
+| Two disks from a time of suspension make a whole ledger. Once the cluster has grown to five, both may be put back. | A node passes over nobody while its settings list a silent node that its disk never knew. `nodes add` returns from four to five only once all five know. With old settings too, and no later node in reach, it is [the old limit](telling-an-old-disk.md). |
+| The watch cost every node two calls to etcd every 4 s, and the leader a call to each node. A new leader began each silence anew. | Each node calls the next by name every 10 s, and tells the others of a silence. All of them time it. |
 
 ## The price, and whether the survivor can go on
 
@@ -168,8 +165,8 @@ Our next guess was to give up the power cut, and pass over C only beside a voter
 | The same, and no restarts | never | 22.3 | **174** | 90.6 | 0.1 |
 | | in an hour | 6.6 | **62.5** | 31.5 | 0.1 |
 
-Plain suspension waits 8 to 23 times less in the first three mixes. **It is worse than no suspension where sites are cut off every week,** by up to nine times if nothing ever restarts. Such a cluster should set `suspend_vote_after_s` longer than its cuts. The token wins only where cuts are most of the faults, fails the power cut, and did not pass the model. So we chose the plain rule.
+Plain suspension waits 8 to 23 times less in the first three mixes. **It is worse than no suspension where sites are cut off every week,** by up to nine times if nothing ever restarts. [Choosing the moment](when-to-suspend.md) ends that. The token wins only where cuts are most of the faults, fails the power cut, and did not pass the model. So we chose the plain rule.
 
-On an operator's word the survivor does go on, and loses nothing: after `declare-lost A`, B makes itself the only voter, with no rescue, and C joins it. Clients believe no member alone, so nothing is acknowledged meanwhile. A then counts as the one lost disk until it has caught up or is retired, which is what rules out the second history. In that mode the model's random orders are checked for safety only, since one that piled more faults on it had stalled.
+On an operator's word the survivor does go on, and loses nothing: after `declare-lost A`, B makes itself the only voter, with no rescue, and C joins it. Clients believe no member alone, so nothing is acknowledged meanwhile. A then counts as the one lost disk until it has caught up or is retired, which is what rules out the second history. In that mode the model's random orders are checked for safety only, since one that piled more faults on it had stalled. Among five or more the voters grow back from one in several steps, and a further stop during those seconds can need a rescue. The model found that twice in 200 orders. The rescue is marked, and begins from the best log.
 
 [A fourth voter](a-fourth-voter.md) and [one cut link](one-cut-link.md) have their own entries.
