@@ -386,7 +386,7 @@ async def a_damaged_ledger(case):
     await down.start()
 
 
-@cause("no other node's can decide", **THREE)
+@cause("no other node's can decide", **THREE, storage_settings={"suspend_vote_after_s": 3600})
 async def two_ledgers_that_differ(case):
     (first, _, down), text = case.cluster.storage, b"a value to keep"
     async with case.storage() as storage:

@@ -268,7 +268,8 @@ class Model(NamedTuple):
     def by_the_operator(self, state, lead):
         """As by `membership.py`: a node leaves etcd before the list, and is listed before it joins."""
         known, size = known_to(state, lead), len(state.listed)
-        if self.operator == "add" and size == self.size == len(known.voters):
+        is_suspension = state.proven and suspension.outlasts_losses(size + 1, len(known.voters))
+        if self.operator == "add" and size == self.size and (size == len(known.voters) or is_suspension):
             longer = state._replace(listed=(*state.listed, size))
             yield from (("the operator adds a node", after) for after in raft.commits(longer, lead))
         for j in state.listed if self.operator == "retire" and size == self.size else ():
@@ -479,6 +480,8 @@ LARGER = [
     lambda: Model(4, past=(("remove", 3),), was_reshaped=True).wander(range(200)),
     lambda: Model(5, past=(("remove", 4),), was_reshaped=True).wander(range(200)),
     lambda: Model(3, operator="add").wander(range(300)),
+    lambda: Model(3, past=SUSPENDED, operator="add").wander(range(300)),
+    lambda: Model(5, past=(("remove", 4),), operator="add").wander(range(100)),
     lambda: Model(4, movable=2, operator="retire").wander(range(300)),
     lambda: Model(3, past=SUSPENDED, operator="declare lost").wander(range(1000), needs_progress=False),
     lambda: half_of_the_voters_lost(5).wander(range(200), needs_progress=False),

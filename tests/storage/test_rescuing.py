@@ -243,7 +243,7 @@ async def test_a_rescued_node_that_returns_joins_the_majority_that_went_on(tmp_p
 
 async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(tmp_path):
     """Two disks of five are lost, and their settings list three nodes."""
-    async with Rig(tmp_path, 3) as rig:
+    async with Rig(tmp_path, 3, suspend_vote_after_s=3600) as rig:
         lagging, *emptied = old = list(rig.nodes)
         lagging.kill()
         for name in ("s3", "s4"):

@@ -268,16 +268,32 @@ async def test_five_nodes_keep_four_votes(tmp_path):
         assert len(await until(lambda: voters_at(alive[0]))) == 4
 
 
-async def test_a_suspended_node_is_replaced_and_none_is_added_meanwhile(tmp_path):
+async def test_beside_a_suspended_vote_nodes_are_added_only_while_no_more_disks_may_be_lost(tmp_path):
     async with rig_of(tmp_path, 3) as rig:
         await suspend(rig, 1)
-        rig.nodes[2] = new = Node(rig, "s3")
-        new.start()
-        await until(new.info)
+        rig.nodes += [fourth := Node(rig, "s3"), fifth := Node(rig, "s4")]
+        for new in fourth, fifth:
+            new.start()
+            await until(new.info)
+        await membership.add(rig.cluster, fourth.name, fourth.url, 90)
         with pytest.raises(Unavailable, match="waiting for s2 to join first, or to be retired"):
-            await membership.add(rig.cluster, new.name, new.url, 10)
-        await membership.replace(rig.cluster, "s2", new.name, new.url, 90)
+            await membership.add(rig.cluster, fifth.name, fifth.url, 10)
+        del rig.nodes[2]
+        await membership.replace(rig.cluster, "s2", fifth.name, fifth.url, 90)
         await all_vote(rig)
+
+
+async def test_a_lost_site_of_two_is_replaced_one_node_after_the_other(tmp_path):
+    async with rig_of(tmp_path, 6) as rig:
+        await suspend(rig, 2)
+        await rig.set({"x": b"1"})
+        for at in 4, 5:
+            rig.nodes[at] = new = Node(rig, f"new{at}")
+            new.start()
+            await until(new.info)
+            await membership.replace(rig.cluster, f"s{at}", new.name, new.url, 90)
+        await all_vote(rig)
+        assert await value_at(new, "x") == b"1"
 
 
 @pytest.mark.parametrize(

@@ -231,6 +231,20 @@ async def _is_frozen(cluster: Cluster, name: str) -> bool:
     return False
 
 
+def _may_grow_without(
+    absent: Collection[str],
+    new: records.StorageMap,
+    found: Mapping[str, messages.NodeInfo],
+    guide: messages.NodeInfo,
+    voting: int,
+) -> bool:
+    """Whether these nodes' votes are suspended, and the longer list would allow that too."""
+    is_suspension = found.keys().isdisjoint(absent) and bool(guide.report and guide.report.proven_removals)
+    return (
+        is_suspension and not roles.is_half_moved(new) and suspension.outlasts_losses(len(new.voters), voting)
+    )
+
+
 def _require_all_to_know(
     lists: records.StorageMap, found: Mapping[str, messages.NodeInfo], reshaped: int
 ) -> None:
@@ -251,6 +265,8 @@ class _Change:
     leavers: Collection[str] = ()
     """The names that the node which goes may have."""
     has_checked: bool = False
+    has_grown: bool = False
+    """Its last step added a voter."""
     when_held_up: Callable[[], Awaitable[None]] | None = None
 
     def __post_init__(self) -> None:
@@ -294,15 +310,16 @@ class _Change:
             if name not in old.voters and not is_going:
                 raise Unavailable(f"etcd still lists {name}")
         if new == old:
-            if self.newcomers:
+            if self.newcomers and (self.has_grown or not self.leavers):
                 _require_all_to_know(old, found, snapshot.revision_of(records.RESHAPED))
             for name in retired.keys() & set(self.leavers):
                 await self._require_not_needed(name, retired[name], found)
             return True
-        # The start-up rule is safe only while etcd lacks at most one of the listed voters.
+        # But for suspended votes, the start-up rule is safe only while etcd lacks at most one listed voter.
         voting = [member.name for member in members if not member.is_learner]
         joining = [name for name in old.voters if not any(is_listed(one, [name]) for one in voting)]
-        if joining and len(new.voters) > len(old.voters):
+        grows = len(new.voters) > len(old.voters)
+        if joining and grows and not _may_grow_without(joining, new, found, guide, len(voting)):
             raise Unavailable(f"waiting for {min(joining)} to join first, or to be retired")
         staying = [one for one in voting if is_listed(one, new.voters)]
         if (
@@ -328,6 +345,7 @@ class _Change:
             # of the list, which might be too few of a larger etcd.
             if member.name and not roles.is_listed(member.name, new.voters, [one.name for one in members]):
                 await admin.remove(member)
+        self.has_grown = grows
         gone = {name: url for name, url in old.everyone.items() if url not in new.everyone.values()}
         added = new.everyone.keys() - old.everyone.keys()
         await ledger.write(transactions.end_change(revision, new, gone or retired, added))
