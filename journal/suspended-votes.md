@@ -123,11 +123,11 @@ Real nodes showed three faults that the model could not, since it has no such st
 
 The first build waited as a patch, with two failures that nobody had traced.
 
-**A stall in `chaos`, seed 52012.** STALL
+**A stall in `chaos`, seed 52012.** Under `minority_keeps_restarting` on seven nodes, 12 rounds took over 45 s, on three cores that tests also used. Suspension was not the cause. The commit before it, which suspends nothing, stalls in the same words on that seed and such cores. With four cores to itself the first build passed, in 36 s of the 45, and those cores were 2% idle: three nodes start Python every two seconds. A vote could not go until 30 s into the fault in any case. So the fault measures the machine once that is starved, and we changed neither it nor its limit.
 
 **An unsteady assertion.** A test retired a running node, and expected one removal in the log. Between leaving etcd and leaving the list, such a node may begin to join anew, which removes the test's idle learner too. The product allows that, since the learner must claim its place. The test now stops the node first, and still expects exactly one.
 
-Reading the rule against the rest of the product then found five more things, all outside the model:
+Reading the rule against the rest of the product then found six more things, all outside the model:
 
 | Found | Now |
 |---|---|
@@ -135,7 +135,10 @@ Reading the rule against the rest of the product then found five more things, al
 | Among six, with one site suspended and a second dead, the first site's return left half of the voters. `declare-lost` then asked for the dead hosts to be started empty, which a burnt site cannot do. | The best log goes on alone at every size, as it did among three. |
 | While the ledger moves, a minority of each kind of node may be lost, which is two of four voters. Three voters would not outlast that. | No vote is suspended in a move. |
 | Two disks from a time of suspension make a whole ledger. Once the cluster has grown to five, both may be put back. | A node passes over nobody while its settings list a silent node that its disk never knew. `nodes add` returns from four to five only once all five know. With old settings too, and no later node in reach, it is [the old limit](telling-an-old-disk.md). |
+| `nodes add` and `nodes replace` waited for a suspended node, where 0.6.0 went on beside a dead one. We saw it by running the storage tests with votes suspended after 2 s. | They go on unless one more disk may then be lost, as from four nodes to five. |
 | The watch cost every node two calls to etcd every 4 s, and the leader a call to each node. A new leader began each silence anew. | Each node calls the next by name every 10 s, and tells the others of a silence. All of them time it. |
+
+One cost stays. A returning node drops its database, so it can no longer decide between two voters that differ on a record with no checksum, which only old releases wrote. `status` then asks the operator which disk to distrust.
 
 ## The price, and whether the survivor can go on
 
