@@ -90,9 +90,10 @@ The first draft had steps 1, 3 and 4, and no note at all. We thought that the lo
 | 5, 6, 7 | Two, two and one of the votes may go | 300, 200 and 100 seeds | 48,000 |
 | 4, 5 | Suspended, where an emptied voter must join anew | 200 seeds each | 32,000 |
 | 3 | The operator adds a node | 300 seeds | 24,000 |
+| 3, 5 | The same, beside a suspended vote | 150 and 30 seeds | 14,400 |
 | 4 | The operator retires one | 300 seeds | 24,000 |
 | 3 | `declare-lost`, for safety only | 1,000 seeds | 80,000 |
-| 5, 6 | Half of the voters are declared lost, for safety only | HALF |
+| 5, 6 | Half of the voters are declared lost, for safety only | 400 and 200 seeds | 48,000 |
 | 3, 5 | Removals race, for safety only | 500 and 300 seeds | 64,000 |
 
 Every row passed. The first three random rows ran on a slightly earlier draft. **No exhaustive run finished for five nodes or more:** six, with one election, stop and lost disk, was stopped after four minutes.
@@ -170,6 +171,6 @@ Our next guess was to give up the power cut, and pass over C only beside a voter
 
 Plain suspension waits 8 to 23 times less in the first three mixes. **It is worse than no suspension where sites are cut off every week,** by up to nine times if nothing ever restarts. [Choosing the moment](when-to-suspend.md) ends that. The token wins only where cuts are most of the faults, fails the power cut, and did not pass the model. So we chose the plain rule.
 
-On an operator's word the survivor does go on, and loses nothing: after `declare-lost A`, B makes itself the only voter, with no rescue, and C joins it. Clients believe no member alone, so nothing is acknowledged meanwhile. A then counts as the one lost disk until it has caught up or is retired, which is what rules out the second history. In that mode the model's random orders are checked for safety only, since one that piled more faults on it had stalled. Among five or more the voters grow back from one in several steps, and a further stop during those seconds can need a rescue. The model found that twice in 200 orders. The rescue is marked, and begins from the best log.
+On an operator's word the survivor does go on, and loses nothing: after `declare-lost A`, B makes itself the only voter, with no rescue, and C joins it. Clients believe no member alone, so nothing is acknowledged meanwhile. A then counts as the one lost disk until it has caught up or is retired, which is what rules out the second history. In that mode the model's random orders are checked for safety only, since one that piled more faults on it had stalled. Among five or more the voters grow back from one in several steps, and a further stop during those seconds can need a rescue. The model found that in one order of the first 150. The rescue is marked, and begins from the best log.
 
 [A fourth voter](a-fourth-voter.md) and [one cut link](one-cut-link.md) have their own entries.

@@ -241,8 +241,9 @@ async def test_a_rescued_node_that_returns_joins_the_majority_that_went_on(tmp_p
         assert (await value_at(survivor, "x"), await rig.get(records.RESCUE)) == (b"1", None)
 
 
-async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(tmp_path):
+async def test_a_node_that_missed_two_additions_hears_of_them_from_their_calls(tmp_path, monkeypatch):
     """Two disks of five are lost, and their settings list three nodes."""
+    monkeypatch.setattr(membership, "_require_all_to_know", lambda *_: None)  # As the command of 0.6.0.
     async with Rig(tmp_path, 3, suspend_vote_after_s=3600) as rig:
         lagging, *emptied = old = list(rig.nodes)
         lagging.kill()

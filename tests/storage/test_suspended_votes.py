@@ -283,6 +283,23 @@ async def test_beside_a_suspended_vote_nodes_are_added_only_while_no_more_disks_
         await all_vote(rig)
 
 
+async def test_growing_to_five_nodes_has_not_ended_until_all_five_know(tmp_path):
+    async with Rig(tmp_path, 4, suspend_vote_after_s=3600) as rig:
+        (lagging := rig.nodes[0]).kill()
+        rig.nodes.append(new := Node(rig, "s4"))
+        new.start()
+        await until(new.info)
+
+        async def is_held_up():
+            with pytest.raises(Unavailable) as raised:
+                await membership.add(rig.cluster, new.name, new.url, 2)
+            return "s0 has yet to hear of the change" in str(raised.value)
+
+        await until(is_held_up)
+        await rig.start(lagging)
+        await membership.add(rig.cluster, new.name, new.url, 90)
+
+
 async def test_a_lost_site_of_two_is_replaced_one_node_after_the_other(tmp_path):
     async with rig_of(tmp_path, 6) as rig:
         await suspend(rig, 2)
