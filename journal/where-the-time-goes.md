@@ -87,7 +87,7 @@ So change how they coordinate: fewer pairs of model and aggregator, and closes i
 
 ### Masks and a budget
 
-Only a trial was run: `--models 4 --phones 40000 --seconds 90 --masked --processes 2`, on the Xeon's four cores, which were full. It counted 6,033 phones, and passed its checks, which do not recompute a private model's totals.
+Only a trial was run: `--models 4 --phones 40000 --seconds 90 --masked --processes 2`, on the Xeon's four cores, which were full. It counted 6,033 phones, and passed its checks, which did not yet recompute a private model's sums of codes. They do now.
 Receipts came 9 s after every server was killed, and the slowest close after that took 34 s. Key holders took 72 of 255 core-s. With `--dark` as well, no receipt came after the restart, since such a cluster waited for an operator.
 
 ## The instrument

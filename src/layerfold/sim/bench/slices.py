@@ -40,9 +40,9 @@ async def verify(record: Record, pool: Path) -> figures.Figures:
     with open_pool(pool) as source:
         terms = Round(record.terms) if record.terms else None
         hashes = await source.total_hashes(applied(record.manifest, record.outcomes), terms)
-    problems = check_round(record.manifest, record.outcomes, hashes)
+    problems = check_round(record.manifest, record.outcomes, hashes, are_masked=bool(terms))
     return {
         "verified": not problems,
-        "totals_recomputed": not record.manifest.is_private,
+        "totals_recomputed": bool(terms) or not record.manifest.is_private,
         "problems": problems[:_PROBLEMS_SHOWN],
     }

@@ -83,11 +83,13 @@ def check_round(
     outcomes: Sequence[Outcome],
     hashes: Mapping[int, str],
     unknown_layers: Collection[int] = (),
+    are_masked: bool = False,
 ) -> list[str]:
     """List every way in which a version differs from its receipts. `hashes` are the recomputed totals'.
 
     A private round's cannot be checked, since phones lack the noise's key. Nor can those of
-    `unknown_layers`, which hold updates that the caller did not send.
+    `unknown_layers`, which hold updates that the caller did not send. Hashes that `are_masked` are of
+    the sums of codes, which hold no noise yet, and so are checked in a private round too.
     """
     record, receipts = manifest.round, receipts_of(outcomes)
     if record is None:
@@ -110,7 +112,7 @@ def check_round(
         if (due := hashes.get(index)) and layer.keyed_hash:
             due = names.keyed_hash(due, (receipt.digest for receipt in receipts))
         is_shut = layer.opened == 0 and not layer.applied
-        is_recomputed = not (is_shut or manifest.is_private or index in unknown_layers)
+        is_recomputed = not (is_shut or (manifest.is_private and not are_masked) or index in unknown_layers)
         weights = [one.weight for receipt in receipts for one in receipt.layers if one.layer == index]
         if (layer.phones, layer.weight) != (len(weights), sum(weights)):
             problems.append(
