@@ -6,7 +6,7 @@ COPY src /source/src
 COPY phone/shared /source/phone/shared
 # The wheel of cryptography brings a recent OpenSSL. Built from source it would take the system's slower one.
 RUN python -m venv /opt/layerfold \
- && /opt/layerfold/bin/pip install --no-cache-dir --only-binary cryptography /source
+ && /opt/layerfold/bin/pip install --no-cache-dir --only-binary cryptography '/source[s3]'
 COPY scripts/install-etcd.sh /source/
 RUN /source/install-etcd.sh /opt/layerfold --strict
 

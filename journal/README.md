@@ -244,6 +244,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A first cluster in eleven commands](first-cluster.md)
 - [An aggregator that drains leaves no record](aggregators-that-leave.md)
 - [Pruning backups](pruning-backups.md)
+- [Backups in an object store](backups-in-an-object-store.md)
 - [One new format of the ledger, for placement, voters and upgrades](ledger-format-7.md)
 
 ### Cost

@@ -249,6 +249,17 @@ def rendered(tmp_path, *options):
     return {one["kind"]: one.get("spec") or one.get("data") for one in yaml.safe_load_all(text)}
 
 
+def test_the_backup_job_sends_to_an_object_store_only_under_a_key(tmp_path):
+    listed = f"--set-file=hosts={certs(tmp_path, **hosts())}/hosts.toml"
+    store = "-n=fl", listed, "--set=backup.to=s3://vault/fl,backup.storeSecret=aws"
+    job = rendered(tmp_path, *store, f"--set=backup.encryptTo={'ab' * 32}")["CronJob"]["jobTemplate"]
+    [container] = job["spec"]["template"]["spec"]["containers"]
+    assert container["args"][-2:] == ["--to=s3://vault/fl", f"--encrypt-to={'ab' * 32}"]
+    assert container["envFrom"] == [{"secretRef": {"name": "aws"}}]
+    with pytest.raises(subprocess.CalledProcessError):
+        rendered(tmp_path, *store)
+
+
 def test_each_release_gets_the_projects_rules_for_its_own_namespace(tmp_path):
     listed = f"--set-file=hosts={certs(tmp_path, **hosts())}/hosts.toml"
     releases = [rendered(tmp_path, "-n=fl", one) for one in (listed, "--set=holder.enabled=true")]

@@ -69,7 +69,13 @@ backup:
   keep: 8
   keepDays: 0
   versions: 0
-  # It holds the cluster's secret keys, and outlives `helm uninstall`. Copy it to another site.
+  # Also keep an encrypted copy in an object store: s3://BUCKET/PREFIX. `encryptTo` is a public key in hex, as
+  # `layerfold keys generate` prints it. Keep its private key off this cluster. `storeSecret` names a Secret with
+  # AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and, for any store but Amazon's, AWS_ENDPOINT_URL.
+  to: ""
+  encryptTo: ""
+  storeSecret: ""
+  # It holds the cluster's secret keys, and outlives `helm uninstall`. Without `to`, copy it to another site.
   # To grow it, raise `size` here: this claim is Helm's own.
   disk: {size: 500Gi, class: ""}
   resources: {requests: {cpu: 500m, memory: 1Gi}}

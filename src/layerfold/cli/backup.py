@@ -11,7 +11,7 @@ import typer
 
 from layerfold.cli._operator import load, show
 from layerfold.cli._options import ConfigOption, JsonOption
-from layerfold.errors import LayerfoldError
+from layerfold.errors import LayerfoldError, Missing
 
 if TYPE_CHECKING:
     from layerfold.operator.backup_folder import Index, Summary
@@ -39,6 +39,13 @@ def backup(
         int | None,
         typer.Option(min=1, metavar="DAYS", help="Remove older backups. With --keep, either keeps one."),
     ] = None,
+    to: Annotated[
+        str | None,
+        typer.Option(metavar="s3://BUCKET/PREFIX", help="Keep an encrypted copy of the folder here."),
+    ] = None,
+    encrypt_to: Annotated[
+        str | None, typer.Option(metavar="PUBLIC_KEY", help="For --to: a .pub file, or the key in hex.")
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -54,17 +61,41 @@ def backup(
     If storage has lost a file, it saves the rest and fails.
     `restore` takes such a backup only by its file's name, and goes on from the newest whole weights.
     """
+    import msgspec
+    from rich.filesize import decimal
+
+    from layerfold.operator import backup_offsite
     from layerfold.operator.backup import back_up
+    from layerfold.operator.backup_folder import Folder
     from layerfold.operator.backup_keeping import Keep
+    from layerfold.operator.object_store import ObjectStore
     from layerfold.storage import connect
+    from layerfold.trust import keys
 
     async def work() -> "Summary":
         async with connect(settings.storage, settings.cluster_tls) as cluster:
             return await back_up(cluster.ledger, cluster.blobs, folder, versions, limits, cluster=cluster)
 
+    def send() -> backup_offsite.Sent | None:
+        try:
+            return asyncio.run(backup_offsite.send(Folder(folder), *offsite)) if offsite else None
+        except LayerfoldError as error:
+            raise LayerfoldError(f"the backup is in {folder}, but not in the object store: {error}") from None
+
+    if bool(to) != bool(encrypt_to):
+        raise LayerfoldError(
+            "--to and --encrypt-to go together, since a backup has the cluster's secret keys"
+        )
+    recipient = backup_offsite.Recipient(keys.load_public_key(encrypt_to)) if encrypt_to else None
+    offsite = (ObjectStore(to), recipient) if to and recipient else None
     settings = load(config)
     limits = Keep(keep or 1, keep_days or 0) if keep or keep_days else None
-    summary = asyncio.run(work())
+    try:
+        summary = asyncio.run(work())
+    except Missing:  # What storage still had has been saved, and may be its last copy.
+        send()
+        raise
+    sent = send()
     for name in summary.lost_kits:
         print(f"Warning: storage has lost a kit. Run `layerfold kit --name {name}`.", file=sys.stderr)
     if summary.removed and not limits:
@@ -76,8 +107,9 @@ def backup(
         )
     show(
         as_json,
-        summary,
+        msgspec.structs.asdict(summary) | {"sent": sent} if sent else summary,
         f"Backed up {_describe(summary)}.",
+        *([f"Sent {sent.files:,} files, {decimal(sent.size_bytes)}, to {sent.address}."] if sent else []),
         *[f"Older backups removed: {summary.removed:,}."] * bool(summary.removed),
         *(
             f"Kept {name} too: no later backup has all of its models, spending, holds or replaced keys."
@@ -100,6 +132,13 @@ def restore(
         int | None,
         typer.Option(min=0, max=2**52, help="If a clock was ever wrong: the highest number used so far."),
     ] = None,
+    store: Annotated[
+        str | None,
+        typer.Option("--from", metavar="s3://BUCKET/PREFIX", help="First fetch this copy into the folder."),
+    ] = None,
+    key_file: Annotated[
+        Path | None, typer.Option("--key", help="For --from: the private key to which it is encrypted.")
+    ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -110,7 +149,10 @@ def restore(
     The new number is the Unix time in milliseconds.
     A clock behind the backup or an earlier restore is refused.
     """
+    from layerfold.operator import backup_offsite
     from layerfold.operator.backup import Backup
+    from layerfold.operator.backup_folder import Folder
+    from layerfold.operator.object_store import ObjectStore
     from layerfold.operator.restore import restore as restore_into
     from layerfold.operator.restore import restored_makers, restored_settings
     from layerfold.privacy import lost_rounds
@@ -118,6 +160,11 @@ def restore(
     from layerfold.storage import connect
     from layerfold.trust import keys
 
+    if bool(store) != bool(key_file):
+        raise LayerfoldError("--from and --key go together")
+    if store and key_file:
+        into = Folder(source.parent if source.match("backup-*Z.*") else source)
+        asyncio.run(backup_offsite.fetch(ObjectStore(store), into, keys.load_key(key_file)))
     found = Backup(source)
     for error in found.listing.damaged.values():
         print(f"Warning: {error}", file=sys.stderr)

@@ -1,4 +1,4 @@
-"""A folder of one cluster's backups. Every file in it either has its hash in its name, or is empty.
+"""A folder of one cluster's backups. Every file but `id` either has its hash in its name, or is empty.
 
 | Name | What it is |
 |---|---|
@@ -8,6 +8,7 @@
 | `restored/N` | A restore from here has used the number N. |
 | `models/SCOPE/` | Such a folder for each model beside the first. |
 | `lost/` | The newest weights of lost models, laid out as on a node's disk. |
+| `id` | Tells this folder from others, for its copy in an object store. |
 | `lock` | Held by the one writer. |
 """
 
@@ -164,7 +165,7 @@ class Folder:
         return Listing(dict(ordered), damaged, dates)
 
     def read(self, name: str) -> bytes:
-        return _read_checked(self.files / name)
+        return read_checked(self.files / name)
 
     def manifest(self, index: Index) -> Manifest:
         return weights.decode_manifest(self.read(index.versions[-1].ref.manifest))
@@ -268,12 +269,12 @@ def _by_version(listed: Iterable[str], kind: str) -> dict[int, list[str]]:
 
 def read_index(path: Path) -> Index:
     try:
-        return formats.decode(_read_checked(path), Index, BACKUP_FORMAT, str(path))
+        return formats.decode(read_checked(path), Index, BACKUP_FORMAT, str(path))
     except msgspec.DecodeError as error:
         raise LayerfoldError(f"{path} is not a backup's index: {error}") from None
 
 
-def _read_checked(path: Path) -> bytes:
+def read_checked(path: Path) -> bytes:
     try:
         with path.open("rb") as file:
             # After a failed write, the cache shows bytes that the disk lacks.

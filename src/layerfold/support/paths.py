@@ -16,4 +16,6 @@ def refuse_url(path: str | os.PathLike[str], what: str) -> None:
         raise LayerfoldError(
             f"{what} must be a path on this machine, not a URL: {shown}. Mount that place, or copy "
             "to or from it with its own tool. For a local folder of that name, give the whole path"
+            + ". Backups go to an object store by `backup --to`, and return by `restore --from`"
+            * text.startswith("s3:")
         )

@@ -37,6 +37,13 @@ spec:
                 - --{{ $flag }}={{ int $value }}
                 {{- end }}
                 {{- end }}
+                {{- with .Values.backup.to }}
+                - {{ printf "--to=%s" . | quote }}
+                - --encrypt-to={{ required "backup.to needs backup.encryptTo, since a backup has the cluster's secret keys" $.Values.backup.encryptTo }}
+                {{- end }}
+              {{- with .Values.backup.storeSecret }}
+              envFrom: [{secretRef: {name: {{ quote . }}}}]
+              {{- end }}
           volumes:
             - name: keys
               secret:
