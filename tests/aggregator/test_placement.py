@@ -1,4 +1,4 @@
-"""Real aggregators, of which only two are members of a model. The third passes its phones on."""
+"""Real aggregators, of which only one is a member of a model. The others pass its phones on."""
 
 import asyncio
 import re
@@ -38,7 +38,13 @@ class Placed:
     async def settle(self):
         async def is_as_placed():
             place = (await self.table()).get(self.scope)
-            return place and len(place.homes) == 1 and sorted(place.servers) == await self.members() and place
+            return (
+                place
+                and len(place.homes) == 1
+                and place.standby
+                and [*place.homes] == await self.members()
+                and place
+            )
 
         place, names = await until(is_as_placed), [node.name for node in self.cluster.aggregators]
         self.home, self.standby = names.index(place.homes[0]), names.index(place.standby)
@@ -87,7 +93,7 @@ async def test_a_phone_that_knows_only_a_visitor_takes_a_whole_turn_and_the_home
         assert (await phones.deliver(uploads[0], server)).receipt == counted[0][0]
         assert (await phones.look_up(uploads[0], server)).receipt == counted[0][0]
     assert await de.counted_on() == {de.home: 4}
-    assert len(await de.members()) == 2
+    assert len(await de.members()) == 1
 
 
 async def test_refusals_are_the_same_through_a_visitor_as_at_the_home(start):
@@ -171,7 +177,8 @@ async def test_the_standby_takes_over_and_the_visitor_becomes_the_new_standby(st
     survivors = sorted(de.cluster.aggregators[one].name for one in (de.standby, de.visitor))
 
     async def has_moved():
-        return sorted((await de.table())[de.scope].servers) == survivors == await de.members()
+        place = (await de.table())[de.scope]
+        return sorted(place.servers) == survivors and [*place.homes] == await de.members()
 
     await until(has_moved)
     token = de.cluster.operator_token

@@ -58,6 +58,9 @@ logger = logging.getLogger(__name__)
 
 _PRUNE_EVERY_POLLS = 10
 _UNSAVED_TOLD = 12
+_LEAVING_IN_POLLS = 10
+_JOINING_IN_FENCINGS = 0.4
+"""Less than the silence at which a server that passes a request on gives this one up."""
 
 
 def _for_the_leader(beat: records.Beat) -> tuple[int, bool, bool]:
@@ -133,6 +136,24 @@ class Aggregator:
         """It is a member that could count an update now."""
         return bool(self.me and not self.me.retired.is_set() and not self.why_unready)
 
+    @property
+    def is_joining(self) -> bool:
+        """It is wanted, and nothing is known that would keep it from serving in a moment."""
+        is_member = self.me and not self.me.retired.is_set() and not self.fitness.of(Ailment.OUT_OF_TOUCH)
+        is_kept_out = self.fitness.of(Ailment.BARRED, Ailment.DRAINING, Ailment.CANNOT_STORE)
+        return self.residence.is_wanted(now_s()) and not (is_member or is_kept_out)
+
+    async def serves_soon(self) -> bool:
+        """Whether it is serving, after a short wait if it is joining."""
+        until_s = now_s() + _JOINING_IN_FENCINGS * self.settings.fence_after_s
+        while self.is_joining and now_s() < until_s:
+            await asyncio.sleep(self.settings.poll_s / 10)
+        return self.is_serving
+
+    def fence_at_once(self, is_known_lost: Callable[[str], bool]) -> None:
+        """Any member whose name that is true of."""
+        self._presence.is_known_lost = is_known_lost
+
     def _foresee(self, changes: Mapping[str, object]) -> Book | None:
         if not (state := self.tracker.state):
             return None
@@ -190,7 +211,7 @@ class Aggregator:
         is_free = self is not self._first and not self.entrance.open
         is_free = is_free and self.residence.may_leave(view, me.id, now_s())
         self._free_since_s = min(self._free_since_s, now_s()) if is_free else math.inf
-        if now_s() - self._free_since_s >= 2 * self.settings.fence_after_s:
+        if now_s() - self._free_since_s >= _LEAVING_IN_POLLS * self.settings.poll_s:
             logs.event(logger, "moved_out", incarnation=me.id)
             self._free_since_s = math.inf
             me.retired.set()

@@ -121,6 +121,8 @@ class Host:
         peers = self._lines.of(scope)
         peers = peers if beside else Announcing(peers, self.settings, self._key)
         aggregator: Aggregator = Aggregator(self.settings, ledger, blobs, peers, self._key, beside=beside)
+        if beside:
+            aggregator.fence_at_once(self.steward.has_just_lost)
         aggregator.on_visit = lambda: self.on_visit(scope, aggregator)
         aggregator.desk.servers_for = lambda maker, subject: self.steward.urls(scope, maker, subject)
         aggregator.tracker.on_read = partial(self._notice, scope)

@@ -86,6 +86,7 @@ class Presence:
         self.beat_now = asyncio.Event()
         self.next_look_s = math.inf
         """How soon a member that is silent now could be fenced."""
+        self.is_known_lost: Callable[[str], bool] = lambda name: False
         self._former_ids: list[str] = []
         self._in_force = InForce()
         self._silences = Silences(settings.poll_s)
@@ -206,6 +207,7 @@ class Presence:
             for member, silent_s in silences.items()
             if member != me.id
         }
+        left_s |= {member: 0.0 for member in left_s if self.is_known_lost(view.members[member].name)}
         self.next_look_s = max(self._settings.poll_s / 2, min(left_s.values(), default=math.inf))
         for member in left_s:
             if left_s[member] <= 0:

@@ -40,7 +40,6 @@ _MOST_OF_A_PHONE = 4
 """Open at once. A phone whose link was cut silently leaves one behind for a moment."""
 _ROOMY_BODIES, _ROOMY_BYTES, _LEAST_ROOM_BYTES = 64, 1 << 20, 1 << 18
 _ROUSE_EVERY_S = 30.0
-_JOINING_LOOK_S = 0.05
 
 
 def _value(reply: Reply, kind: object) -> object:
@@ -87,8 +86,10 @@ class PassingOn:
     def _lines_to(self, names: list[str], aggregator: Aggregator) -> Iterator[Line]:
         """It ends early where this server's own turn comes."""
         for name in names:
-            if name == self._steward.name and aggregator.is_serving:
-                return
+            if name == self._steward.name:
+                aggregator.residence.note_homes_failed(now_s())
+                if aggregator.is_serving or aggregator.is_joining:
+                    return
             if line := self.lines.get(name):
                 yield line
         lines = [self.lines.get(name) for name in names]
@@ -149,17 +150,18 @@ class PassingOn:
         if reply := await self._ask(names, Admit(scope, token, here.request, caller)):
             metrics.passed_on.labels("check_in").inc()
             return cast(Answer, _value(reply, Answer))
+        await self._aggregator(scope).serves_soon()
         got = here.answer(token, caller)
         return got if isinstance(got, ComeBack) else await got()
 
     # Uploads
 
     def counts_here(self, scope: str) -> bool:
-        """A standby does, since a phone comes to it when the home has failed. All have joined the first."""
+        """Every server is a member of the first model."""
         aggregator = self._host.served[scope]
         if not scope or aggregator.residence.place is None:
             return True
-        return aggregator.residence.is_placed and aggregator.is_serving
+        return aggregator.residence.is_home and aggregator.is_serving
 
     async def _ticket(self, routes: PhoneRoutes, scope: str, text: str) -> tickets.Ticket | None:
         """None if it is bad, so that this server refuses it as any other would."""
@@ -196,7 +198,9 @@ class PassingOn:
                     if reply := await self._pass(head, ticket, passage):
                         metrics.passed_on.labels("upload").inc()
                         return _value(reply, Receipt)
-                await self._joined(scope)
+                # A body that a visitor read would be in nobody's beat, so no close would wait for it.
+                if not await self._aggregator(scope).serves_soon():
+                    raise Refusal(Reason.UNAVAILABLE, "no server that this model lives on answers")
             return await routes.upload(replace(call, body=passage.give_back()), digest, passage.phone)()
         finally:
             passage.end()
@@ -256,11 +260,3 @@ class PassingOn:
             except OutOfReach:
                 line.suspect()
         return None
-
-    async def _joined(self, scope: str) -> None:
-        """Or refuses. A body that a visitor read would be in nobody's beat, so no close would wait for it."""
-        aggregator, until_s = self._aggregator(scope), now_s() + self._host.settings.answer_s
-        while not aggregator.is_serving:
-            if now_s() > until_s or not aggregator.residence.is_wanted(now_s()):
-                raise Refusal(Reason.UNAVAILABLE, "no server that this model lives on answers")
-            await asyncio.sleep(_JOINING_LOOK_S)

@@ -49,10 +49,7 @@ class TakingIn:
             self._lines.add(line := self._tunnels.connection(link))
             return line.attach(Answering(line, self._answer, self._out.silence_s))
         tunnel = Inbound(link, self._door, lambda: bool(self._handing_over[head.scope]))
-        if not self._is_fit(head.scope):
-            return tunnel.end_with(_UNFIT)
-        self._passers_s[head.scope][hello.sender] = now_s()
-        self._tasks.add(task := spawn(self._take(head, tunnel)))
+        self._tasks.add(task := spawn(self._take(hello.sender, head, tunnel)))
         task.add_done_callback(self._tasks.discard)
 
     async def close(self) -> None:
@@ -65,12 +62,22 @@ class TakingIn:
     def _is_fit(self, scope: str) -> bool:
         return scope in self._models and bool((one := self._host.served.get(scope)) and one.is_serving)
 
-    async def _take(self, head: Upload, tunnel: Inbound) -> None:
+    async def _is_fit_soon(self, scope: str) -> bool:
+        """A standby is asked only once the homes have failed."""
+        if aggregator := self._host.served.get(scope):
+            aggregator.residence.note_homes_failed(now_s())
+            await aggregator.serves_soon()
+        return self._is_fit(scope)
+
+    async def _take(self, sender: str, head: Upload, tunnel: Inbound) -> None:
         def work() -> Awaitable[object]:
             call = Call(head.method, "", {}, head.headers, head.ticket, b"", False)
             return self._models[head.scope].upload(call, head.digest, tunnel)()
 
         try:
+            if not await self._is_fit_soon(head.scope):
+                return tunnel.end_with(_UNFIT)
+            self._passers_s[head.scope][sender] = now_s()
             tunnel.accept()
             tunnel.end_with(await self._reply(head.scope, work))
         finally:
@@ -95,7 +102,7 @@ class TakingIn:
         if isinstance(ask, messages.HandOver):
             return self._reply(ask.scope, lambda: self._hand_over(ask.scope))
         if not self._is_fit(ask.scope):
-            return _UNFIT
+            return self._answer_once_fit(ask)
         routes, aggregator = self._models[ask.scope], self._host.served[ask.scope]
         try:
             match ask:
@@ -111,6 +118,11 @@ class TakingIn:
                     return Reply()
         except Exception as error:
             return self._refusing(ask.scope, error)
+
+    async def _answer_once_fit(self, ask: Ask) -> Reply:
+        if not await self._is_fit_soon(ask.scope):
+            return _UNFIT
+        return reply if isinstance(reply := self._answer(ask), Reply) else await reply
 
     # A close counts every body that had reached any server's machine.
 

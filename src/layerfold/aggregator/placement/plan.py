@@ -1,7 +1,7 @@
 """Chooses each model's servers, and changes an earlier choice as little as it can. No I/O.
 
-A model's *homes* invite its phones and count their updates. Its *standby* only follows the round, in
-another site, and takes over when they fail.
+A model's *homes* invite its phones and count their updates. Its *standby* is in another site, and takes
+over when they fail.
 """
 
 import math
@@ -52,7 +52,7 @@ class _Draft:
         return carried
 
     def fill_homes(self) -> None:
-        """A model that has lost every home goes to its standby, which is serving it already."""
+        """A model that has lost every home goes to its standby, which has taken it over already."""
         for scope, homes in self._homes.items():
             if not homes and scope in self._standbys:
                 homes.append(self._standbys.pop(scope))

@@ -29,20 +29,21 @@ class Residence:
         """The newest revision of any member's beat, and when it was first seen."""
 
     @property
-    def is_placed(self) -> bool:
-        return self.place is None or self._name in self.place.servers
-
-    @property
     def is_home(self) -> bool:
         return self.place is None or self._name in self.place.homes
 
     def is_wanted(self, now_s: float) -> bool:
-        return self.is_placed or now_s < self._stands_in_until_s
+        return self.is_home or now_s < self._stands_in_until_s
 
     def follow(self, place: records.Place | None) -> None:
-        was_placed, self.place = self.is_placed, place
-        if self.is_placed and not was_placed:
+        was_home, self.place = self.is_home, place
+        if self.is_home and not was_home:
             self.on_wanted()
+
+    def note_homes_failed(self, now_s: float) -> None:
+        """The standby joins at once. Until then it visits, which costs a fraction of what a member does."""
+        if self.place and self.place.standby == self._name:
+            self._stand_in(now_s)
 
     def note_unserved(self, since_s: float, now_s: float) -> None:
         """No placed server took a request. None has been in reach from `since_s`."""
@@ -77,5 +78,5 @@ class Residence:
             or my_id in view.sequences
         ):
             return False
-        heirs = (one for one, member in view.members.items() if member.name in self.place.servers)
+        heirs = (one for one, member in view.members.items() if member.name in self.place.homes)
         return any(not view.beats.get(one, records.Beat()).trouble for one in heirs)

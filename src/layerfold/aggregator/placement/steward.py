@@ -37,6 +37,7 @@ class Steward:
         self._table, self._table_revision = records.Placement(), 0
         self._servers: dict[str, records.Member] = {}
         self._roster_revision = -1
+        self._left_s: dict[str, float] = {}
         self._sizes: dict[str, tuple[int, dict[str, int]]] = {}
         self._peaks = demand.Peaks()
         self._me: Incarnation | None = None
@@ -50,9 +51,19 @@ class Steward:
         if state and (revision := state.view.revision_of(records.ROSTER)) != self._roster_revision:
             view = state.view
             oldest_first = sorted(view.members, key=lambda one: view.revision_of(records.MEMBER + one))
-            self._servers = contacts.vouched(map(view.members.__getitem__, oldest_first), self._key)
+            servers = contacts.vouched(map(view.members.__getitem__, oldest_first), self._key)
+            self._left_s = {name: at_s for name, at_s in self._left_s.items() if self._is_lost(name)}
+            self._left_s |= dict.fromkeys(self._servers.keys() - servers.keys(), now_s())
+            self._servers = servers
             self._roster_revision = revision
         return self._servers
+
+    def has_just_lost(self, name: str) -> bool:
+        """The first model has, so the others need not wait out the same silence."""
+        return name not in self.servers and self._is_lost(name)
+
+    def _is_lost(self, name: str) -> bool:
+        return now_s() - self._left_s.get(name, -math.inf) < 2 * self._first.settings.fence_after_s
 
     @property
     def is_placing(self) -> bool:
@@ -96,6 +107,7 @@ class Steward:
         if not state.book.settings.masking:
             names = [self.name, *names]
         members, servers = {one.name for one in state.view.members.values()}, self.servers
+        members |= {place.standby} if (place := self._table.get(scope)) else set()
         urls = (servers[name].url for name in names if name in members and name in servers)
         return tuple(dict.fromkeys(filter(None, urls)))[:MOST_SERVERS]
 
@@ -116,6 +128,10 @@ class Steward:
             self._me, self._joined_s = self._first.me, now_s()
         if state := self._first.tracker.state:
             self.follow(state.view.placement, state.view.revision)
+            able = self._sites(state.view).keys()
+            for scope, place in self._table.items():
+                if scope in self._served and able.isdisjoint(place.homes) and not self._are_returning:
+                    self._served[scope].residence.note_homes_failed(now_s())
         if (view := self._leading_view()) and (table := self._replanned(view)) is not None:
             assert self._first.me
             with contextlib.suppress(Unavailable):
@@ -125,6 +141,11 @@ class Steward:
                     logs.event(logger, "placed", pairs=sum(len(one.servers) for one in table.values()))
                     self.follow(table, revision)
 
+    @property
+    def _are_returning(self) -> bool:
+        """After a power cut the servers come back one by one, and the first should not take every model."""
+        return now_s() - self._joined_s < _SETTLING_IN_POLLS * self._poll_s
+
     def _replanned(self, view: View) -> records.Placement | None:
         """None if the table should stay."""
         at_s, settling_s = now_s(), _SETTLING_IN_POLLS * self._poll_s
@@ -132,8 +153,7 @@ class Steward:
         held = (
             len(live & set(self._table[one].servers)) if one in self._table else 0 for one in self._served
         )
-        # After a power cut the servers come back one by one, and the first should not be given every model.
-        are_returning = self._table.keys() >= self._served.keys() and self._joined_s > at_s - settling_s
+        are_returning = self._are_returning and self._table.keys() >= self._served.keys()
         is_urgent = min(held) < min(2, len(live)) and not are_returning
         if not is_urgent and at_s - self._planned_s < _PLANS_APART_IN_POLLS * self._poll_s:
             return None
