@@ -161,7 +161,9 @@ class PassingOn:
         aggregator = self._host.served[scope]
         if not scope or aggregator.residence.place is None:
             return True
-        return aggregator.residence.is_home and aggregator.is_serving
+        me, state = aggregator.me, aggregator.tracker.state
+        stays_for_the_round = bool(me and state and me.id in state.view.sequences)
+        return (aggregator.residence.is_home or stays_for_the_round) and aggregator.is_serving
 
     async def _ticket(self, routes: PhoneRoutes, scope: str, text: str) -> tickets.Ticket | None:
         """None if it is bad, so that this server refuses it as any other would."""

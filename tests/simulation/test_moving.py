@@ -1,0 +1,105 @@
+"""Storms in which the model keeps moving, and no two servers need agree on where it lives."""
+
+import asyncio
+import dataclasses
+from collections import Counter
+
+import pytest
+
+from layerfold.aggregator.placement.residence import Residence
+from layerfold.aggregator.presence import Presence
+from layerfold.protocol import records
+from layerfold.storage import transactions
+from tests.kit.seeds import hunt
+from tests.simulation.loop import watched
+from tests.simulation.storm import STORM_S, Storm
+from tests.simulation.world import World, counted, simulate, simulated
+
+
+async def beside_a_first_model(world):
+    """Only a model beside the first is ever left. The servers that `world` makes from now on are of one."""
+    firsts, make = await World(world.rng).start(servers=1, goal=1000), world.new_server
+    world.new_server = lambda index: make(index, beside=firsts[0].core)
+
+
+class MovingStorm(Storm):
+    """Phones also come to visitors, which must answer from the ledger or not at all."""
+
+    async def _start(self):
+        await beside_a_first_model(self.world)
+        await super()._start()
+        self._faults.append(watched(self._keep_moving()))
+
+    async def _keep_moving(self):
+        rng, servers = self.rng, self.world.servers
+        ends_s = asyncio.get_running_loop().time() + STORM_S
+        while asyncio.get_running_loop().time() < ends_s:
+            names = [server.core.settings.name for server in servers]
+            place = records.Place((rng.choice([*names, "nobody"]),), rng.choice(names))
+            for server in rng.sample(servers, rng.choice([len(servers), rng.randint(1, len(servers))])):
+                server.core.residence.follow(place)
+            await asyncio.sleep(rng.uniform(3, 12))
+            self.counts["visiting"] += sum(server.core.tracker.is_visiting for server in servers)
+        for server in servers:
+            server.core.residence.follow(None)
+
+
+def moving(seed):
+    return simulate(lambda world: MovingStorm(world).run(), seed)
+
+
+def leave_at_any_moment(monkeypatch):
+    monkeypatch.setattr(Residence, "may_leave", lambda self, view, my_id, now_s: not self.is_wanted(now_s))
+
+
+@pytest.mark.parametrize("is_hasty", [False, True])
+def test_moves_break_no_promise_even_if_servers_leave_with_their_sums(is_hasty, monkeypatch):
+    if is_hasty:
+        leave_at_any_moment(monkeypatch)
+    totals = Counter()
+    for seed in range(80):
+        totals += moving(seed)
+        if seed >= 11 and totals["visiting"]:
+            break
+    assert totals["visiting"] and totals["acknowledged"] and totals["versions"]
+
+
+def test_the_storm_catches_a_server_that_takes_its_commits_with_it(monkeypatch):
+    async def forgetful(self):
+        leaving = transactions.leave_drained(self._former_ids, self._settings.name)
+        sequences = [records.SEQUENCE + one for one in self._former_ids]
+        await self._tracker.ledger.write(dataclasses.replace(leaving, deletes=[*leaving.deletes, *sequences]))
+
+    leave_at_any_moment(monkeypatch)
+    monkeypatch.setattr(Presence, "move_out", forgetful)
+    with pytest.raises(AssertionError):
+        hunt(moving, 0, among=60)
+
+
+@simulated
+async def test_a_former_home_stays_to_the_rounds_end_and_its_leaving_holds_no_close_up(world):
+    await beside_a_first_model(world)
+    old, new = await world.start(goal=3)
+    await counted(old, world.update("a"))
+    for server in old, new:
+        server.core.residence.follow(records.Place((new.core.settings.name,)))
+    await asyncio.sleep(30)
+    assert not old.core.tracker.is_visiting
+    await asyncio.gather(*(counted(new, world.update(name)) for name in "bc"))
+    await world.published(1)
+    await old.check_in("invited-by-the-old-home")
+    await world.until(lambda: old.core.tracker.is_visiting, 10)
+    await asyncio.gather(*(counted(new, world.update(name)) for name in "def"))
+    await world.published(2, within_s=3)
+    assert not (world.history.landed["replay"] or world.history.landed["fence"])
+
+
+@simulated
+async def test_a_visitor_closes_a_round_whose_servers_are_gone_though_no_phone_calls(world):
+    await beside_a_first_model(world)
+    home, visitor = await world.start(goal=100, deadline_s=120)
+    visitor.core.residence.follow(records.Place((home.core.settings.name,)))
+    await counted(home, world.update("a"))
+    await world.until(lambda: visitor.core.tracker.is_visiting)
+    home.crash()
+    assert (await world.published(1, within_s=300)).round.phones == 1
