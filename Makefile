@@ -11,7 +11,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 # Tests start hundreds of processes. Without bytecode, each would compile the source.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: setup demo test test-all costs test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
+.PHONY: setup demo test test-all costs test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone kotlin phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -96,6 +96,10 @@ fixtures: setup phone
 # The tests of the phone library skip until this has been made once.
 phone:
 	scripts/build-phone.sh phone
+
+# The test of the manual's Kotlin skips until this has been made once.
+kotlin:
+	test -x .tools/kotlin/bin/kotlinc || micromamba create -y -q -p "$(CURDIR)/.tools/kotlin" -c conda-forge --no-deps kotlin=2.3.20
 
 phone-demo: setup phone
 	.venv/bin/python examples/distilgpt2/native_phones.py

@@ -22,6 +22,19 @@ include_directories(SYSTEM ${ONNXRUNTIME_INCLUDE} ${JSON_INCLUDE} ${XXHASH_INCLU
 
 find_package(OpenSSL REQUIRED COMPONENTS Crypto)
 
+# The tokenizer. SentencePiece is built from its source, which has all that it needs.
+find_path(PCRE2_INCLUDE pcre2.h NO_CMAKE_FIND_ROOT_PATH REQUIRED)
+find_path(UTF8PROC_INCLUDE utf8proc.h NO_CMAKE_FIND_ROOT_PATH REQUIRED)
+find_library(PCRE2_LIBRARY pcre2-8 NO_CMAKE_FIND_ROOT_PATH REQUIRED)
+find_library(UTF8PROC_LIBRARY utf8proc NO_CMAKE_FIND_ROOT_PATH REQUIRED)
+find_path(SENTENCEPIECE_SOURCE src/sentencepiece_processor.cc PATH_SUFFIXES sentencepiece NO_CMAKE_FIND_ROOT_PATH REQUIRED)
+option(SPM_ENABLE_SHARED "" OFF)
+option(SPM_ENABLE_TCMALLOC "" OFF)
+add_subdirectory(${SENTENCEPIECE_SOURCE} sentencepiece EXCLUDE_FROM_ALL)
+target_compile_options(sentencepiece-static PRIVATE -O2 -w)
+include_directories(SYSTEM ${PCRE2_INCLUDE} ${UTF8PROC_INCLUDE} ${SENTENCEPIECE_SOURCE}/src)
+set(LIBRARIES OpenSSL::Crypto sentencepiece-static ${PCRE2_LIBRARY} ${UTF8PROC_LIBRARY})
+
 if(LAYERFOLD_SANITIZE)
   set(CMAKE_BUILD_TYPE None)
   add_compile_options(-O1 -g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all)
@@ -36,7 +49,7 @@ file(CONFIGURE OUTPUT generated/operators.h CONTENT "constexpr std::string_view 
 file(GLOB SOURCES CONFIGURE_DEPENDS src/*.cpp src/protocol/*.cpp shared/*.c shared/masks/*.c)
 add_library(core OBJECT ${SOURCES})
 target_include_directories(core PUBLIC include src shared ${CMAKE_CURRENT_BINARY_DIR}/generated)
-target_link_libraries(core PUBLIC OpenSSL::Crypto)
+target_link_libraries(core PUBLIC ${LIBRARIES})
 target_compile_definitions(core PUBLIC _FILE_OFFSET_BITS=64 $<$<NOT:$<CXX_COMPILER_ID:GNU>>:VECTORISED=>)
 # The codes must give every processor the same bytes. Everything else may fuse a multiply with an add.
 target_compile_options(core PRIVATE -Wall -fno-math-errno -fno-trapping-math
@@ -44,7 +57,7 @@ target_compile_options(core PRIVATE -Wall -fno-math-errno -fno-trapping-math
 
 add_library(layerfold SHARED $<TARGET_OBJECTS:core>)
 target_include_directories(layerfold PUBLIC include)
-target_link_libraries(layerfold PRIVATE OpenSSL::Crypto)
+target_link_libraries(layerfold PRIVATE ${LIBRARIES})
 if(NOT CMAKE_CROSSCOMPILING)
   # By itself CMake looks only where older JDKs were kept.
   find_program(JAVAC javac)
@@ -74,6 +87,10 @@ add_executable(layerfold-train tools/train.cpp)
 target_link_libraries(layerfold-train task)
 add_executable(layerfold-phone tools/phone.cpp tools/curl.cpp)
 target_link_libraries(layerfold-phone task CURL::libcurl)
+add_executable(layerfold-suggest tools/suggest.cpp)
+target_link_libraries(layerfold-suggest task)
+add_executable(layerfold-tokenize tools/tokenize.cpp)
+target_link_libraries(layerfold-tokenize core)
 add_executable(layerfold-replay tools/replay.cpp)
 target_link_libraries(layerfold-replay core)
 

@@ -1,6 +1,7 @@
-// The native methods of Phone.java and Exchange.java. They only copy values to and from the C interface.
+// The native methods of Phone.java, Exchange.java and Keyboard.java. They only copy values to and from the C interface.
 #include <dlfcn.h>
 #include <jni.h>
+#include <layerfold/keyboard.h>
 #include <layerfold/phone.h>
 
 #include <algorithm>
@@ -95,8 +96,8 @@ class Copies {
 
     /// Calls `Task.read`. The library catches a lack of memory for the copies, as it does any failure to read.
     const char* read(jobject task, lf_reading& reading) {
-        enum { TEXTS, DROPPED_PER_TOKEN, FAILURE };
-        enum { NAME, TOKENS, WORD_LENGTHS };
+        enum { TEXTS, DROPPED_PER_TOKEN, FAILURE, STRINGS };
+        enum { NAME, TOKENS, WORD_LENGTHS, UTF8 = TOKENS };
         auto type = owned(env_->GetObjectClass(task));
         jmethodID method = env_->GetMethodID(jclass(type.get()), "read", "()[Ljava/lang/Object;");
         jobject returned = method ? env_->CallObjectMethod(task, method) : nullptr;
@@ -113,6 +114,14 @@ class Copies {
         }
         reading.texts = texts.data();
         reading.text_count = texts.size();
+        auto typed = element(returned, STRINGS);
+        std::vector<lf_string>& strings = strings_.emplace_back();
+        for (size_t i = 0; i < size(typed.get()); i++) {
+            auto one = element(typed.get(), i), utf8 = element(one.get(), UTF8);
+            strings.push_back({text(element(one.get(), NAME).get()), text(utf8.get()), size(utf8.get())});
+        }
+        reading.strings = strings.data();
+        reading.string_count = strings.size();
         reading.dropped_per_token = number(element(returned, DROPPED_PER_TOKEN).get(), 0);
         return text(element(returned, FAILURE).get());
     }
@@ -120,6 +129,7 @@ class Copies {
     JNIEnv* env_;
     std::list<Reader> readers_;
     std::list<std::vector<lf_text>> lists_;
+    std::list<std::vector<lf_string>> strings_;
     std::list<std::string> texts_;
     std::list<std::vector<int32_t>> tokens_;
 };
@@ -146,6 +156,14 @@ jobjectArray array_of(JNIEnv* env, const char* type, const std::vector<std::stri
     return array;
 }
 
+jobjectArray bytes_of(JNIEnv* env, const std::vector<std::string>& parts) {
+    return array_of(env, "[B", parts, [&](const std::string& part) {
+        jbyteArray bytes = made(env->NewByteArray(part.size()));
+        env->SetByteArrayRegion(bytes, 0, part.size(), reinterpret_cast<const jbyte*>(part.data()));
+        return bytes;
+    });
+}
+
 jobjectArray parts_of(JNIEnv* env, const lf_result* result) {
     std::vector<std::string> parts{lf_status_name(result->status), result->message, result->reason,
                                    result->receipt, result->model};
@@ -154,11 +172,18 @@ jobjectArray parts_of(JNIEnv* env, const lf_result* result) {
         parts.push_back(std::to_string(number));
     for (size_t i = 0; i < result->file_count; i++)
         parts.insert(parts.end(), {result->files[i].name, result->files[i].path});
-    return array_of(env, "[B", parts, [&](const std::string& part) {
-        jbyteArray bytes = made(env->NewByteArray(part.size()));
-        env->SetByteArrayRegion(bytes, 0, part.size(), reinterpret_cast<const jbyte*>(part.data()));
-        return bytes;
-    });
+    return bytes_of(env, parts);
+}
+
+/// Null if it has thrown in Java.
+const OrtApiBase* runtime_at(JNIEnv* env, const char* path) {
+    setenv("ORT_DISABLE_TELEMETRY", "1", 1);
+    void* library = dlopen(path, RTLD_NOW);
+    void* entry = library ? dlsym(library, "OrtGetApiBase") : nullptr;
+    if (entry) return reinterpret_cast<const OrtApiBase* (*)()>(entry)();
+    std::string why = dlerror();
+    env->ThrowNew(made(env->FindClass("java/lang/UnsatisfiedLinkError")), why.c_str());
+    return nullptr;
 }
 
 lf_link exchange(void* context, const lf_request* request, lf_exchange* exchange) {
@@ -191,14 +216,8 @@ NATIVE(jlong, Phone_open)
  jobject runtime, jobjectArray pins, jobject phone_key, jobject voucher, jboolean are_optional,
  jint least_holders, jint least_phones) try {
     Copies copy(env);
-    setenv("ORT_DISABLE_TELEMETRY", "1", 1);
-    void* library = dlopen(copy.text(runtime), RTLD_NOW);
-    auto entry =
-        reinterpret_cast<const OrtApiBase* (*)()>(library ? dlsym(library, "OrtGetApiBase") : nullptr);
-    if (!entry) {
-        std::string why = dlerror();
-        return env->ThrowNew(made(env->FindClass("java/lang/UnsatisfiedLinkError")), why.c_str());
-    }
+    const OrtApiBase* base = runtime_at(env, copy.text(runtime));
+    if (!base) return 0;
     std::vector<const char*> urls;
     for (size_t i = 0; i < copy.size(given_urls); i++)
         urls.push_back(copy.text(copy.element(given_urls, i).get()));
@@ -212,7 +231,7 @@ NATIVE(jlong, Phone_open)
             {copy.text(copy.element(pins, i).get()), copy.text(copy.element(pins, i + 1).get())});
     config.masks = {holders.data(), holders.size(),          copy.text(phone_key),  copy.text(voucher),
                     are_optional,   uint32_t(least_holders), uint32_t(least_phones)};
-    config.http = {exchange, binding.get()}, config.runtime = entry();
+    config.http = {exchange, binding.get()}, config.runtime = base;
     binding->phone = made(lf_phone_new(&config));
     return reinterpret_cast<jlong>(binding.release());
 } catch (const std::bad_alloc&) {
@@ -260,6 +279,30 @@ NATIVE(void, Phone_stop)(JNIEnv*, jclass, jlong handle) {
 }
 
 NATIVE(void, Phone_free)(JNIEnv*, jclass, jlong handle) { delete reinterpret_cast<Binding*>(handle); }
+
+NATIVE(jlong, Keyboard_open)(JNIEnv* env, jclass, jobject path, jobject runtime) try {
+    Copies copy(env);
+    const OrtApiBase* base = runtime_at(env, copy.text(runtime));
+    return base ? reinterpret_cast<jlong>(made(lf_keyboard_new(base, copy.text(path)))) : 0;
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jlong>(env);
+}
+
+NATIVE(jobjectArray, Keyboard_suggest)(JNIEnv* env, jclass, jlong handle, jobject typed, jdoubleArray chances) try {
+    Copies copy(env);
+    const char* text = copy.text(typed);
+    size_t size = copy.size(typed);
+    const lf_suggestions& found = *lf_suggest(reinterpret_cast<lf_keyboard*>(handle), text, size);
+    if (found.status) return bytes_of(env, {lf_status_name(found.status) + std::string(": ") + found.message});
+    std::vector<std::string> parts{"", std::string(text + size - found.begun_bytes, found.begun_bytes)};
+    parts.insert(parts.end(), found.words, found.words + found.count);
+    env->SetDoubleArrayRegion(chances, 0, found.count, found.chances);
+    return bytes_of(env, parts);
+} catch (const std::bad_alloc&) {
+    return out_of_memory<jobjectArray>(env);
+}
+
+NATIVE(void, Keyboard_free)(JNIEnv*, jclass, jlong handle) { lf_keyboard_free(reinterpret_cast<lf_keyboard*>(handle)); }
 
 NATIVE(jboolean, Exchange_onRead)
 (JNIEnv* env, jclass, jlong handle, jlong offset, jbyteArray to, jint count) {

@@ -10,17 +10,6 @@ using namespace layerfold;
 
 namespace {
 
-/// It needs no memory, so it can tell that there is none.
-struct Message {
-    char text[1024] = "";
-
-    const char* operator=(const char* given) {
-        size_t i = 0;
-        for (; given[i] && i + 1 < sizeof text; i++) text[i] = plain(given[i]);
-        return text[i] = 0, text;
-    }
-};
-
 /// As it may come from a file or a web page.
 std::string trimmed(const char* given) {
     std::string text = given ? given : "", blank = " \t\r\n";
@@ -227,8 +216,8 @@ const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const c
     precision = precision ? precision : "";
     auto check = [&] {
         phone->model = model_in(model).c_str();
-        require(!*precision || is_precision(precision), LF_BAD_ARGUMENT,
-                "the precision must be int8, average, float32, bfloat16 or int6");
+        require(!*precision || is_precision(precision) || precision == RUNNABLE, LF_BAD_ARGUMENT,
+                "the precision must be runnable, int8, average, float32, bfloat16 or int6");
     };
     auto work = [&](Visit& visit) {
         const auto& [number, version, files_id, paths] = phone->released =

@@ -39,6 +39,17 @@ inline const char* words_of(const std::exception& cause) {
 /// A message may quote a damaged file or a server, and must be safe to print.
 inline char plain(char c) { return c >= ' ' && c <= '~' ? c : '?'; }
 
+/// It needs no memory, so it can tell that there is none.
+struct Message {
+    char text[1024] = "";
+
+    const char* operator=(const char* given) {
+        size_t i = 0;
+        for (; given[i] && i + 1 < sizeof text; i++) text[i] = plain(given[i]);
+        return text[i] = 0, text;
+    }
+};
+
 class Cancellation {
   public:
     Cancellation() = default;

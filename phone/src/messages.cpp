@@ -111,8 +111,18 @@ Manifest::Manifest(const std::string& text, const std::string& wanted)
     });
 }
 
+Manifest Manifest::with_only(const std::optional<FileRef>& file) const {
+    Manifest bare = *this;
+    bare.assets.clear();
+    bare.layers.clear();
+    bare.frozen.reset();
+    bare.runnable = file;
+    return bare;
+}
+
 std::vector<std::pair<std::string, FileRef>> Manifest::files() const {
     std::vector<std::pair<std::string, FileRef>> found;
+    if (runnable) found.emplace_back("model.onnx", *runnable);
     if (frozen) found.emplace_back("frozen", frozen->file);
     for (const auto& [name, file] : assets) found.emplace_back("assets/" + name, file);
     for (size_t i = 0; i < layers.size(); i++)

@@ -10,6 +10,9 @@ constexpr size_t MOST_LAYERS = 1024;
 
 enum class Wire { float32, bfloat16, int4, factored };
 
+/// In place of a precision, for a release's runnable model.
+inline const std::string RUNNABLE = "runnable";
+
 bool is_precision(const std::string& name);
 
 /// These two are read inside `read_json`, and their names are then safe as paths.
@@ -63,8 +66,11 @@ struct Manifest {
     std::map<std::string, FileRef> assets;
     std::vector<Part> layers;
     std::optional<Part> frozen;
+    std::optional<FileRef> runnable;
 
     Manifest(const std::string& text, const std::string& precision);
+    /// With no files but a release's runnable model, if it has one.
+    Manifest with_only(const std::optional<FileRef>& runnable) const;
     /// Each with its name in `lf_file`.
     std::vector<std::pair<std::string, FileRef>> files() const;
 };

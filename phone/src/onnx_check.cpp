@@ -13,7 +13,7 @@ namespace {
 using Bytes = std::string_view;
 
 void allow(bool holds, const char* otherwise) {
-    if (!holds) throw Failure(LF_UNUSABLE, std::string("a graph in the kit ") + otherwise);
+    if (!holds) throw Failure(LF_UNUSABLE, std::string("an ONNX graph ") + otherwise);
 }
 
 Bytes take(Bytes& rest, uint64_t size) {
@@ -40,7 +40,7 @@ void walk(Bytes rest, std::initializer_list<uint64_t> allowed, Visit visit) {
     while (!rest.empty()) {
         uint64_t key = take_number(rest), field = key >> 3;
         allow(std::count(allowed.begin(), allowed.end(), field),
-              "has external data, a subgraph or another part that kits never have");
+              "has external data, a subgraph or another part that this library never runs");
         switch (key & 7) {
             case NUMBER: take_number(rest); break;
             case FOUR_BYTES: take(rest, 4); break;
@@ -81,13 +81,23 @@ void check_graph(Bytes graph) {
     });
 }
 
+OnnxNotes::value_type note_in(Bytes entry) {
+    enum { KEY = 1, VALUE = 2 };
+    Bytes key, text;
+    walk(entry, {KEY, VALUE}, [&](uint64_t field, Bytes value) { (field == KEY ? key : text) = value; });
+    return {std::string(key), std::string(text)};
+}
+
 }  // namespace
 
-void check_onnx(Bytes model) {
-    enum { IR_VERSION = 1, GRAPH = 7, OPSET = 8 };
-    walk(model, {IR_VERSION, GRAPH, OPSET}, [](uint64_t field, Bytes value) {
+OnnxNotes check_onnx(Bytes model) {
+    enum { IR_VERSION = 1, GRAPH = 7, OPSET = 8, METADATA = 14 };
+    OnnxNotes notes;
+    walk(model, {IR_VERSION, GRAPH, OPSET, METADATA}, [&](uint64_t field, Bytes value) {
         if (field == GRAPH) check_graph(value);
+        if (field == METADATA) notes.insert(note_in(value));
     });
+    return notes;
 }
 
 }  // namespace layerfold

@@ -15,7 +15,7 @@ constexpr uint32_t OLDEST_API = 20;
 constexpr size_t MOST_ARENA_BYTES = 1 << 30;
 
 const OrtApi& api_of(const OrtApiBase* base) {
-    require(base, LF_BAD_ARGUMENT, "the trainer was given no runtime");
+    require(base, LF_BAD_ARGUMENT, "the library was given no runtime");
     // Official builds report to their maker unless they find this as they start.
     if (const char* set = getenv("ORT_DISABLE_TELEMETRY"); !set || std::string(set) != "1")
         setenv("ORT_DISABLE_TELEMETRY", "1", 1);
@@ -33,13 +33,6 @@ void Runtime::check(OrtStatus* status, lf_status kind) const {
         throw Failure(kind, "ONNX Runtime: " + std::string(api_.GetErrorMessage(status)).substr(0, 500));
 }
 
-template <class T, class Make, class... Arguments>
-Owned<T> Runtime::made(void (*release)(T*), Make make, Arguments... arguments) const {
-    T* result = nullptr;
-    check(make(arguments..., &result));
-    return {result, release};
-}
-
 Runtime::Runtime(const OrtApiBase* base)
     : api_(api_of(base)),
       environment_(made(api_.ReleaseEnv, api_.CreateEnv, ORT_LOGGING_LEVEL_FATAL, "layerfold")),
@@ -50,19 +43,24 @@ Runtime::Runtime(const OrtApiBase* base)
     api_.ReleaseStatus(api_.CreateAndRegisterAllocator(environment_.get(), memory_.get(), arena.get()));
 }
 
+Owned<OrtSessionOptions> Runtime::options() const {
+    auto options = made(api_.ReleaseSessionOptions, api_.CreateSessionOptions);
+    check(api_.SetIntraOpNumThreads(options.get(), 1));
+    check(api_.DisableMemPattern(options.get()));
+    // Folding would compute outside the arena, and the export has done it. Before 1.22, that fusion gives all
+    // the nodes that it makes of nameless ones the same name, and then refuses them.
+    check(api_.AddSessionConfigEntry(options.get(), "optimization.disable_specified_optimizers",
+                                     "ConstantFolding;GatherSliceToSplitFusion"));
+    check(api_.AddSessionConfigEntry(options.get(), "session.load_model_format", "ONNX"));
+    return options;
+}
+
 Session::Session(const Runtime& runtime, const std::string& model)
     : runtime_(runtime), session_(nullptr, runtime.api_.ReleaseSession) {
     check_onnx(model);
     const OrtApi& api = runtime.api_;
-    auto options = runtime.made(api.ReleaseSessionOptions, api.CreateSessionOptions);
-    runtime.check(api.SetIntraOpNumThreads(options.get(), 1));
+    auto options = runtime.options();
     runtime.check(api.AddSessionConfigEntry(options.get(), "session.use_env_allocators", "1"));
-    runtime.check(api.DisableMemPattern(options.get()));
-    // Folding would compute outside the arena, and the export has done it. Before 1.22, that fusion gives all
-    // the nodes that it makes of nameless ones the same name, and then refuses them.
-    runtime.check(api.AddSessionConfigEntry(options.get(), "optimization.disable_specified_optimizers",
-                                            "ConstantFolding;GatherSliceToSplitFusion"));
-    runtime.check(api.AddSessionConfigEntry(options.get(), "session.load_model_format", "ONNX"));
     OrtSession* session = nullptr;
     runtime.check(api.CreateSessionFromArray(runtime.environment_.get(), model.data(), model.size(),
                                              options.get(), &session),

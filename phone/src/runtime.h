@@ -1,4 +1,4 @@
-// The few calls of ONNX Runtime that a kit's graphs need. They run on the calling thread, in the caller's
+// The few calls of ONNX Runtime that graphs need. They run on the calling thread, in the caller's
 // buffers.
 #pragma once
 #include <cstdint>
@@ -12,6 +12,7 @@ struct OrtApi;
 struct OrtEnv;
 struct OrtMemoryInfo;
 struct OrtSession;
+struct OrtSessionOptions;
 struct OrtStatus;
 
 namespace layerfold {
@@ -24,11 +25,18 @@ class Runtime {
     explicit Runtime(const OrtApiBase*);
 
   private:
+    friend class Runnable;
     friend class Session;
     void check(OrtStatus*, lf_status = LF_RUNTIME) const;
     /// Calls a function of the runtime that gives its result through its last argument.
     template <class T, class Make, class... Arguments>
-    Owned<T> made(void (*release)(T*), Make make, Arguments... arguments) const;
+    Owned<T> made(void (*release)(T*), Make make, Arguments... arguments) const {
+        T* result = nullptr;
+        check(make(arguments..., &result));
+        return {result, release};
+    }
+    /// What every session has.
+    Owned<OrtSessionOptions> options() const;
 
     const OrtApi& api_;
     Owned<OrtEnv> environment_;

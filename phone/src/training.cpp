@@ -8,6 +8,7 @@
 #include "passes.h"
 #include "tally.h"
 #include "text.h"
+#include "tokenized.h"
 
 namespace layerfold {
 namespace {
@@ -94,6 +95,7 @@ class Training {
         if (hooks_.before_reading) hooks_.before_reading();
         Metadata metadata = blank_scores();
         if (task_.read) dispensable([&] { ask_app(task_, reading_); });
+        dispensable([&] { tokenized_.add_strings(reading_, kit_, cancellation_); });
         unseen([&] { read(hooks_.used); });
         bool can_score = dispensable([&] { vocabulary_ = {task_, kit_, plan_.head.linear.outputs()}; });
         if (can_score) dispensable([&] { fill(metadata, score(passes_).metadata("")); });
@@ -314,6 +316,7 @@ class Training {
     TrainingHooks& hooks_;
     lf_task task_;  ///< It has no text until `read` has given it `reading_`.
     lf_reading reading_;
+    Tokenized tokenized_;
     Folder& folder_;
     const Cancellation& cancellation_;
     Invitation invitation_;

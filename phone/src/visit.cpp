@@ -466,7 +466,11 @@ void Visit::drop_releases_before(const std::string& model, uint64_t files_id) {
 Visit::Released Visit::fetch_release(Shelf& place, Release& release, const std::string& precision) {
     ModelNotes& own = place.notes;
     save();
-    Manifest manifest = phone_.manifest(release.target, release.source, precision);
+    bool wants_runnable = precision == RUNNABLE;
+    require(!wants_runnable || !release.runnable_signature.empty(), LF_UNSOUND,
+            "no signature says whether the release has a runnable model");
+    Manifest manifest = phone_.manifest(release.target, release.source, wants_runnable ? "float32" : precision);
+    if (wants_runnable) manifest = manifest.with_only(release.runnable);
     Names names = files_of(release.target, manifest);
     if (std::exchange(own.coming_release_files, names) != names) save();
     place.folder.keep_only(place.kept_files());

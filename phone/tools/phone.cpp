@@ -54,9 +54,10 @@ int main(int count, char** arguments) try {
     std::signal(SIGTERM, [](int) { lf_phone_cancel(phone); });
     std::signal(SIGXFSZ, SIG_IGN);
     const char* model = string_of(given.value("model", ""));
+    const char* precision = string_of(given.value("precision", ""));
     const lf_result& result = *(call == "turn"   ? lf_turn_among(phone, token, tasks.data(), tasks.size())
                                 : call == "drop" ? lf_drop_releases_before(phone, model, given.at("files_id"))
-                                                 : lf_fetch_release_of(phone, token, model, nullptr));
+                                                 : lf_fetch_release_of(phone, token, model, precision));
     for (size_t i = 0; i < result.file_count; i++) files[result.files[i].name] = result.files[i].path;
     print_with_costs({{"status", lf_status_name(result.status)},
                       {"message", result.message},

@@ -42,6 +42,15 @@ const lf_text* texts_of(const Json& texts) {
     return kept(made)->data();
 }
 
+const lf_string* strings_of(const Json& strings) {
+    std::vector<lf_string> made;
+    for (const Json& each : strings) {
+        const std::string* text = kept<std::string>(each.at("text"));
+        made.push_back({each.at("name").is_null() ? nullptr : string_of(each.at("name")), text->data(), text->size()});
+    }
+    return kept(made)->data();
+}
+
 /// Gives the text of the settings. With `read_fails` it then fails with those words, and with `read_throws` it
 /// throws. With `loses_texts` it gives NULL for them, as an app would whose `malloc` had failed.
 const char* read(void* context, lf_reading* reading) {
@@ -53,7 +62,9 @@ const char* read(void* context, lf_reading* reading) {
                 batches_of(given["held_out"]),
                 given["batches"].size(),
                 given["held_out"].size(),
-                dropped.is_null() ? 0 : dropped.get<double>()};
+                dropped.is_null() ? 0 : dropped.get<double>(),
+                strings_of(given["strings"]),
+                given["strings"].size()};
     if (given.contains("read_throws")) throw given["read_throws"].get<int>();
     return given.contains("read_fails") ? string_of(given["read_fails"]) : nullptr;
 }

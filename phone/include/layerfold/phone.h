@@ -1,4 +1,4 @@
-/* Takes a phone's turns, and fetches releases. The app supplies HTTP and token ids: see docs/phone.md. */
+/* Takes a phone's turns, and fetches releases. The app supplies HTTP and text: see docs/phone.md. */
 #ifndef LAYERFOLD_PHONE_H
 #define LAYERFOLD_PHONE_H
 
@@ -78,7 +78,9 @@ const lf_result* lf_turn_among(lf_phone* phone, const char* token, const lf_task
 
 /* The version that the operator wants this phone to use. `precision` is NULL for the operator's choice of
  * "int8" or "average", or else one of those, "float32", "bfloat16" or "int6". The files stay until two other
- * releases have been fetched, or until lf_drop_releases_before. With no room, the call is LF_DISK. */
+ * releases have been fetched, or until lf_drop_releases_before. With no room, the call is LF_DISK.
+ * "runnable" fetches no weights, and only the file "model.onnx" for keyboard.h. If the result lacks that file,
+ * the release has none, and the app must go back to the model that it came with. */
 const lf_result* lf_fetch_release(lf_phone* phone, const char* token, const char* precision);
 const lf_result* lf_fetch_release_of(lf_phone* phone, const char* token, const char* model,
                                      const char* precision);

@@ -74,13 +74,22 @@ typedef struct {
     const uint8_t* word_lengths; /* As in a text. */
 } lf_batch;
 
-/* What a task's `read` gives. Each field begins as the task's own field of that name. */
+/* A text as it was typed. The library tokenizes it with the kit's tokenizer, and finds its words. */
+typedef struct {
+    const char* name;
+    const char* utf8; /* Bytes that are not UTF-8 are read as U+FFFD. */
+    size_t size_bytes;
+} lf_string;
+
+/* What a task's `read` gives. Each field begins as the task's own field of that name, if it has one. */
 typedef struct {
     const lf_text* texts;
     size_t text_count;
     const lf_batch *batches, *held_out;
     size_t batch_count, held_out_count;
     double dropped_per_token;
+    const lf_string* strings; /* Beside `texts`, or in their place. */
+    size_t string_count;
 } lf_reading;
 
 typedef struct {
@@ -108,7 +117,7 @@ typedef struct {
     const double* luck;
     size_t luck_count;
     const char* model; /* For a turn: its name, or NULL for the cluster's first. */
-    /* Loads and tokenizes the text. An app that did so before the call, and failed on some word, would show
+    /* Loads the text. An app that did so before the call, and failed on some word, would show
      * that by staying away. The library calls this at most once, on the calling thread, when it is about to
      * train. It returns NULL, or else why it failed. A private or masked round then goes on with whatever
      * `reading` holds, and any other ends with LF_BAD_ARGUMENT. What it gives must last until the library's call

@@ -21,6 +21,11 @@ public final class Phone implements Closeable {
         NOT_NOW, UNAVAILABLE, REFUSED, UNSOUND, NOT_PRIVATE, NO_KIT, BUSY, NOT_MASKED, TOO_COSTLY
     }
 
+    /** In place of a precision, it fetches only the file {@link #MODEL_FILE}, if the release has one. */
+    public static final String RUNNABLE = "runnable";
+    /** For a {@link Keyboard}. */
+    public static final String MODEL_FILE = "model.onnx";
+
     public static final class Config {
         public final List<String> urls = new ArrayList<>();
         public boolean keepsOrder;
@@ -40,10 +45,10 @@ public final class Phone implements Closeable {
         }
     }
 
-    /** Loads and tokenizes the phone's text, once a turn is about to train. It must not call the phone. */
+    /** Loads the phone's text, once a turn is about to train. It must not call the phone. */
     public interface Reader {
         /**
-         * Calls {@code addText} on the task that it is given, and may set its {@code droppedPerToken}. If it throws,
+         * Calls {@code addText} on the task that it is given. With tokens, it may set {@code droppedPerToken}. If it throws,
          * a private or masked round goes on with the texts that were added, and any other ends as BAD_ARGUMENT.
          */
         void read(Task task) throws Exception;
@@ -60,6 +65,7 @@ public final class Phone implements Closeable {
         public double droppedPerToken;
         private final Reader reader;
         private final List<Object[]> texts = new ArrayList<>();
+        private final List<Object[]> strings = new ArrayList<>();
 
         public Task(Reader reader) {
             this.reader = reader;
@@ -71,6 +77,11 @@ public final class Phone implements Closeable {
          */
         public Task() {
             this(task -> {});
+        }
+
+        /** As it was typed. The library tokenizes it, and finds its words. */
+        public void addText(String name, CharSequence text) {
+            strings.add(new Object[] {name.getBytes(UTF_8), text.toString().getBytes(UTF_8)});
         }
 
         /** {@code wordLengths} may be null. */
@@ -94,13 +105,16 @@ public final class Phone implements Closeable {
             filled.model = model;
             filled.droppedPerToken = droppedPerToken;
             filled.texts.addAll(texts);
+            filled.strings.addAll(strings);
             Throwable failure = null;
             try {
                 reader.read(filled);
             } catch (Throwable thrown) {
                 failure = thrown;
             }
-            return new Object[] {filled.texts.toArray(), new double[] {filled.droppedPerToken}, bytes(failure)};
+            return new Object[] {
+                filled.texts.toArray(), new double[] {filled.droppedPerToken}, bytes(failure), filled.strings.toArray()
+            };
         }
     }
 

@@ -105,8 +105,12 @@ VersionRef version_in(const std::string& text) { return answer_in(text, VersionR
 Release release_in(const std::string& text) {
     return answer_in(text, [](const Json& json) {
         VersionRef target = VersionRef::of(json.at("target"));
-        return Release{serial(json.at("number")), target, optional_text(json, "signature"),
-                       optional_text(json, "int8_signature"), source_in(json, target.model)};
+        Release release{serial(json.at("number")), target, optional_text(json, "signature"),
+                        optional_text(json, "int8_signature"), source_in(json, target.model)};
+        if (const Json& file = optional(json.at("target"), "runnable"); !file.is_null())
+            release.runnable = FileRef::of(file);
+        release.runnable_signature = optional_text(json, "runnable_signature");
+        return release;
     });
 }
 

@@ -57,6 +57,8 @@ struct Release {
     VersionRef target;
     std::string signature, int8_signature;
     FileSource source;
+    std::optional<FileRef> runnable{};
+    std::string runnable_signature{};  ///< Servers up to 0.6.0 give none.
 
     const char* precision() const { return int8_signature.empty() ? "average" : "int8"; }
 };

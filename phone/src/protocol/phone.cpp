@@ -146,6 +146,10 @@ Release Phone::release(const std::string& name) {
             (!release.int8_signature.empty() &&
              !anchor.believes(release.int8_signature, statement + " int8")))
             throw Verdict(LF_UNSOUND, "the release is not signed by manifest_key");
+        const std::optional<FileRef>& file = release.runnable;
+        statement += " runnable " + (file ? file->name + " " + std::to_string(file->size_bytes) : "none");
+        if ((file || !release.runnable_signature.empty()) && !anchor.believes(release.runnable_signature, statement))
+            throw Verdict(LF_UNSOUND, "the release's runnable model is not signed by manifest_key");
         require_no_older(release.number, kept_.seen.of(model).release);
         if (kept_.seen.has_left(model, token_hash, release.number))
             throw Setback("a release of a model that was replaced");
@@ -188,8 +192,8 @@ void Phone::download(const VersionRef& ref, const Manifest& manifest, FileSource
     folder.keep_only(spared);
     std::vector<FileRef> layers;
     for (const auto& layer : manifest.layers) layers.push_back(layer.file);
-    if (std::all_of(layers.begin(), layers.end(),
-                    [&](const FileRef& file) { return folder.lacks(file.name); }))
+    if (!layers.empty() &&
+        std::all_of(layers.begin(), layers.end(), [&](const FileRef& file) { return folder.lacks(file.name); }))
         begin_all(servers, folder, source, ref.manifest + "." + manifest.precision, layers);
     for (const auto& [role, file] : manifest.files()) fetch(servers, folder, source, file);
 }

@@ -54,13 +54,14 @@ def export(
     from msgspec.structs import replace
 
     from layerfold import storage
-    from layerfold.operator import models
+    from layerfold.operator import models, runnables
     from layerfold.operator.catalogue import find_version, shipping
-    from layerfold.operator.export import Exported, Fetch
+    from layerfold.operator.export import RUNNABLE, Exported, Fetch
     from layerfold.operator.export import export as write
     from layerfold.privacy.across_models import standing
     from layerfold.protocol import records
     from layerfold.protocol.messages import VersionRef
+    from layerfold.protocol.names import Bytes
     from layerfold.protocol.settings import RoundSettings
     from layerfold.protocol.weights import decode_manifest
     from layerfold.storage import salvage, scopes
@@ -70,9 +71,13 @@ def export(
 
     may_ask = version is None and not as_json and sys.stdin.isatty() and sys.stdout.isatty()
 
-    async def save(ref: VersionRef, fetch: Fetch, own: records.Config | None = None) -> Exported:
+    async def save(
+        ref: VersionRef, fetch: Fetch, own: records.Config | None = None, runnable: Bytes | None = None
+    ) -> Exported:
         manifest = decode_manifest(await fetch(ref.manifest))
-        return await write(standing(manifest, None, own) if own else manifest, fetch, directory, precision)
+        return await write(
+            standing(manifest, None, own) if own else manifest, fetch, directory, precision, runnable
+        )
 
     async def save_from(source: salvage.Source) -> Exported:
         if ref := await salvage.published(source, version):
@@ -99,7 +104,8 @@ def export(
             if shipped and shipped.version != ref.version and may_ask:
                 both = f"The release is version {shipped.version}, and the latest is {ref.version}."
                 ref = shipped if typer.confirm(f"{both} Write the release?", default=True) else ref
-            exported = await save(ref, blobs.get, seen.decoded(records.CONFIG, records.Config))
+            runnable = await runnables.stored(ledger, blobs, ref.version)
+            exported = await save(ref, blobs.get, seen.decoded(records.CONFIG, records.Config), runnable)
             if not shipped:
                 return exported
             return replace(
@@ -124,6 +130,8 @@ def export(
         )
     else:
         lines.append("No version is released to every phone.")
+    if done.has_runnable:
+        lines.append(f"{RUNNABLE} is its runnable model, the same file that phones get.")
     if done.widened:
         lines.append(
             "Its layers are float32, which keeps all that was learned. `--precision original` rounds them."

@@ -45,7 +45,7 @@ def kit(
         if out or window:
             raise LayerfoldError("--from takes the kit as it is, so leave out --out and --window")
         return _store(source, name, config, as_json)
-    for needed in ("torch", "onnxscript", "onnxruntime"):
+    for needed in ("torch", "onnxscript", "onnxruntime", "sentencepiece"):
         if importlib.util.find_spec(needed) is None:
             raise LayerfoldError(
                 f"`layerfold kit` needs {needed}: install Layerfold with its `kit` extra, "
@@ -84,6 +84,11 @@ def kit(
         f"{'Wrote' if out else 'Invitations now name'} {file}.",
         f"It has {len(data) / 1e6:,.2f} MB, and reads sequences of up to {length} tokens.",
         f"On other tokens and weights, its gradients are within {made.error:.0e} of PyTorch's.",
+        *(
+            [f"Apps must give it tokens, and not strings: {made.why_no_strings}."]
+            if made.why_no_strings
+            else []
+        ),
     )
 
 

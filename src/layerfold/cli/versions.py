@@ -7,8 +7,9 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
-from layerfold.cli._operator import OneModel, confirm, show
+from layerfold.cli._operator import OneModel, confirm, say, show
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
+from layerfold.cli.runnable import provided
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.recipe import ReleasePrecision
 
@@ -71,6 +72,13 @@ def release(
         Literal["average", "int8"],
         typer.Option(help="`average` is float32, as apps of 0.4.0 get. `int8` shrinks the blocks to 27%."),
     ] = "average",
+    runnable: Annotated[
+        bool | None,
+        typer.Option(
+            help="First make the version's runnable model, as `layerfold runnable` does. "
+            "Default: if the release has one. A version that has one always ships with it."
+        ),
+    ] = None,
     yes: YesOption = False,
     name: NameOption = None,
     config: ConfigOption = None,
@@ -86,13 +94,18 @@ def release(
     Results last as long as the weights, under any number and in backups too.
     Releasing the trial's version to everyone also asks as `promote` does.
     """
-    if version is None and (makers or share or precision != "average"):
-        raise LayerfoldError("--maker, --share and --precision need a version to release")
+    if version is None and (makers or share or precision != "average" or runnable is not None):
+        raise LayerfoldError("--maker, --share, --precision and --runnable need a version to release")
     fraction = 1.0 if share is None else fraction_of(share)
     model = OneModel(config, name, is_changed=version is not None)
     if version is not None:
         shipping = model.ask(lambda client: client.shipping())
         _confirm_shipping(model, shipping, version, precision, not makers and fraction == 1, yes)
+        if runnable or (runnable is None and shipping.target and shipping.target.runnable):
+            from layerfold.operator import runnables
+
+            data = provided(model, config, version)
+            say([] if as_json else [runnables.described(version, data)])
 
     async def work(client: "OperatorClient") -> "Shipping":
         if version is not None:

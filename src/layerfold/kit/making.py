@@ -20,6 +20,7 @@ from layerfold.kit.hub import tokens_of
 from layerfold.kit.limits import check_limits
 from layerfold.kit.plan import Kit, Unsupported
 from layerfold.kit.reference import Reference
+from layerfold.kit.tokenizer import Unfit, portable
 from layerfold.kit.tracing import Trace
 from layerfold.models import tensor_files
 from layerfold.protocol.layout import Layout
@@ -39,6 +40,8 @@ class Made(NamedTuple):
     kit: Kit
     error: float
     """The worst that the check saw."""
+    why_no_strings: str = ""
+    """Why apps must tokenize their text themselves, if they must."""
 
 
 def make_kit(
@@ -68,14 +71,19 @@ def make_kit(
 
     trainer = Trainer(module.eval(), layout, loss, rate=1)
     trainer.load(tensors)
-    with torch.no_grad(), _refusing(f"it does not run on {window} tokens"):
+    with torch.no_grad(), refusing(f"it does not run on {window} tokens"):
         words = logits_of(torch.zeros(1, window, dtype=torch.int64)).shape[-1]
     rng = np.random.default_rng(0)
     tokens = torch.from_numpy(rng.integers(words, size=(sequences, window)))
-    with _refusing("it could not be exported"):
+    with refusing("it could not be exported"):
         kit = cut(Trace(trainer, tensors, logits_of, tokens))
+    why_no_strings = "the model has no tokenizer"
     if tokenizer is not None:
         kit = replace(kit, tokens=tokens_of(tokenizer))
+        try:
+            kit, why_no_strings = replace(kit, tokenizer=portable(tokenizer, kit.tokens.start)._asdict()), ""
+        except Unfit as unfit:
+            why_no_strings = str(unfit)
     check_limits(kit, {name: each.shape for name, each in tensors.items()})
     others = _nudged(trainer, tensors, rng)
     batches = [
@@ -85,12 +93,12 @@ def make_kit(
     batches[0][0, 1:5] = (np.arange(4) - 1)[:window] % words  # Special tokens are usually at the ends.
     try:
         trainer.load(others)
-        with _refusing("its graphs do not run"):
+        with refusing("its graphs do not run"):
             reference = Reference(kit, others)
             error = max(_compare(trainer, exact, reference, torch.from_numpy(batch)) for batch in batches)
     finally:
         trainer.load(tensors)
-    return Made(kit, error)
+    return Made(kit, error, why_no_strings)
 
 
 def _nudged(trainer: Trainer[Tensor], tensors: Tensors, rng: np.random.Generator) -> Tensors:
@@ -156,7 +164,7 @@ def _compare(
 
 
 @contextmanager
-def _refusing(what: str) -> Iterator[None]:
+def refusing(what: str, kind: Callable[[str], LayerfoldError] = Unsupported) -> Iterator[None]:
     """PyTorch and the runtime fail on a model that they cannot take in many ways, and at great length."""
     before = logging.root.manager.disable
     logging.disable(logging.WARNING)
@@ -169,6 +177,6 @@ def _refusing(what: str) -> Iterator[None]:
         cause: BaseException = error
         while cause.__cause__:
             cause = cause.__cause__
-        raise Unsupported(f"{what} ({type(cause).__name__}: {' '.join(str(cause).split()):.300})") from error
+        raise kind(f"{what} ({type(cause).__name__}: {' '.join(str(cause).split()):.300})") from error
     finally:
         logging.disable(before)

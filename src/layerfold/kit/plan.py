@@ -90,12 +90,14 @@ class Kit:
     base: Mapping[str, Floats]
     """The weights that an adapter is for, which the cluster does not hold."""
     tokens: Tokens = field(default_factory=Tokens)
+    tokenizer: Mapping[str, bytes] = field(default_factory=dict)
+    """`rules` and `pieces`, if the library can run it."""
 
     def parts(self) -> dict[str, bytes]:
         """All but the weights."""
         rest = msgspec.structs.asdict(self.tokens)
         told = {"kinds": rest.pop("kinds") or b"\0", "tokenizer": msgspec.json.encode(rest)}
-        return {"plan": msgspec.json.encode(self.plan), **told, **self.graphs}
+        return {"plan": msgspec.json.encode(self.plan), **told, **self.tokenizer, **self.graphs}
 
     def encode(self) -> bytes:
         parts = {name: np.frombuffer(data, np.uint8) for name, data in self.parts().items()}

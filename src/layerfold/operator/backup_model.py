@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from typing import TypeVar
 
-from msgspec import json
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
 from layerfold.operator import catalogue, forgotten
 from layerfold.operator.backup_folder import Folder, Index, Listing, Summary, summary
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
-from layerfold.protocol.messages import Manifest
+from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.operator import Evaluation
 from layerfold.storage import garbage, paging
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -20,6 +21,7 @@ from layerfold.support import files
 from layerfold.support.tasks import each
 
 _ATTEMPTS = 10
+_Remakable = TypeVar("_Remakable", records.Kit, FileRef)
 
 
 async def back_up_model(
@@ -92,7 +94,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index | None:
         versions = [e if e.ref.version in kept else replace(e, has_weights=False) for e in versions]
     scores = await paging.by_version(ledger, records.EVALUATION)
     needed = {current.base, *release.shipped(), *channels.shipped(makers)}
-    if not needed <= {entry.ref for entry in versions if entry.has_weights}:
+    if not {ref.manifest for ref in needed} <= {e.ref.manifest for e in versions if e.has_weights}:
         return None
     config = snapshot.required(records.CONFIG, records.Config)
     return Index(
@@ -118,7 +120,11 @@ class _Copier:
     async def copy(self, index: Index) -> Index:
         """Returns the index of what the folder then has."""
         versions = [
-            replace(entry, kit=await self._if_kept(entry.kit if entry.has_state else None))
+            replace(
+                entry,
+                kit=await self._if_kept(entry.kit if entry.has_state else None),
+                runnable=(entry.has_weights and await self._if_kept(entry.runnable or None)) or UNSET,
+            )
             for entry in index.versions
         ]
         index = replace(
@@ -159,12 +165,12 @@ class _Copier:
     async def _manifest(self, entry: records.VersionEntry) -> Manifest:
         return weights.decode_manifest(await self._fetch(entry.ref.manifest))
 
-    async def _if_kept(self, kit: records.Kit | None) -> records.Kit | None:
-        """A kit can be made again, so a lost one must not stop backups."""
+    async def _if_kept(self, file: _Remakable | None) -> _Remakable | None:
+        """A kit or a runnable model can be made again, so a lost one must not stop backups."""
         with contextlib.suppress(Missing):
-            if kit and kit.name not in self._sizes:
-                await self._fetch(kit.name)
-            return kit
+            if file and file.name not in self._sizes:
+                await self._fetch(file.name)
+            return file
         return None
 
     async def _fetch(self, name: str) -> names.Bytes:

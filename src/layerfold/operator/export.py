@@ -33,6 +33,7 @@ Fetch = Callable[[str], Awaitable[Bytes]]
 Precision = Literal["exact", "original", "int8"]
 """`int8` gives, in float32, the weights that phones decode from a release in 8 bits."""
 
+RUNNABLE = "model.onnx"
 SHARD_BYTES = 1 << 29
 _TYPE_KEYS = ("dtype", "torch_dtype")
 
@@ -55,10 +56,15 @@ class Exported(msgspec.Struct):
     released_version: int | None = None
     """The version that phones use. None if there is no release, or if the ledger was not read."""
     released_in_8_bits: bool = False
+    has_runnable: bool = False
 
 
 async def export(
-    manifest: Manifest, fetch: Fetch, directory: Path, precision: Precision = "exact"
+    manifest: Manifest,
+    fetch: Fetch,
+    directory: Path,
+    precision: Precision = "exact",
+    runnable: Bytes | None = None,
 ) -> Exported:
     """The folder appears whole or not at all, and is on the disk once this returns."""
     # Releases up to 0.3.0 let `--file` take the untrained weights along, and a loader would prefer those.
@@ -83,10 +89,13 @@ async def export(
             await _write_weights(manifest, fetch, draft, widen, others, precision == "int8")
             for name, data in others.items():
                 assets.write(draft, name, data)
+            if runnable is not None:
+                files.write(draft / RUNNABLE, runnable)
             size_bytes = sum(path.stat().st_size for path in draft.rglob("*") if path.is_file())
     except OSError as error:
         raise LayerfoldError(f"cannot write {directory}: {error}") from None
-    return Exported(manifest.version, str(directory), size_bytes, widen, outgrown and not widen)
+    done = Exported(manifest.version, str(directory), size_bytes, widen, outgrown and not widen)
+    return msgspec.structs.replace(done, has_runnable=runnable is not None)
 
 
 def _check_empty(directory: Path) -> None:

@@ -221,6 +221,8 @@ async def _as_kept(
 
 
 def as_whole(entry: records.VersionEntry, manifest: Manifest, whole: set[str]) -> records.VersionEntry:
+    if entry.runnable and entry.runnable.name not in whole:
+        entry = replace(entry, runnable=msgspec.UNSET)
     return replace(
         entry,
         has_weights=entry.has_weights and _files(entry, manifest, "has_weights") <= whole,

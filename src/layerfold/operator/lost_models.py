@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Mapping
 from pathlib import Path
 
-from msgspec import json
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from layerfold.errors import Lost
@@ -102,7 +102,7 @@ async def save(ledger: Ledger, blobs: Blobs, scope: str, path: Path, cluster: Cl
     if rho := Shown.by((), on_disks).over(await _stored_config(ledger)).declared_rho:
         await asyncio.to_thread(keep, *garbage.declaration(0, rho).popitem())
     if whole := [one for one in (await paging.version_entries(ledger)).values() if one.has_weights]:
-        entry = replace(whole[-1], has_receipts=False, has_state=False, has_scores=False)
+        entry = replace(whole[-1], has_receipts=False, has_state=False, has_scores=False, runnable=UNSET)
         manifest, marker = decode_manifest(await blobs.get(entry.ref.manifest)), garbage.marker(entry.ref)
         for name in set(garbage.version_files(entry, manifest)) - {marker[0]}:
             await asyncio.to_thread(keep, name, await blobs.get(name))

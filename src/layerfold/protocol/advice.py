@@ -4,8 +4,8 @@ import re
 
 OF_ONE_MODEL = (
     *("adopt", "channel", "compare", "end-round", "evaluate", "export", "figures", "kit", "pause", "pin"),
-    *("promote", "receipts", "release", "resume", "retention", "revert", "rollback", "scores", "settings"),
-    *("simulate", "status", "unpin"),
+    *("promote", "receipts", "release", "resume", "retention", "revert", "rollback", "runnable", "scores"),
+    *("settings", "simulate", "status", "unpin"),
 )
 _COMMAND = re.compile(rf"(`layerfold (?:{'|'.join(OF_ONE_MODEL)})(?![^`]* --(?:name|all)\b)(?: [^`]*)?)`")
 

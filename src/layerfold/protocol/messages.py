@@ -75,6 +75,14 @@ class CheckIn(Struct, frozen=True):
     """The app bounds its epsilon, and has no record of what it has spent. It is told `counted_in`."""
 
 
+class FileRef(Struct, frozen=True):
+    name: str
+    size_bytes: int
+    tensors: str | UnsetType = UNSET
+    """For the weights that a version ships in float32, and for its frozen ones: a hash of each tensor's
+    values, in the layout's order and between spaces. Verdicts know weights by these."""
+
+
 class VersionRef(Struct, frozen=True, omit_defaults=True):
     version: int
     manifest: str
@@ -83,6 +91,8 @@ class VersionRef(Struct, frozen=True, omit_defaults=True):
     """By `manifest_key`, over the manifest's bytes."""
     model: str = ""
     """The model's id. Check it against the manifest's, which alone is signed."""
+    runnable: FileRef | None = None
+    """Only in a release: the version as [one ONNX file](docs/models.md#a-runnable-model)."""
 
 
 class Origin(Struct, frozen=True):
@@ -226,14 +236,6 @@ class Receipt(Struct, frozen=True, omit_defaults=True, gc=False):
     """What a plan must know of those keys. No answer has it."""
     model: str = ""
     """The model's id, unless it is the first. Only answers have it."""
-
-
-class FileRef(Struct, frozen=True):
-    name: str
-    size_bytes: int
-    tensors: str | UnsetType = UNSET
-    """For the weights that a version ships in float32, and for its frozen ones: a hash of each tensor's
-    values, in the layout's order and between spaces. Verdicts know weights by these."""
 
 
 class LayerFiles(Struct, frozen=True):
@@ -430,6 +432,15 @@ class Release(Struct, frozen=True, omit_defaults=True):
     part_bytes: int = 0
     int8_signature: str = ""
     """Present if the release ships in 8 bits. A phone that ignores it gets float32."""
+    runnable_signature: str = ""
+    """It says which runnable model the target has, or that it has none."""
+
+    def runnable_statement(self, token: str) -> bytes:
+        file = self.target.runnable
+        return (
+            self.statement(token)
+            + f" runnable {f'{file.name} {file.size_bytes}' if file else 'none'}".encode()
+        )
 
     def int8_statement(self, token: str) -> bytes:
         return self.statement(token) + b" int8"

@@ -27,13 +27,14 @@ Kind = Literal[
     "published",
     "terms",
     "kit",
+    "runnable",
     "scales",
     "declared",
 ]
 """A "published" blob holds a `VersionRef`. It lets disks alone tell which manifest won.
 A "declared" one tells them what privacy an operator has said was spent."""
 
-PUBLIC_KINDS = ("weights", "asset", "manifest", "terms", "kit", "scales")
+PUBLIC_KINDS = ("weights", "asset", "manifest", "terms", "kit", "runnable", "scales")
 CDN_SUFFIX = ".bin"
 """A public file is also served with this after its name, because some CDNs cache only known extensions."""
 

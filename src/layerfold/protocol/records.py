@@ -627,6 +627,13 @@ class VersionEntry(Struct, frozen=True, kw_only=True):
     """Of a version that a rescue published: the receipts that it knew in the round that it dropped."""
     kit: Kit | None = None
     """The config's, when it was published. Storage nodes keep it for as long as the optimiser's state."""
+    runnable: FileRef | UnsetType = UNSET
+    """Added later, under the number of the round that was then open. It is kept and backed up with the
+    weights. A backup or a rescue that finds it lost leaves it out, since it can be made again."""
+
+    @property
+    def to_ship(self) -> VersionRef:
+        return replace(self.ref, runnable=self.runnable or None)
 
 
 def decode_entry(data: bytes) -> VersionEntry:

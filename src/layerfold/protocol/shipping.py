@@ -141,7 +141,7 @@ class Shipping(Struct, frozen=True):
             is_new = (self.target, self.trial, self.is_8_bit(ref)) != (ref, None, is_8_bit)
             return self.to_everyone(ref, is_8_bit).noted("release", ref, date_s) if is_new else self
         self._require_release()
-        if ref == self.target:
+        if self.target and ref.version == self.target.version:
             raise LayerfoldError(f"version {ref.version} is already released to every phone")
         trial = Trial(ref, audience, is_8_bit)
         return self if trial == self.trial else replace(self, trial=trial).noted("trial", ref, date_s)

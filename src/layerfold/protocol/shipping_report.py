@@ -14,7 +14,9 @@ def utc(date_s: float) -> str:
 
 
 def _named(shipping: Shipping, ref: VersionRef) -> str:
-    return f"{ref.version}{' in 8 bits' * shipping.is_8_bit(ref)}"
+    return (
+        f"{ref.version}{' in 8 bits' * shipping.is_8_bit(ref)}{' with a runnable model' * bool(ref.runnable)}"
+    )
 
 
 def lines(shipping: Shipping, whose: str | None = None) -> list[str]:

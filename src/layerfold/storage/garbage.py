@@ -144,6 +144,11 @@ def is_declaration(name: str) -> bool:
     return "-declared" in name
 
 
+def is_runnable(name: str) -> bool:
+    """An old version's entry lists one, though its number is that of a later round."""
+    return "-runnable" in name
+
+
 def version_files(entry: records.VersionEntry, manifest: Manifest) -> Iterator[str]:
     yield entry.ref.manifest
     yield marker(entry.ref)[0]
@@ -151,6 +156,7 @@ def version_files(entry: records.VersionEntry, manifest: Manifest) -> Iterator[s
         yield manifest.round.scores.name
     if entry.has_weights:
         yield from _weights(manifest)
+        yield from [entry.runnable.name] if entry.runnable else ()
         yield from (layer.state.name for layer in manifest.layers if layer.state and entry.has_state)
     if entry.has_weights and entry.has_state and manifest.privacy:
         yield from (file.name for file in manifest.privacy.turns)

@@ -359,6 +359,13 @@ def compare(
     )
 
 
+def add_runnable(seen: Seen, entry: records.VersionEntry) -> Transaction:
+    """The file's round is still open. Storage nodes read old entries again, as they do after a pruning."""
+    key = records.version_key(entry.ref.version)
+    guards = unchanged(seen, key, records.ROUND, records.STORAGE, records.RESCUE)
+    return Transaction("operate", guards, {key: encode(entry), records.PRUNED: b""})
+
+
 def release(seen: Seen, kept: Guards, shipping: Shipping) -> Transaction:
     return Transaction(
         "operate", unchanged(seen, records.RELEASE) | kept, {records.RELEASE: encode(shipping)}

@@ -60,4 +60,4 @@ async def _obeyed(order: Order, own: Shipping, operators: Shipping, keep: Keeper
             raise LayerfoldError("the operator has released nothing: name a version")
         version = operators.target.version
         is_8_bit = is_8_bit if order.precision else operators.is_8_bit(operators.target)
-    return own.release(await keep(version, is_8_bit), Audience(share=order.share), date_s, is_8_bit)
+    return own.release(await keep.to_ship(version, is_8_bit), Audience(share=order.share), date_s, is_8_bit)

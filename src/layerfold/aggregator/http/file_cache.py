@@ -53,6 +53,12 @@ def bundled(state: State) -> list[str | None]:
     return [view.round.base.manifest, state.book.base.previous, *others]
 
 
+def runnables(state: State) -> dict[str, int]:
+    """Those that are shipped, with their sizes."""
+    shipped = state.view.shipping.shipped() + channels.shipped(state.view.channels)
+    return {ref.runnable.name: ref.runnable.size_bytes for ref in shipped if ref.runnable}
+
+
 def files_of(manifest: Manifest) -> dict[str, int]:
     """With their sizes."""
     weights = (file for layer in manifest.layers for file in layer.weights())
@@ -134,7 +140,7 @@ class FileCache:
             current |= self._listed.get(manifest, {})
         if kit := state.book.scheme.kit(state.view):
             current[kit.name] = kit.size_bytes
-        return current | files_of(state.book.base)
+        return current | runnables(state) | files_of(state.book.base)
 
     def _is_current(self, name: str, current: Container[str]) -> bool:
         bundle = names.parse_bundle(name)

@@ -4,7 +4,15 @@ import asyncio
 from typing import get_args
 
 from layerfold.aggregator import memory
-from layerfold.aggregator.http.file_cache import KEPT_S, FileCache, bundled, files_of, not_found, room
+from layerfold.aggregator.http.file_cache import (
+    KEPT_S,
+    FileCache,
+    bundled,
+    files_of,
+    not_found,
+    room,
+    runnables,
+)
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import names, sealed_files
@@ -78,7 +86,7 @@ class SealedCache:
     async def _list_once(self, manifests: tuple[str, ...]) -> None:
         parts: dict[str, list[str]] = {}
         for name in manifests:
-            if "-terms." in name:
+            if "-manifest." not in name:
                 parts[name] = [name]
                 continue
             try:
@@ -109,5 +117,5 @@ class SealedCache:
 
 
 def _manifests(state: State) -> tuple[str, ...]:
-    """And a masked round's terms."""
-    return tuple(filter(None, [*bundled(state), state.view.terms]))
+    """And a masked round's terms, and the runnable models."""
+    return tuple(filter(None, [*bundled(state), state.view.terms, *runnables(state)]))

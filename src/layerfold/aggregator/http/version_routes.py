@@ -110,17 +110,24 @@ class Keeper:
         self.guards = transactions.Guards()
 
     async def __call__(self, version: int, is_8_bit: bool = False) -> VersionRef:
+        return (await self._entry(version, is_8_bit)).ref
+
+    async def to_ship(self, version: int, is_8_bit: bool = False) -> VersionRef:
+        """With the runnable model that it has now. One that is added later reaches no phone unasked."""
+        return (await self._entry(version, is_8_bit)).to_ship
+
+    async def _entry(self, version: int, is_8_bit: bool) -> records.VersionEntry:
         entry, kept = await self._archive.kept(version)
         self.guards.update(kept)
         if is_8_bit:
             manifest = decode_manifest(await self._blobs.get(entry.ref.manifest))
             if not any(one.int8 for one in manifest.layers):
                 raise LayerfoldError(f"version {version} is from before the upgrade, and has no 8-bit files")
-        return entry.ref
+        return entry
 
     async def rolled_back(self, shipping: Shipping, date_s: float) -> Shipping:
         version = shipping.rollback_version()
-        return shipping.roll_back(None if version is None else await self(version), date_s)
+        return shipping.roll_back(None if version is None else await self.to_ship(version), date_s)
 
 
 class VersionRoutes:
@@ -161,7 +168,8 @@ class VersionRoutes:
             if unknown := [maker for maker in audience.makers if maker not in known]:
                 raise LayerfoldError(f"there is no maker {unknown[0]!r:.80}. There are: {', '.join(known)}")
             is_8_bit = asked.precision == "int8"
-            return shipping.release(await keep(asked.version, is_8_bit), audience, time.time(), is_8_bit)
+            ref = await keep.to_ship(asked.version, is_8_bit)
+            return shipping.release(ref, audience, time.time(), is_8_bit)
 
         return await self._ship(
             request, change, "release", answer=lambda after: Release(after.number, after.shipped()[-1])

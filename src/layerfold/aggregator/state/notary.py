@@ -73,7 +73,11 @@ class Notary:
         )
         if shipping.is_8_bit(target):
             release = replace(release, int8_signature=key.sign(release.int8_statement(token)).hex())
-        return replace(release, signature=key.sign(release.statement(token)).hex())
+        return replace(
+            release,
+            signature=key.sign(release.statement(token)).hex(),
+            runnable_signature=key.sign(release.runnable_statement(token)).hex(),
+        )
 
     def kit(self, view: View, kit: Kit | None) -> SignedKit | None:
         return _sign_kit(kit, view.round.base.manifest, view.secrets.manifest_key) if kit else None

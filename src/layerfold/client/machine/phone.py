@@ -411,6 +411,10 @@ class Phone:
                 and not await self._anchor.believes(got.int8_signature, got.int8_statement(token))
             ):
                 raise LayerfoldError(f"release {got.number} is not signed by manifest_key")
+            if (got.target.runnable or got.runnable_signature) and not await self._anchor.believes(
+                got.runnable_signature, got.runnable_statement(token)
+            ):
+                raise LayerfoldError(f"release {got.number}'s runnable model is not signed by manifest_key")
             _require_no_older(got.number, self._seen.of(got.target.model).release)
             if self._seen.has_left(got.target.model, token_hash, got.number):
                 raise Setback("a release of a model that was replaced")

@@ -61,13 +61,16 @@ class Shelf:
         """When it needs a turn even with no news."""
         self._news, self._reread_at = 0, 0.0
         self._round_revision, self._pruned_revision = 0, -1
+        self._reread_after = -1
+        """The latest version as the last read of every entry began. That saw any runnable model so old."""
+        self._must_reread = False
         self._sums_at, self._sums_seen = 0.0, (0, -1)
         self._epoch, self._reshaped, self._latest_at_epoch = 0, -1, -1
         self.synced_epoch = self.missing = self.owed = self.mending = 0
 
     @property
     def has_work(self) -> bool:
-        return bool(self._renewal.owed or self._wanted or self.catalogue.unread)
+        return bool(self._renewal.owed or self._wanted or self.catalogue.unread or self._must_reread)
 
     def is_due(self, snapshot: Snapshot) -> bool:
         has_news = news_in(snapshot) != self._news
@@ -169,6 +172,8 @@ class Shelf:
         catalogue = self.catalogue
         is_pruned = pruned_revision != self._pruned_revision
         complete = time.monotonic() >= self._reread_at + (0.0 if is_pruned else REREAD_S)
+        complete |= self._must_reread
+        began_after = catalogue.latest
         if not complete and round_revision == self._round_revision:
             return
         first, count = 0 if complete else catalogue.latest + 1, 0
@@ -180,6 +185,7 @@ class Shelf:
         self._round_revision = round_revision
         if complete:
             self._pruned_revision = pruned_revision
+            self._reread_after, self._must_reread = began_after, False
             self._reread_at = time.monotonic() + count * REREAD_S_PER_VERSION
 
     async def _match_versions(self) -> set[str]:
@@ -213,15 +219,21 @@ class Shelf:
 
     def _compare_folders(self) -> None:
         catalogue = self.catalogue
-        numbers = {number for number in catalogue.changed if number <= catalogue.latest}
+        numbers = {
+            number for number in catalogue.changed if number <= catalogue.latest or catalogue.needed(number)
+        }
         self._wanted = {name for name in self._wanted if garbage.number_in(name) not in numbers}
         for number in numbers:
             needed, held = catalogue.needed(number), self._disk.names(Folder(number, self.scope))
-            needed |= {name for name in self._stored(self._declared) if garbage.number_in(name) == number}
+            others = self._stored(self._declared) if number <= catalogue.latest else self._unlisted
+            needed |= {name for name in others if garbage.number_in(name) == number}
             self._wanted |= needed - (held - self._disk.set_aside)
             self._drop_pieces_of_whole(held)
             needless = {name for name in held if pieces.blob_of(name) not in needed and not self._is_lost}
             needless = {name for name in needless if not garbage.is_declaration(name)}
+            if self._reread_after < number <= catalogue.latest and any(map(garbage.is_runnable, needless)):
+                self._must_reread = True
+                continue
             if catalogue.can_sweep(number):
                 sweep(self._state, needless)
                 if not needed:
@@ -249,7 +261,7 @@ class Shelf:
         files, sums = self._wanted.union(catalogue.unread_manifests()), self._renewal.owed
         self.refill.keep_only(files | sums)
         owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
-        owed |= files & self._unlisted
+        owed |= (files & self._unlisted).union(filter(garbage.is_runnable, files))
         if not files - lost:
             state.whole_through[self.scope] = catalogue.latest
         whole_through = state.whole_through.get(self.scope, -1)
