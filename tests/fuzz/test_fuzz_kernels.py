@@ -12,6 +12,7 @@ from layerfold.learning import _kernel, _passes, fixed_point
 from layerfold.learning.sums import OwnSum, RunningSum, Summed, squeezed, unsqueezed
 from layerfold.learning.total import Total
 from layerfold.protocol import _codes, codes
+from layerfold.protocol.layer_values import Adjoining, Forms, forms_of, pieces_of
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.xxh3 import Hashing
 
@@ -108,6 +109,23 @@ def test_measuring_hashes_the_whole_body_wherever_its_tensors_lie():
             found = _kernel.examine(((mixed, *NO_PROBE),), hashing.native)
             assert hashing.hexdigest() == xxh3_128(body).hexdigest(), seed
         assert repr(found) == repr(_kernel.examine(((mixed, *NO_PROBE),))), seed
+
+
+@np.errstate(all="ignore")
+def test_tensors_that_adjoin_count_as_a_list_of_them_does():
+    for seed in range(RUNS):
+        rng = np.random.default_rng(seed)
+        apart = [tensor(rng, odd_size(rng)) for _ in range(rng.integers(1, 6))]
+        data, forms = memoryview(b"".join(pieces_of(apart))), Forms(forms_of(apart))
+        joined = Adjoining(data, forms)
+        assert joined == apart
+        assert repr(_kernel.examine(((joined, *NO_PROBE),))) == repr(_kernel.examine(((apart, *NO_PROBE),)))
+        with contextlib.suppress(Refusal):
+            totals = {total_of([[fixed_point.scale(0, one, 3, 1.0)]], forms.size) for one in (joined, apart)}
+            assert len(totals) == 1, seed
+        for wrong in data[1:], memoryview(bytes(data) + b"x"):
+            with pytest.raises(ValueError, match="bad size"):
+                _kernel.measure(Adjoining(wrong, forms))
 
 
 def test_a_second_sum_that_is_malformed_is_refused():

@@ -156,6 +156,7 @@ typedef struct {
 typedef struct {
     Tensor *tensors;
     Py_ssize_t count;
+    Py_buffer whole; /* If they adjoin. Their own buffers then have no owner. */
     float multiplier;
     int shift;
 } Layer;
@@ -338,6 +339,7 @@ static void release(Layer *layer) {
         PyMem_Free(layer->tensors[layer->count].factors.values);
     }
     PyMem_Free(layer->tensors);
+    PyBuffer_Release(&layer->whole);
 }
 
 #define NOT_SQUEEZED "not a squeezed sum of that size"
@@ -357,23 +359,58 @@ static int read_factors(Factors *factors, const uint8_t *data, Py_ssize_t column
 
 /* The bytes and the number of values give the width, unless the groups carry their own scales. Any bytes
  * after the groups are factors. */
-static int describe(Tensor *tensor, PyObject *scale) {
+static int describe(Tensor *tensor, int is_packed, double scale) {
     Py_ssize_t size = tensor->size, size_bytes = tensor->data.len;
     tensor->factors = (Factors){0};
     if (size < 0 || size > 2 * size_bytes) return refuse("bad size");
-    if (scale == Py_None) {
+    if (is_packed) {
         Py_ssize_t groups_bytes = (size + LANES - 1) / LANES * INT4_BYTES, columns = (size_bytes - groups_bytes) / 2;
         if (size_bytes < groups_bytes || size_bytes % 2 || (columns && size % columns)) return refuse("bad size");
         tensor->width = columns ? FACTORED : PACKED;
         return !columns || read_factors(&tensor->factors, (uint8_t *)tensor->data.buf + groups_bytes, columns);
     }
-    tensor->scale = PyFloat_AsDouble(scale);
+    tensor->scale = scale;
     tensor->width = size_bytes == 4 * size ? 4 : size_bytes == 2 * size ? 2 : 1;
     return !PyErr_Occurred() && (size_bytes == tensor->width * size || refuse("bad size"));
 }
 
+/* A row of `Forms.table`, in protocol/layer_values.py. */
+typedef struct {
+    int64_t size_bytes, size;
+    double scale; /* NaN if it is packed. */
+} Form;
+
+static int borrow_forms(Layer *layer, const char *table, Py_ssize_t count) {
+    char *next = layer->whole.buf, *end = next + layer->whole.len;
+    if (!(layer->tensors = PyMem_New(Tensor, count))) return PyErr_NoMemory() != NULL;
+    for (Form form; layer->count < count; next += form.size_bytes) {
+        memcpy(&form, table + layer->count * sizeof form, sizeof form);
+        if (form.size_bytes < 0 || form.size_bytes > end - next) return refuse("bad size");
+        Tensor *tensor = &layer->tensors[layer->count++];
+        *tensor = (Tensor){{.buf = next, .len = form.size_bytes}, form.size};
+        if (!describe(tensor, form.scale != form.scale, form.scale)) return 0;
+    }
+    return next == end || refuse("bad size");
+}
+
+static int borrow_adjoining(Layer *layer, PyObject *adjoining) {
+    PyObject *data = PyObject_GetAttrString(adjoining, "data");
+    PyObject *forms = data ? PyObject_GetAttrString(adjoining, "forms") : NULL;
+    PyObject *table = forms ? PyObject_GetAttrString(forms, "table") : NULL;
+    char *rows;
+    Py_ssize_t table_bytes;
+    int valid = table && !PyBytes_AsStringAndSize(table, &rows, &table_bytes) &&
+                !PyObject_GetBuffer(data, &layer->whole, PyBUF_SIMPLE) &&
+                borrow_forms(layer, rows, table_bytes / sizeof(Form));
+    Py_XDECREF(data);
+    Py_XDECREF(forms);
+    Py_XDECREF(table);
+    return valid;
+}
+
 /* The layer starts zeroed, and must be released even if this fails. */
 static int borrow(Layer *layer, PyObject *list) {
+    if (!PyList_Check(list)) return borrow_adjoining(layer, list);
     Py_ssize_t count = PyList_GET_SIZE(list);
     if (!(layer->tensors = PyMem_New(Tensor, count))) return PyErr_NoMemory() != NULL;
     while (layer->count < count) {
@@ -381,7 +418,7 @@ static int borrow(Layer *layer, PyObject *list) {
         PyObject *item = PyList_GetItem(list, layer->count), *scale;
         if (!item || !PyArg_Parse(item, "(y*nO)", &tensor->data, &tensor->size, &scale)) return 0;
         layer->count++;
-        if (!describe(tensor, scale)) return 0;
+        if (!describe(tensor, scale == Py_None, scale == Py_None ? 0 : PyFloat_AsDouble(scale))) return 0;
     }
     return 1;
 }
@@ -456,7 +493,7 @@ static PyObject *measure(PyObject *module, PyObject *args) {
     Layer layer = {0};
     double squares = 0;
     float highest = 0;
-    int valid = PyArg_ParseTuple(args, "O!", &PyList_Type, &list) && borrow(&layer, list);
+    int valid = PyArg_ParseTuple(args, "O", &list) && borrow(&layer, list);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
         squares = measure_layer(&layer, &highest, &(Hashing){0});
@@ -481,7 +518,7 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     valid = valid && (!second.into.obj || has_room(&second.into, sum.len / 4));
     for (Layer *layer = layers; valid && layer < layers + count; layer++) {
         PyObject *item = PyList_GetItem(updates, layer - layers);
-        valid = item && PyArg_Parse(item, "(O!fi)", &PyList_Type, &list, &layer->multiplier, &layer->shift) &&
+        valid = item && PyArg_Parse(item, "(Ofi)", &list, &layer->multiplier, &layer->shift) &&
                 borrow(layer, list) && fits(layer, layers, sum.len);
     }
     if (valid) {
@@ -574,7 +611,7 @@ static PyObject *examine(PyObject *module, PyObject *args) {
     if (!all) return PyBuffer_Release(&body), PyErr_NoMemory();
     int valid = 1;
     for (one = all; valid && one < all + count; one++)
-        valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(O!y*y*y*)", &PyList_Type, &list, &one->runs,
+        valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(Oy*y*y*)", &list, &one->runs,
                             &one->signs, &one->recent_signs) &&
                 ((one->runs.len == one->signs.len && one->runs.len == one->recent_signs.len) || refuse("bad lengths")) &&
                 borrow(&one->layer, list);

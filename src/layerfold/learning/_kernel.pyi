@@ -1,14 +1,18 @@
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
-from layerfold.protocol.update import Values
+from layerfold.protocol.layer_values import Values
 
-def measure(tensors: list[Values], /) -> tuple[float, float]:
+# A layer is a list or an `Adjoining`.
+
+def measure(tensors: Sequence[Values], /) -> tuple[float, float]:
     """Return the sum of squares and a bound on the magnitudes that is no more than the norm."""
 
 def fold(
     total: NDArray[np.int32],
-    updates: list[tuple[list[Values], float, int]],
+    updates: list[tuple[Sequence[Values], float, int]],
     second: tuple[memoryview, int, int, int, memoryview] = ...,
     /,
 ) -> int:
@@ -19,7 +23,7 @@ def fold(
     """
 
 def examine(
-    layers: tuple[tuple[list[Values], NDArray[np.uint32] | bytes, bytes, bytes], ...],
+    layers: tuple[tuple[Sequence[Values], NDArray[np.uint32] | bytes, bytes, bytes], ...],
     hashing: tuple[int, int, bytes | bytearray | memoryview] = ...,
     /,
 ) -> list[tuple[float, float, tuple[float, float], float]]:

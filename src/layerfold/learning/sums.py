@@ -70,7 +70,7 @@ def unsqueezed(data: memoryview, size_bytes: int) -> memoryview:
     return narrow
 
 
-def _blank(values: list[Values]) -> list[Values]:
+def _blank(values: Sequence[Values]) -> Sequence[Values]:
     """Zeros in the same encoding. A private round folds them for a NaN, as a skipped fold could be seen.
 
     Pages that are only read take no memory.
@@ -208,7 +208,9 @@ class RunningSum:
             _kernel.fold(self._narrow, terms)
         group.clear()
 
-    def _fold_twice(self, finer_bits: int, terms: list[tuple[list[Values], float, int]], own: OwnSum) -> bool:
+    def _fold_twice(
+        self, finer_bits: int, terms: list[tuple[Sequence[Values], float, int]], own: OwnSum
+    ) -> bool:
         """False, with nothing folded, if `own` overflows or waits for `settle`."""
         if own.has_overflowed or own.start is not None:
             return False

@@ -5,7 +5,7 @@ move. And a round's noise meets only one total: that of all its receipts.
 """
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -38,7 +38,7 @@ _LEAST_NORM = 1e-30
 """A smaller layer rounds to zeros, since a multiplier that lifted it would not fit a float32."""
 
 
-def _bounded(layer: int, values: list[Values], norm: float, shift: int) -> Scaled:
+def _bounded(layer: int, values: Sequence[Values], norm: float, shift: int) -> Scaled:
     """Scale a layer so that its integers come just under `norm`. The shift and the peak ignore its values.
 
     Zeros are folded like any values, since the memory that a fold touches can be seen.

@@ -1,7 +1,7 @@
 """The body of an upload: the deltas of a few whole layers."""
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import ml_dtypes
@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import codes, scores, tensors
+from layerfold.protocol.layer_values import Values as Values
 from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.recipe import Wire as Wire
 from layerfold.protocol.usual_update import UsualUpdates
-from layerfold.protocol.usual_update import Values as Values
 from layerfold.protocol.weights import Floats, split
 
 MAX_EXAMPLES = 1_000_000_000
@@ -29,7 +29,7 @@ _DECIMAL = re.compile(r"[0-9]{1,64}(\.[0-9]{0,64})?([eE][-+]?[0-9]{1,3})?")
 
 class Update(NamedTuple):
     examples: int
-    layers: dict[int, list[Values]]
+    layers: Mapping[int, Sequence[Values]]
     report: scores.Report
 
 

@@ -11,14 +11,9 @@ from typing import NamedTuple, get_args
 import msgspec
 
 from layerfold.protocol import codes, tensors
+from layerfold.protocol.layer_values import Adjoining, Form, Forms
 from layerfold.protocol.layout import Layout, TensorSpec
 from layerfold.protocol.recipe import Wire
-
-Values = tuple[memoryview, int, float | None]
-"""One tensor, still in the body's buffer: its bytes, how many values they hold, and their scale.
-
-A packed tensor has None, since each of its groups has a scale. Any bytes after its groups are its factors.
-"""
 
 _OPENING = b'{"__metadata__":'
 _MOST_BYTES = 64 << 10
@@ -29,7 +24,7 @@ _metadata = msgspec.json.Decoder(dict[str, str])
 
 class _Run(NamedTuple):
     text: bytes
-    places: list[tuple[slice, int, float | None]]
+    forms: Forms
     end: int
 
 
@@ -41,14 +36,14 @@ def _as_sent(spec: TensorSpec, wire: Wire) -> tuple[str, tuple[int, ...]]:
 
 
 def _run(layout: Layout, layer: int, wire: Wire, start: int) -> _Run:
-    entries, places = {}, []
+    entries, forms = {}, list[Form]()
     for spec in layout.layers[layer].tensors:
         dtype, shape = _as_sent(spec, wire)
         end = start + math.prod(shape) * tensors.DTYPES[dtype].itemsize
         entries[spec.name] = tensors.Entry(dtype, shape, (start, end))
-        places.append((slice(start, end), spec.size, None if dtype == "U8" else 1.0))
+        forms.append((end - start, spec.size, None if dtype == "U8" else 1.0))
         start = end
-    return _Run(b"," + msgspec.json.encode(entries)[1:-1], places, start)
+    return _Run(b"," + msgspec.json.encode(entries)[1:-1], Forms(forms), start)
 
 
 class UsualUpdates:
@@ -59,21 +54,19 @@ class UsualUpdates:
         kept = _KEPT_TENSORS // max([1, *(len(layer.tensors) for layer in layout.layers)])
         self._run = functools.lru_cache(kept)(functools.partial(_run, layout))
 
-    def read(
-        self, body: memoryview, most_layers: int
-    ) -> tuple[dict[str, str], dict[int, list[Values]]] | None:
+    def read(self, body: memoryview, most_layers: int) -> tuple[dict[str, str], dict[int, Adjoining]] | None:
         """Its metadata and its layers."""
         header_bytes = int.from_bytes(body[:8], "little")
         if header_bytes > min(_MOST_BYTES, len(body) - 8):
             return None
         text, payload = bytes(body[8 : 8 + header_bytes]).rstrip(b" "), body[8 + header_bytes :]
         metadata_end = at = text.find(b"}") + 1
-        layers, last, start = dict[int, list[Values]](), -1, 0
+        layers, last, start = dict[int, Adjoining](), -1, 0
         while at < len(text) - 1 and len(layers) < most_layers:
             layer = self._layers.get(text[at + 2 : text.find(b'"', at + 2)], -1)
             if layer <= last or not (run := self._run_at(text, at, layer, start)):
                 return None
-            layers[layer] = [(payload[place], values, scale) for place, values, scale in run.places]
+            layers[layer] = Adjoining(payload[start : run.end], run.forms)
             at, last, start = at + len(run.text), layer, run.end
         if not (layers and text.startswith(_OPENING) and text[at:] == b"}" and start == len(payload)):
             return None

@@ -15,6 +15,7 @@ from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed, SumPart, squeezed, unsqueezed
 from layerfold.protocol import names, records
+from layerfold.protocol.layer_values import bytes_in
 from layerfold.protocol.layout import Layout
 from layerfold.support.pages import recycled_buffer
 from layerfold.trust.seal import Seal, sealed_bytes
@@ -102,7 +103,7 @@ class Sums:
             if layer in own:
                 assert isinstance(running, RunningSum)
                 add = functools.partial(running.add, own=own[layer])
-            read_bytes = sum(len(data) for one in updates for data, _, _ in one.values)
+            read_bytes = sum(bytes_in(one.values) for one in updates)
             jobs[functools.partial(add, *updates)] = self.sizes_bytes[layer] + read_bytes
         await compute_each(self._me, jobs, operator.call)
 

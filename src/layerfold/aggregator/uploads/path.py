@@ -27,6 +27,7 @@ from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.support.clock import now_s
+from layerfold.support.errands import Errands
 from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import SealKey
 
@@ -89,6 +90,7 @@ class Uploads:
         """Hands over every upload that has reached this machine and waits for its batch or its turn."""
         self.least_for_a_thread_bytes = 0
         """A smaller body is checked on the loop, in less time than a visit to a real thread would take it."""
+        self._checks = Errands()
         self.on_all_heard: Callable[[], None] = lambda: None
         self._hearing: tuple[int, asyncio.Task[None]] | None = None
         self._search: asyncio.Task[None] | None = None
@@ -251,7 +253,8 @@ class Uploads:
         if book.number != ticket.round:
             return
         check = functools.partial(_check, book, ticket, attempt.digest, body)
-        checked = await asyncio.to_thread(check) if len(body) >= self.least_for_a_thread_bytes else check()
+        is_small = len(body) < self.least_for_a_thread_bytes
+        checked = check() if is_small else await self._checks.run(check, len(body))
         on_checked()
         state = await self._tracker.recent()
         if (
