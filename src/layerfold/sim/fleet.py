@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from layerfold.client import Client, Masking, Timeouts
 from layerfold.client.phone import told_wait_s
@@ -28,7 +27,7 @@ from layerfold.sim.phones.line import Dialler
 from layerfold.sim.phones.links import pause
 from layerfold.sim.phones.outcomes import Outcome, applied, check_round, receipts_of
 from layerfold.sim.phones.payloads import PayloadSource
-from layerfold.sim.phones.population import MAKER_SHARES, MAKERS, Phone, Population
+from layerfold.sim.phones.population import MAKERS, Phone, Population
 from layerfold.sim.phones.visit import Churn, RoundLog, Source, Visit, will_deliver
 from layerfold.sim.totals import RunningTotals
 
@@ -257,8 +256,6 @@ class Fleet:
         free_worker: Callable[[], None],
     ) -> None:
         log, settings = self._log(invitation.round), self._settings
-        if invitation.terms and not invitation.servers and isinstance(self._source, PayloadSource):
-            invitation = replace(invitation, servers=(self._of_its_maker(phone),))
         visit = Visit(phone, invitation, log, settings.churn, settings.speed, settings.waves)
         if visit.outcome.fate == "late":
             free_quota()
@@ -270,12 +267,6 @@ class Fleet:
         if visit.outcome.receipt is None:
             free_quota()
             log.invited.discard(phone.index)
-
-    def _of_its_maker(self, phone: Phone) -> str:
-        """As a balancer could: the makers lie end to end, and each aggregator takes an equal stretch."""
-        at = MAKERS.index(phone.maker)
-        place = sum(MAKER_SHARES[:at]) + MAKER_SHARES[at] * random.Random(phone.seed).random()
-        return self._urls[min(int(place * len(self._urls)), len(self._urls) - 1)]
 
     async def _rest(self, answer: Invitation | ComeBack) -> None:
         """Invitations to the round after the last would be wasted, and leave it waiting for nobody."""
