@@ -53,7 +53,27 @@ Reading inside the turn made its time count. A phone with very much text could m
 | A phone sends nothing unless it has held-out text too | The same bit moves to whether it uploads, and most short texts are lost. |
 | A phone withholds its scores at random | Having none is then deniable. Having some is not, and the verdicts lose phones. |
 
-Each of the first three would weaken a promise to hide one bit. A budget hides it at no such cost, so the manual states it as a limit of masks alone.
+Each of the first three would weaken a promise to hide one bit. A budget hides it at no such cost.
+
+### A second attempt: blanks that are noise
+
+The first two options fail because a blank is known to be zero. So let a phone without a score send the fullest report, with a count of 0 and noise of mean zero for each score. The mean stays unbiased, holders need no count, and the body's format stays as it is. A blank hides a neighbour as well as a real score does, if its noise is as wide as real scores are spread.
+
+[`experiments/blank_reports.py`](experiments/blank_reports.py) draws 20,000 sums of 60 reports, half of them blank. The last column is the error of the best guess at one real score among nine blanks, over that of a guess with no sum at all. Nine real phones give 0.95.
+
+| Scores' spread | Blanks' noise | A verdict's margin, over today's | The guess's error |
+|---|---|---|---|
+| 1.0, as of losses | 1.0 | 1.43 | 0.95 |
+| 0.3, as of two versions far apart | 0.3 | 1.45 | 0.95 |
+| 0.02, as of two that are close | 0.3 | **15.7** | 1.00 |
+| 0.3 | 0.02 | 1.00 | **0.20** |
+
+It works for a version's own scores, and fails for comparisons. Their spread depends on the two versions, which the operator chooses, and a phone with no text cannot measure it. Wide noise makes close verdicts useless, and noise that the operator sets can bare one phone. Hiding only the first kind would leave the bit for every phone that is asked to compare, and the operator can ask them all. So it was not built.
+
+### What a fix needs
+
+A holder must refuse a sum with fewer than ten real scores, without learning whose are real. It must therefore add up hidden counts and know that each is 0 or 1. Shares of a count do not show that: one phone of the operator's could claim nine. With five of nine shares opening a value, the test `b(b - 1) = 0` has degree eight, so it would take all nine holders and no liar. That leaves a proof by the phone, in a new format of the envelope.
+A fix is thus possible, but not in this format. The README lists the bug, and `tests/known_issues/test_masks.py` shows it.
 
 ## Padding and older programs
 
