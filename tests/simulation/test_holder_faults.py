@@ -418,3 +418,17 @@ async def test_a_holder_that_stays_frozen_delays_neither_a_close_nor_the_next_te
     usual_s = await simulated_seconds(1)
     world.holders[min(first_asked(world.rounds[2]))].silent_on = "all"
     assert await simulated_seconds(2) < usual_s + 0.5
+
+
+@simulated
+async def test_holders_hear_of_a_lost_aggregators_last_envelopes_before_the_close(world):
+    leader, other = await world.start(goal=8, deadline_s=600)
+    with mock.patch.object(Holders, "tell"):
+        for at in range(4):
+            await counted(other, world.update(f"early{at}", (0, 1)))
+        other.crash()
+    await asyncio.sleep(60)
+    with mock.patch.object(envelopes, "read", side_effect=AssertionError("stored envelopes were read")):
+        for at in range(4):
+            await counted(leader, world.update(f"late{at}", (0, 1)))
+        assert fates(await world.published(1)) == (True, 8, [])

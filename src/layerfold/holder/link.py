@@ -233,27 +233,45 @@ class Link:
         self, round: Round, request: messages.Release, fetch: Fetch, order: Order
     ) -> messages.Released:
         """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
-        position, hopeless = round.positions[self.name], set[bytes]()
+        hopeless, asked = set[bytes](), request
+        given: dict[int, bytes | None] = {}
+        too_small: set[int] = set()
         for attempt in range(_MOST_ATTEMPTS):
-            since, answer = self._batches, await self.ask(round, "release", request, messages.Released)
-            asked = (mark for at in request.wanted for mark in split_marks(request.rolls[at].marks))
-            lacking = (
-                sorted(set(split_marks(answer.unheard)).intersection(asked) - hopeless, key=order)
-                if answer.unheard
-                else []
-            )
+            since, answer = self._batches, await self.ask(round, "release", asked, messages.Released)
+            given.update(zip(asked.wanted, answer.shares, strict=False))
+            withheld = set(answer.too_small)
+            too_small.update(at for place, at in enumerate(asked.wanted) if place in withheld)
+            lacking = _lacking(asked, set(split_marks(answer.unheard)) - hopeless)
             if not lacking:
-                return answer
-            if not attempt:  # Other aggregators' last batches may be on their way.
+                places = [place for place, at in enumerate(request.wanted) if at in too_small]
+                return messages.Released(answer.has_key, list(map(given.get, request.wanted)), b"", places)
+            # A large round's sums take a holder seconds, so it is asked again only for those that it lacked.
+            asked = msgspec.structs.replace(request, wanted=list(lacking))
+            if attempt:
+                marks = sorted(itertools.chain(*lacking.values()), key=order)
+                hopeless |= await self._supply(round, marks, fetch, since)
+            else:  # Other aggregators' last batches may be on their way.
                 await asyncio.sleep(_RETRY_S)
-                continue
-            for at in range(0, len(lacking), messages.MOST_PARTS):
-                wanted = lacking[at : at + messages.MOST_PARTS]
-                try:
-                    heads = [(Head(round, each), each) for each in await fetch(wanted)]
-                except Unavailable as error:  # The other holders may do without.
-                    raise self.failed(f"the envelopes that it lacks cannot be read: {error}") from None
-                parts = {head.mark: head.part(each, position) for head, each in heads}
-                await self._deliver(round, parts, since)
-                hopeless |= {mark for mark in wanted if mark not in parts or mark in self._refused}
         raise self.failed("it keeps losing the envelopes that it is sent")
+
+    async def _supply(self, round: Round, marks: Sequence[bytes], fetch: Fetch, since: int) -> set[bytes]:
+        """From storage. Returns those that are lost, or that the holder refuses."""
+        hopeless = set[bytes]()
+        for at in range(0, len(marks), messages.MOST_PARTS):
+            wanted = marks[at : at + messages.MOST_PARTS]
+            try:
+                heads = [(Head(round, each), each) for each in await fetch(wanted)]
+            except Unavailable as error:  # The other holders may do without.
+                raise self.failed(f"the envelopes that it lacks cannot be read: {error}") from None
+            parts = {head.mark: head.part(each, round.positions[self.name]) for head, each in heads}
+            await self._deliver(round, parts, since)
+            hopeless |= {mark for mark in wanted if mark not in parts or mark in self._refused}
+        return hopeless
+
+
+def _lacking(request: messages.Release, unheard: set[bytes]) -> dict[int, set[bytes]]:
+    """Those marks, by the place of the wanted bucket that has them."""
+    found = {
+        at: unheard.intersection(split_marks(request.rolls[at].marks)) for at in request.wanted if unheard
+    }
+    return {at: marks for at, marks in found.items() if marks}

@@ -7,8 +7,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from layerfold.protocol import names
+from layerfold.protocol import names, records
 from layerfold.protocol.messages import Receipt
+from layerfold.storage.interfaces import Blobs, Ledger
 
 _SEGMENT = 999_999_999
 """It is named as a part of the commit's log, so that storage nodes keep and sweep it in the same way."""
@@ -24,3 +25,10 @@ def blob(commit: names.SumName, receipts: Sequence[Receipt]) -> dict[str, memory
 
 def read(data: names.Bytes) -> list[memoryview]:
     return msgspec.msgpack.decode(data, type=list[memoryview])
+
+
+async def of_commit(ledger: Ledger, blobs: Blobs, commit: str) -> list[memoryview] | None:
+    """`commit` is its owner and number. None if the ledger lists none, as once the round is published."""
+    key = records.ENVELOPES + commit
+    named = (await ledger.read(key)).decoded(key, list[str])
+    return read(await blobs.get(named[0])) if named else None

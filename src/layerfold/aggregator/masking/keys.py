@@ -44,10 +44,9 @@ class Keys:
         self._votes: list[Vote] = []
 
         async def read(place: int) -> list[memoryview]:
-            key = records.ENVELOPES + roster.commits[place]
-            if not (named := (await ledger.read(key)).decoded(key, list[str])):
+            if (found := await envelopes.of_commit(ledger, blobs, roster.commits[place])) is None:
                 raise Unavailable(f"round {round.terms.round} is published")
-            return envelopes.read(await blobs.get(named[0]))
+            return found
 
         self._envelopes = Memo(read, 1 + _KEPT_ENVELOPES * len(roster.commits) // max(1, len(roster.places)))
 

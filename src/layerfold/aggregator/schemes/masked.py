@@ -24,6 +24,7 @@ from layerfold.aggregator.masking import (
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
 from layerfold.aggregator.masking.quorum import Quorums
+from layerfold.aggregator.masking.untold import Untold
 from layerfold.aggregator.masking.vouching import Signers
 from layerfold.aggregator.masking.watch import Watch
 from layerfold.aggregator.state.commits import Commit
@@ -94,6 +95,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._splits = splits.in_force(self.learning.splits)
         self._drawn: _Terms | None = None
         self._keys: Keys | None = None
+        self._untold = Untold(*services)
         self._cohort = Cohort.of([], len(self.layers))
         self._judged: object = None
         self._rules: dict[int, Rule] = {}
@@ -200,6 +202,7 @@ class MaskedScheme(Scheme[CellTotals]):
         if not self._drawn or view.is_ended:
             return
         self._drawn.watch.look(view, self._services.holders)
+        self._untold.look(view, self._drawn.round)
         if found := self._drawn.watch.finding:
             is_idle = view.config.paused or view.round_age_s >= self.settings.deadline_s
             self.found_shut = found.shut
@@ -243,6 +246,7 @@ class MaskedScheme(Scheme[CellTotals]):
         return 0 if is_stuck else self._rests.get(maker, rests.Rest()).rounds_left
 
     def end(self, leads: bool) -> None:
+        self._untold.end()
         if self._drawn:
             self._drawn.watch.end()
             self._services.holders.leave(self._drawn.round, tells_them=leads)
