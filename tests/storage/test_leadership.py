@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from layerfold.storage.node.etcd import leadership
+from layerfold.storage.node.lull import Lull
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.config import load
 from tests.storage.rig import Rig, until
@@ -15,7 +16,7 @@ async def test_a_leader_that_is_slow_but_alive_hands_over(tmp_path, monkeypatch,
     async with Rig(tmp_path, 3) as rig:
         slow = await rig.etcd_leader()
         settings = load(StorageSettings, tmp_path / f"{slow.name}.toml", {})
-        state = SimpleNamespace(settings=settings, map=settings.map, serving=True)
+        state = SimpleNamespace(settings=settings, map=settings.map, serving=True, lull=Lull())
         watching = asyncio.create_task(leadership.resign_when_slow(state, rig.peers))
 
         async def has_handed_over():
@@ -40,5 +41,5 @@ async def test_when_every_node_is_slow_the_lead_does_not_go_round(monkeypatch):
     monkeypatch.setattr(leadership, "_stays_slow", AsyncMock(return_value=True))
     monkeypatch.setattr(leadership, "_hand_over", hand_over)
     with pytest.raises(IndexError):
-        await leadership.resign_when_slow(Mock(), peers)
+        await leadership.resign_when_slow(Mock(lull=Lull()), peers)
     hand_over.assert_not_awaited()

@@ -1,5 +1,6 @@
 """What `layerfold storage` reads from its TOML file."""
 
+import functools
 import re
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -48,7 +49,7 @@ def _checked(nodes: dict[str, str]) -> dict[str, str]:
     return {checked_name(name): checked_url(url) for name, url in nodes.items()}
 
 
-class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """`layerfold storage` reads these from `storage.toml`, which `certs` writes."""
 
     name: str
@@ -98,11 +99,11 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     """How often a node hashes every blob again, looks for every file that the ledger needs, reads etcd's log,
     and compares its whole ledger with the others'."""
 
-    @property
+    @functools.cached_property
     def map(self) -> StorageMap:
         return StorageMap(_checked(self.nodes), _checked(self.ledger_nodes))
 
-    @property
+    @functools.cached_property
     def url(self) -> str:
         return self.map.everyone[self.name]
 
@@ -118,12 +119,12 @@ class StorageSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         except LayerfoldError:
             raise LayerfoldError(f"listen looks like HOST:PORT, not {self.listen!r}") from None
 
-    @property
+    @functools.cached_property
     def etcd_client_url(self) -> str:
         host, port = address(self.url)
         return origin(self.scheme, host, self.etcd_client_port or port + 1)
 
-    @property
+    @functools.cached_property
     def etcd_peer_url(self) -> str:
         host, port = address(self.url)
         return origin(self.scheme, host, self.etcd_peer_port or port + 2)

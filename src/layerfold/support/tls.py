@@ -75,7 +75,7 @@ class Following(Generic[T]):
 
     def __init__(self, identity: Identity, load: Callable[[Identity], T]) -> None:
         self.identity, self._load = identity, load
-        self._stamps, self._look_at_s = _stamps(identity), time.monotonic() + LOOK_EVERY_S
+        self._stamps, self._look_at_s = stamps_of(identity), time.monotonic() + LOOK_EVERY_S
         self._failed_stamps: object = None
         """Those files are tried again, since the cause may be a lack of descriptors, but logged once."""
         self.public = _read_public(identity)
@@ -85,14 +85,14 @@ class Following(Generic[T]):
 
     def catch_up(self) -> None:
         """Try any files that have not been tried yet, without waiting for the next look."""
-        if _stamps(self.identity) not in (self._stamps, self._failed_stamps):
+        if stamps_of(self.identity) not in (self._stamps, self._failed_stamps):
             self._look_at_s = 0.0
         self.current()
 
     def current(self) -> T:
         if time.monotonic() >= self._look_at_s:
             self._look_at_s = time.monotonic() + LOOK_EVERY_S
-            if (stamps := _stamps(self.identity)) != self._stamps:
+            if (stamps := stamps_of(self.identity)) != self._stamps:
                 try:
                     _require_in_date(self.identity)
                     public = _read_public(self.identity)
@@ -165,7 +165,7 @@ def server_context(identity: Identity) -> ssl.SSLContext:
     return context
 
 
-def _stamps(identity: Identity) -> list[tuple[int, int, int]]:
+def stamps_of(identity: Identity) -> list[tuple[int, int, int]]:
     try:
         found = [os.stat(path) for path in (identity.cert, identity.key, identity.ca) if path]
     except OSError:
@@ -213,7 +213,7 @@ def is_trusted_by_the_system(identity: Identity) -> bool | None:
     None while the files cannot be loaded, as when they are being replaced.
     """
     try:
-        return _passes_a_handshake(Identity(identity.cert, identity.key), tuple(_stamps(identity)))
+        return _passes_a_handshake(Identity(identity.cert, identity.key), tuple(stamps_of(identity)))
     except LayerfoldError:
         return None
 

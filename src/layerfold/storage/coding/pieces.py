@@ -5,6 +5,7 @@ its blob's name. At k = 1 the piece is the blob, under its own name.
 """
 
 import contextlib
+import functools
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -16,6 +17,7 @@ from layerfold.storage.coding.rule import MAX_PIECES
 from layerfold.support import xxh3
 
 _PIECE = re.compile(r"([^~]+)~([0-9]{1,3})-([0-9]{1,3})-([0-9]{1,15})\.[0-9a-f]{32}")
+_LONGEST_FILE_NAME = 255
 
 
 class Piece(NamedTuple):
@@ -39,6 +41,12 @@ def blob_of(stored: str) -> str:
 
 def parse_blob(stored: str) -> names.VersionFileName | names.SumName | None:
     """None unless it is the name of a blob or of a blob's piece."""
+    return _parse_blob(stored) if len(stored) <= _LONGEST_FILE_NAME else None
+
+
+@functools.lru_cache(256)
+def _parse_blob(stored: str) -> names.VersionFileName | names.SumName | None:
+    """A node asks several times for each write."""
     piece = parse(stored)
     return names.parse_stored(piece.blob if piece else stored)
 

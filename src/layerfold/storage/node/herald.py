@@ -6,6 +6,7 @@ One that gets back its disk and its settings from before the change knows of no 
 import asyncio
 
 from layerfold.storage.client.peers import Peers
+from layerfold.storage.node.lull import LONG_PAUSE_S
 from layerfold.storage.node.state import NodeState
 from layerfold.support.sharing import tick
 
@@ -19,4 +20,4 @@ async def keep_telling(state: NodeState, peers: Peers) -> None:
         if urls and state.is_member and peers.cluster:
             await asyncio.gather(tick(EVERY_S), *(peers.tell(url, state.listing, EVERY_S) for url in urls))
         else:
-            await tick(UNCHANGED_EVERY_S)
+            await state.lull.pause(UNCHANGED_EVERY_S, LONG_PAUSE_S)

@@ -23,6 +23,8 @@ IDLE_POLL_S = 3.0
 """Of a few small keys. That read also tells a node that the ledger has a majority and a quick leader."""
 QUIET_SHARE, QUIETEST_POLL_S = 0.2, 8.0
 """Reads are this share of the time since the last news apart. A new version's files bring one sooner."""
+_LULL_POLL_S = 9.0
+"""As with pauses of `IDLE_POLL_S`. A read may fail after 2.5 s more, and `/readyz` is promised within 12."""
 BUSY_S = 8.0
 """After one change another is likely: a close follows its beginning."""
 STUCK_S = 5.0
@@ -81,7 +83,11 @@ class Keeper:
             except OSError as error:
                 state.disk_failed(error)
                 pause_s = POLL_S
-            await asyncio.sleep(pause_s)
+            is_quietest = QUIET_SHARE * (time.monotonic() - self._busy_until) >= QUIETEST_POLL_S
+            if pause_s == IDLE_POLL_S and is_quietest and state.lull.is_on:
+                await state.lull.pause(pause_s, _LULL_POLL_S)
+            else:
+                await asyncio.sleep(pause_s)
 
     async def _is_due(self) -> bool:
         """A turn may list the disk and read many records, so it waits until something has changed."""

@@ -34,9 +34,12 @@ async def probe(state: NodeState) -> None:
 
     state.probe_due_s = time.monotonic()
     while True:
-        try:
-            await asyncio.to_thread(write)
-        except OSError as error:
-            state.disk_failed(error)
-        state.probe_due_s = time.monotonic() + SPARE_S
-        await asyncio.sleep(SPARE_S)
+        if state.written_s + SPARE_S > time.monotonic():
+            state.probe_due_s = state.written_s + SPARE_S
+        else:
+            try:
+                await asyncio.to_thread(write)
+            except OSError as error:
+                state.disk_failed(error)
+            state.probe_due_s = time.monotonic() + SPARE_S
+        await asyncio.sleep(state.probe_due_s - time.monotonic())

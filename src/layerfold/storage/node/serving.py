@@ -22,7 +22,7 @@ from layerfold.storage.node.copier import Copier
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
 from layerfold.storage.node.etcd import child, links, progress
-from layerfold.storage.node.etcd.leadership import resign_when_slow
+from layerfold.storage.node.etcd.leadership import SLOW_S, resign_when_slow
 from layerfold.storage.node.etcd.member import Member
 from layerfold.storage.node.etcd.suspender import Suspender
 from layerfold.storage.node.etcd.upkeep import SETTLED_POLL_S, keep_up, watch_files
@@ -30,7 +30,7 @@ from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
-from layerfold.support import descriptors, heap, logs
+from layerfold.support import descriptors, heap, logs, tls
 from layerfold.support.serving import resolve_names_apart
 from layerfold.support.supervisor import Supervisor
 from layerfold.support.threads import Pool
@@ -61,15 +61,23 @@ def _as_listed(settings: StorageSettings, listed: StorageMap) -> StorageSettings
     return replace(settings, name=roles.leaving(name), nodes=nodes, ledger_nodes=ledger_nodes)
 
 
-async def _until_outdated(state: NodeState) -> None:
+def _signs(state: NodeState, peers: Peers) -> object:
+    with contextlib.suppress(OSError):
+        if peers.ledger_wait_s <= SLOW_S and (signs := state.signs()):
+            return signs, (identity := state.settings.cluster_tls) and tls.stamps_of(identity)
+    return None
+
+
+async def _until_outdated(state: NodeState, peers: Peers) -> None:
     """Return once all that the node knows is of another disk or another name. A start makes any safe."""
-    is_over = threading.Event()
+    is_over, loop = threading.Event(), asyncio.get_running_loop()
 
     def watch() -> None:
         """It stays in its thread, since a trip from the loop and back costs many times a look."""
         while state.disk.is_in_place():
             if (name := _as_listed(state.settings, state.map).name) != state.settings.name:
                 return logs.event(log, "renamed", node=state.settings.name, to=name)
+            state.lull.note(_signs(state, peers), loop)
             every_s = SETTLED_POLL_S if state.is_settled else WATCH_S  # Every write has a look of its own.
             if is_over.wait(every_s - time.monotonic() % every_s):
                 return None
@@ -139,7 +147,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             if settings.start_without_silent_s:
                 loops["noting the members' progress"] = partial(progress.keep_noted, state, peers)
         loops["trimming the heap"] = heap.keep_trimmed
-        await _with_notice(_supervise(state, loops), suspender.prepare_to_stop)
+        await _with_notice(_supervise(state, peers, loops), suspender.prepare_to_stop)
     return state
 
 
@@ -158,7 +166,7 @@ async def _with_notice(work: Awaitable[None], prepare: Callable[[], Awaitable[No
     working.result()
 
 
-async def _supervise(state: NodeState, loops: Loops) -> None:
+async def _supervise(state: NodeState, peers: Peers, loops: Loops) -> None:
     supervisor = Supervisor()
 
     async def show_trouble() -> None:
@@ -170,6 +178,6 @@ async def _supervise(state: NodeState, loops: Loops) -> None:
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(supervisor.keep(*named, is_vital=True)) for named in loops.items()]
         tasks.append(group.create_task(show_trouble()))
-        await supervisor.keep("the watch on data_dir", partial(_until_outdated, state), is_vital=True)
+        await supervisor.keep("the watch on data_dir", partial(_until_outdated, state, peers), is_vital=True)
         for task in tasks:
             task.cancel()

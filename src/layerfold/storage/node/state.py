@@ -25,6 +25,7 @@ from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, RESERVE_FILES, Disk, Folder, folder_of
 from layerfold.storage.node.etcd import database, folder
+from layerfold.storage.node.lull import Lull
 from layerfold.storage.node.turns import ReadTurns, Turns
 from layerfold.storage.settings import StorageSettings, checked_url
 from layerfold.support import logs, tls
@@ -121,6 +122,8 @@ class NodeState:
         """All that the ledger needs is to be looked for on the disk."""
         self.probe_due_s = math.inf
         """Of the next trial write. Only one that has ended puts it off."""
+        self.written_s = -math.inf
+        """When a client's write last ended well, which is as good as a trial."""
         self.listing = data.memory.listing
         if not (self.map.nodes and settings.ledger == "etcd"):
             self.listing = self.listing._replace(map=settings.map)
@@ -134,6 +137,7 @@ class NodeState:
         self._disk_failure = (Obstacle(), 0.0)
         self._elsewhere: dict[str, tuple[str, float]] = {}
         self.turns, self.read_turns = Turns(), ReadTurns()
+        self.lull = Lull()
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
         self.metrics.free_bytes.set_function(disk.free_bytes)
@@ -177,6 +181,13 @@ class NodeState:
     def is_settled(self) -> bool:
         has_doubts = self._touched or self.disk.set_aside or (self.doubts_folders and self.holds_blobs)
         return not (has_doubts or any(one.words for one in self._obstacles.values()))
+
+    def signs(self) -> object:
+        """For `Lull.note`: all of it that a loop may act on. The times of writes call for nothing."""
+        if self.is_doubted or self.watch.is_damaged or not (self.is_settled and self.has_ledger):
+            return None
+        own = vars(self) | {"probe_due_s": None, "written_s": None}
+        return own, self.data.memory, folder.database_id(self.data)
 
     def announce(self, report: messages.Report | None, launched_in: str = "") -> None:
         self.launched_in, self.report = launched_in, report
@@ -279,6 +290,7 @@ class NodeState:
 
     def stored(self, files: Collection[str]) -> None:
         self._disk_failure = (Obstacle(), 0.0)
+        self.written_s = time.monotonic()
         self.vouch_for(files)
         for name in files:
             self._touch(name)

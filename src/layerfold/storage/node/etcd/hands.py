@@ -16,9 +16,9 @@ from layerfold.storage.node.etcd import certificates, child, copying, database, 
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
+from layerfold.storage.node.lull import LONG_PAUSE_S
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs, tls
-from layerfold.support.sharing import tick
 
 log = logging.getLogger(__name__)
 
@@ -202,7 +202,7 @@ class Hands:
         try:
             while (contents := self._tls.current()).ca == copies.contents.ca:
                 copies.fill(contents)
-                await tick(tls.LOOK_EVERY_S)
+                await self._state.lull.pause(tls.LOOK_EVERY_S, LONG_PAUSE_S)
                 self._tls.catch_up()
         except OSError as error:
             return Ending(str(error))

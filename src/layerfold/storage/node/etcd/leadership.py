@@ -8,9 +8,9 @@ import time
 from layerfold.errors import Unavailable
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.lull import LONG_PAUSE_S
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
-from layerfold.support.sharing import tick
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +28,7 @@ When every link is full no hand-over helps, and each holds up the calls that are
 async def resign_when_slow(state: NodeState, peers: Peers) -> None:
     own, rests_until_s = EtcdAdmin(peers, state.settings.etcd_client_url), 0.0
     while True:
-        await tick(POLL_S)
+        await state.lull.pause(POLL_S, LONG_PAUSE_S)
         # The node's regular read gives the hint, so that a sound cluster pays nothing.
         is_slow, peers.ledger_wait_s = peers.ledger_wait_s > SLOW_S, 0.0
         if not (is_slow and state.serving):

@@ -10,9 +10,9 @@ from layerfold.storage.client.peers import Peers
 from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, own_member
 from layerfold.storage.node.etcd.upkeep import closed_peer_ports
+from layerfold.storage.node.lull import LONG_PAUSE_S
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
-from layerfold.support.sharing import tick
 
 log = logging.getLogger(__name__)
 
@@ -24,7 +24,7 @@ STALE_STREAMS_S = 10.0
 async def mend(state: NodeState, peers: Peers) -> None:
     own, stuck_since_s = EtcdAdmin(peers, state.settings.etcd_client_url), None
     while True:
-        await tick(POLL_S)
+        await state.lull.pause(POLL_S, LONG_PAUSE_S)
         is_asked, state.is_asked_to_lead, is_stuck, life = state.is_asked_to_lead, False, False, state.life
         with contextlib.suppress(Unavailable):  # The next look tries again.
             if state.serving and is_asked:

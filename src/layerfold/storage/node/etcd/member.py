@@ -1,6 +1,7 @@
 """Keeps this node's etcd member running: it makes the calls that `step.py` asks for, and decides nothing."""
 
 import asyncio
+import math
 import random
 import time
 from functools import partial
@@ -12,11 +13,11 @@ from layerfold.storage import messages
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin
 from layerfold.storage.node.etcd.hands import RELAYED_S, Hands
+from layerfold.storage.node.etcd.running import GLANCE_EVERY_S
 from layerfold.storage.node.etcd.states import Next, Record, Running, State, Stopped, Voting
 from layerfold.storage.node.etcd.step import step
 from layerfold.storage.node.etcd.turn import Answer, Call, Me
 from layerfold.storage.node.state import NodeState
-from layerfold.support.sharing import until_tick_s
 
 
 class Member:
@@ -33,9 +34,11 @@ class Member:
         try:
             while True:
                 state, pause_s = await self._turn_or_ending(state)
-                if isinstance(state, Voting):  # It shares a wake-up with the node's other chores.
-                    pause_s = until_tick_s(pause_s)
-                if ending := self._hands.ending:
+                ending = self._hands.ending
+                if isinstance(state, Voting) and ending and pause_s:
+                    next_s = min(math.ceil(GLANCE_EVERY_S), self._node.settings.scrub_interval_s)
+                    await self._node.lull.pause(pause_s, next_s, ending)
+                elif ending:
                     await asyncio.wait([ending], timeout=pause_s)
                 else:
                     await asyncio.sleep(pause_s)

@@ -19,7 +19,7 @@ from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
-from layerfold.support.sharing import tick
+from layerfold.support.sharing import next_tick_s
 
 log = logging.getLogger(__name__)
 
@@ -63,14 +63,18 @@ class Suspender:
         state, due_s = self._state, 0.0
         usual_s = state.settings.suspend_vote_after_s
         while True:
-            await tick(min(POLL_S, usual_s))
+            calm_s = min(CALM_POLL_S, usual_s)
+            has_time = next_tick_s(calm_s) <= due_s + POLL_S or not self._has_work
+            if has_time and state.lull.is_on:
+                due_s = 0.0  # Its looks then come with the other chores.
+            await state.lull.pause(min(POLL_S, usual_s), calm_s * has_time)
             now_s = time.monotonic()
             if not self._has_work:
                 async with self._looking:
                     self._forget()
                 due_s = 0.0
             elif state.is_asked_to_watch or now_s >= due_s:
-                due_s = now_s + min(CALM_POLL_S, usual_s) - POLL_S / 2
+                due_s = now_s + calm_s - POLL_S / 2
                 is_asked, state.is_asked_to_watch = state.is_asked_to_watch, False
                 try:
                     if is_asked or not (self._is_all_well and await self._next_node_serves()):

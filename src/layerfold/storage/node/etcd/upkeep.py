@@ -9,13 +9,13 @@ from functools import partial
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
-from layerfold.storage.node.etcd import folder, space
+from layerfold.storage.node.etcd import database, folder, space
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
-from layerfold.support.sharing import tick
 
-POLL_S, SETTLED_POLL_S = 0.5, 2.0
+POLL_S, SETTLED_POLL_S, _LULL_POLL_S = 0.5, 2.0, 10.0
+_WALKS_APART_S = database.WALK_EVERY_S + SETTLED_POLL_S
 REACH_S, REACHED_ALL_S = 60.0, 600.0
 """Between looks at the others' peer ports. Each look costs two handshakes for every member."""
 
@@ -35,7 +35,8 @@ async def keep_up(state: NodeState, peers: Peers) -> None:
                     space_due_s = await space.make_room(state, own) + time.monotonic()
             if time.monotonic() >= reach_due_s:
                 reach_due_s = await _look_at_peer_ports(state, peers) + time.monotonic()
-        await tick(SETTLED_POLL_S if state.is_settled else POLL_S)
+        has_time = time.monotonic() + _LULL_POLL_S <= min(space_due_s, reach_due_s) + POLL_S
+        await state.lull.pause(SETTLED_POLL_S if state.is_settled else POLL_S, _LULL_POLL_S * has_time)
 
 
 async def watch_files(state: NodeState) -> None:
@@ -54,7 +55,7 @@ async def watch_files(state: NodeState) -> None:
         if state.serving and is_scrub_due:
             await asyncio.to_thread(state.passes, partial(folder.has_damaged_log, state.data))
             scrubbed_s = time.monotonic()
-        await tick(SETTLED_POLL_S)
+        await state.lull.pause(SETTLED_POLL_S, min(_WALKS_APART_S, state.settings.scrub_interval_s))
 
 
 def _sync_a_new_database(state: NodeState, synced_id: int) -> int:
