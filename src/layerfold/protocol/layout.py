@@ -1,5 +1,6 @@
 """Which tensors make up which layer."""
 
+import functools
 import math
 from typing import Literal
 
@@ -17,7 +18,7 @@ class TensorSpec(Struct, frozen=True):
         return math.prod(self.shape)
 
 
-class Layer(Struct, frozen=True):
+class Layer(Struct, frozen=True, dict=True):
     """The unit that phones choose. Its values are its tensors, flattened and joined in order."""
 
     name: str
@@ -26,7 +27,7 @@ class Layer(Struct, frozen=True):
     fragile: tuple[str, ...] = ()
     """Matrices that 6 bits would harm. The layer's 6-bit file holds them as bfloat16."""
 
-    @property
+    @functools.cached_property
     def size(self) -> int:
         return sum(tensor.size for tensor in self.tensors)
 

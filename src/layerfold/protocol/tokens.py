@@ -1,6 +1,6 @@
 """Who is calling: tokens that makers and operators sign, as Ed25519 JSON Web Tokens."""
 
-import base64
+import binascii
 import functools
 import json
 import re
@@ -30,6 +30,7 @@ _ALTERED = "it was cut short or altered"
 _UNKNOWN_KEY = "it was signed with an unknown or revoked key"
 _COMPACT = re.compile(r"(([\w-]+={0,2})\.([\w-]+)={0,2})\.([\w-]{85}[AQgw])(?:==)?", re.ASCII)
 """What is signed, its header and its claims, and 64 bytes of signature with no spare bit set."""
+_URL_SAFE = bytes.maketrans(b"-_", b"+/")
 _AUDIENCES: dict[str, Role] = {f"layerfold:{role}": role for role in get_args(Role)}
 
 
@@ -98,6 +99,11 @@ def _loaded(public_key_hex: str) -> VerifyKey:
     return VerifyKey(bytes.fromhex(public_key_hex))
 
 
+def bytes_of(part: str) -> bytes:
+    """As `base64.urlsafe_b64decode` of a token's part, in a quarter of the calls."""
+    return binascii.a2b_base64(part.encode("ascii").translate(_URL_SAFE) + b"==")
+
+
 def signed_claims(token: str, *keys: Mapping[str, str]) -> tuple[str, str, dict[str, Any]]:
     """The id of the key that signed it, that key, and what it says. No claim has been judged.
 
@@ -114,8 +120,8 @@ def signed_claims(token: str, *keys: Mapping[str, str]) -> tuple[str, str, dict[
     else:
         raise jwt.InvalidKeyError(_UNKNOWN_KEY)
     try:
-        _loaded(public).verify(base64.urlsafe_b64decode(signature + "==") + signed.encode())
-        claims = json.loads(base64.urlsafe_b64decode(payload + "=="))
+        _loaded(public).verify(bytes_of(signature) + signed.encode())
+        claims = json.loads(bytes_of(payload))
     except BadSignatureError:
         raise jwt.InvalidSignatureError(_ALTERED) from None
     except (ValueError, RecursionError):

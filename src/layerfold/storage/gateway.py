@@ -1,5 +1,7 @@
 """The part of etcd's JSON gateway that the ledger uses. The SQLite ledger speaks it too."""
 
+import functools
+
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -10,6 +12,8 @@ from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction
 TXN = "/v3/kv/txn"
 MAX_OPERATIONS = 128
 MAX_WRITE_BYTES = 3 << 19
+SMALL_BYTES = 4096
+"""A record of this size may be remembered, since most are read again and again."""
 
 
 class Damaged(Unavailable):
@@ -82,14 +86,23 @@ class Reply(Struct):
         """Also return the records that have no checksum."""
         entries, unchecked = {}, []
         for item in self.found:
-            verdict, value = checksums.opened(item.key, item.value)
-            key = item.key.decode(errors="replace")
-            if verdict == "damaged":
-                raise Damaged(f"its copy of the record {key} is damaged")
-            if verdict == "unchecked":
+            key, entry, is_checked = _opened_again(item) if len(item.value) <= SMALL_BYTES else _opened(item)
+            entries[key] = entry
+            if not is_checked:
                 unchecked.append(item)
-            entries[key] = Entry(value, item.mod_revision)
         return Snapshot(self.header.revision, entries, self.succeeded), unchecked
+
+
+def _opened(item: KeyValue) -> tuple[str, Entry, bool]:
+    verdict, value = checksums.opened(item.key, item.value)
+    key = item.key.decode(errors="replace")
+    if verdict == "damaged":
+        raise Damaged(f"its copy of the record {key} is damaged")
+    return key, Entry(value, item.mod_revision), verdict == "sound"
+
+
+_opened_again = functools.lru_cache(512)(_opened)
+"""By every byte of the record, so a member's damaged copy is still checked."""
 
 
 def range_of(key: str | Span) -> Range:

@@ -9,7 +9,9 @@ TXN = "/etcdserverpb.KV/Txn"
 _NUMBER, _BYTES = 0, 2
 """The only wire types that etcd's messages have."""
 _BY_MOD_REVISION = 2
-_SMALL_BYTES = 4096
+_OF_WRITES = bytes([2 << 3 | _BYTES]), bytes([3 << 3 | _BYTES])
+"""How the results of a put and of a delete begin."""
+_KEPT_SPAN_BYTES = range(1 << 10, 32 << 10)
 
 Decoder = Callable[[bytes], gateway.Reply]
 
@@ -28,27 +30,38 @@ def encode(request: gateway.Request) -> bytes:
     return b"".join(parts)
 
 
+def _without_header(ranged: bytes) -> bytes:
+    """Members that hold the same records give the same bytes after that."""
+    has_one = len(ranged) > 1 and ranged[0] == 1 << 3 | _BYTES and ranged[1] < 128
+    return ranged[2 + ranged[1] :] if has_one else ranged
+
+
+def _each_record(rest: bytes) -> list[gateway.KeyValue]:
+    items = _Message(rest).parts(2)
+    return [_small_record(item) if len(item) <= gateway.SMALL_BYTES else _record(item) for item in items]
+
+
+_each_record_again = functools.lru_cache(32)(_each_record)
+"""Every confirmation has the same spans again."""
+
+
 def _records(ranged: bytes) -> list[gateway.KeyValue]:
-    items = _Message(ranged).parts(2)
-    return [_small_record(item) if len(item) <= _SMALL_BYTES else _record(item) for item in items]
+    rest = _without_header(ranged)
+    return _each_record_again(rest) if len(rest) in _KEPT_SPAN_BYTES else _each_record(rest) if rest else []
 
 
 def page_decoder() -> Decoder:
     """For one who asks several members for each page. Bytes that are the same again give the same objects."""
     last = functools.lru_cache(1)(lambda rest: list(map(_record, _Message(rest).parts(2))))
-
-    def without_the_header(ranged: bytes) -> list[gateway.KeyValue]:
-        has_one = len(ranged) > 1 and ranged[0] == 1 << 3 | _BYTES and ranged[1] < 128
-        return last(ranged[2 + ranged[1] :] if has_one else ranged)
-
-    return functools.partial(decode, records=without_the_header)
+    return functools.partial(decode, records=lambda ranged: last(_without_header(ranged)))
 
 
 def decode(data: bytes, records: Callable[[bytes], list[gateway.KeyValue]] = _records) -> gateway.Reply:
     reply, found = _Message(data), []
     for result in reply.parts(3):
-        for ranged in _Message(result).parts(1):
-            found += records(ranged)
+        if not result.startswith(_OF_WRITES):
+            for ranged in _Message(result).parts(1):
+                found += records(ranged)
     if not (revision := _Message(reply.part(1)).numbers.get(3)):
         raise Unreadable("etcd's answer has no revision")
     results = [gateway.Result(gateway.Found(found))]
@@ -61,7 +74,7 @@ def _record(data: bytes) -> gateway.KeyValue:
 
 
 _small_record = functools.lru_cache(1024)(_record)
-"""Every confirmation has the same records again, and the next poll has most of them."""
+"""The next poll has most of them again."""
 
 
 def _operation(operation: gateway.Operation) -> bytes:
@@ -85,6 +98,8 @@ def _number(field: int, value: int, wire_type: int = _NUMBER) -> bytes:
 
 
 def _bytes(field: int, value: bytes) -> bytes:
+    if len(value) < 128:
+        return b"%c%c%b" % (field << 3 | _BYTES, len(value), value)
     return _number(field, len(value), _BYTES) + value
 
 
@@ -105,8 +120,10 @@ class _Message:
         at = 0
         try:
             while at < len(data):
-                tag, at = _varint(data, at)
-                value, at = _varint(data, at)
+                tag, value, at = data[at], data[at + 1], at + 2
+                if tag > 127 or value > 127:
+                    tag, at = _varint(data, at - 2)
+                    value, at = _varint(data, at)
                 if tag & 7 == _NUMBER:
                     self.numbers[tag >> 3] = value
                 elif tag & 7 == _BYTES and at + value <= len(data):

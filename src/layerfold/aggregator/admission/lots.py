@@ -1,6 +1,5 @@
 """A phone's luck. Its lot follows from who it is and a key of the cluster's, so no token changes it."""
 
-import base64
 import struct
 from typing import NamedTuple
 
@@ -8,6 +7,7 @@ import msgspec
 from blake3 import blake3
 
 from layerfold.aggregator.state.view import View
+from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.tickets import phone_key
 
@@ -25,7 +25,7 @@ _RANGE = 2**32
 def claimed(token: str) -> tuple[str, str] | None:
     """The maker and the phone that a token names, unchecked. Enough to turn it away, and for nothing more."""
     try:
-        claims = _CLAIMS.decode(base64.urlsafe_b64decode(token.split(".")[1] + "=="))
+        claims = _CLAIMS.decode(tokens.bytes_of(token.split(".")[1]))
     except (ValueError, IndexError, RecursionError, msgspec.DecodeError):
         return None
     return claims.iss, claims.sub

@@ -20,7 +20,6 @@ MOST_SHARED_REPLAYS = 2
 
 def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
     """What keeps an open round from closing. `due_for_s` is the time since its goal or deadline."""
-    starved = len(book.shortfalls())
     if view.is_ended:
         return None
     if view.is_hurried and book.applies_all:
@@ -39,7 +38,7 @@ def hold(view: View, book: Book, due_for_s: float | None) -> Hold | None:
         return "thin"
     if book.is_idle and not book.has_receipts(view):
         return None
-    if starved == len(book.open_layers):
+    if len(book.shortfalls()) == len(book.open_layers):
         return "any_quorum"
     if len(unflushed(view)) < len(view.beats):
         return "reopened"  # Those beats are of the last close, and would cut the next one short.

@@ -179,8 +179,8 @@ class Book:
 
     def shortfalls(self) -> dict[int, int]:
         """Layer -> how many more phones it needs to reach Q."""
-        lacking = ((layer, self.quorum - self.toward_quorum[layer]) for layer in self.open_layers)
-        return {layer: phones for layer, phones in lacking if phones > 0}
+        quorum, phones = self.quorum, self.toward_quorum
+        return {layer: quorum - phones[layer] for layer in self.open_layers if phones[layer] < quorum}
 
     def wanted_of(self, maker: str) -> set[int]:
         """The layers for which a round that is due still needs that maker's phones."""

@@ -6,6 +6,7 @@ It then refuses a ledger from before the cluster grew, and can outvote a strange
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -14,13 +15,14 @@ import msgspec
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.messages import NodeInfo
 from layerfold.support import files, logs
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import spawn, tick
 
 log = logging.getLogger(__name__)
 
 FILE_NAME = "last-cluster.json"
 ENOUGH_ADDRESSES = 3
 LOOK_EVERY_S = 1.0
+_SETTLED_S, _SETTLED_LOOK_EVERY_S = 60.0, 3.0
 
 
 class _Note(msgspec.Struct):
@@ -52,16 +54,17 @@ async def remembering(peers: Peers, settings: list[str], folder: str | None) -> 
 
 
 async def _keep_noted(peers: Peers, settings: list[str], path: Path) -> None:
-    noted = None
+    noted, changed_s = None, time.monotonic()
     while True:
         newest, urls = peers.newest, peers.all_urls
         if newest and peers.nodes and (urls, newest.newness[:2]) != noted:
             noted, note = (urls, newest.newness[:2]), _Note(settings, peers.cluster, urls, newest)
+            changed_s = time.monotonic()
             try:
                 await asyncio.to_thread(_store, path, note)
             except OSError as error:
                 logs.event(log, "cluster_not_noted", logging.WARNING, why=str(error))
-        await asyncio.sleep(LOOK_EVERY_S)
+        await tick(LOOK_EVERY_S if time.monotonic() < changed_s + _SETTLED_S else _SETTLED_LOOK_EVERY_S)
 
 
 def _store(path: Path, note: _Note) -> None:
