@@ -160,19 +160,32 @@ def test_a_full_link_has_room_for_a_modest_model_however_hard_another_pushes():
 
 
 def test_models_commit_at_the_same_moments_unless_one_is_in_a_hurry():
-    first, rng = Rhythm(1.5), random.Random(0)
+    first, rng = Rhythm(1.5, 0.5), random.Random(0)
     first.play(True)
-    assert first.commit_at_s(10.0, 1.5, 20.0) == 11.5 and first.poll_in_s(1.5, 10.0) == 1.5
-    (other := Rhythm(1.5, first)).play(True)
+    assert first.commit_at_s(10.0, 1.5, 20.0, 9) == pytest.approx(11.31) and first.poll_in_s(1.5, 10.0) == 1.5
+    (other := Rhythm(1.5, 0.5, first)).play(True)
     moments = set()
     for rhythm in [first, other] * 500:
         since_s = (last_s := rng.uniform(0, 100)) + rng.uniform(-0.5, 3)
-        at_s = rhythm.commit_at_s(last_s, 1.5, since_s)
+        at_s = rhythm.commit_at_s(last_s, 1.5, since_s, 9)
         assert max(since_s, last_s) <= at_s <= max(since_s, last_s + 1.5 / 4) + 1.5
-        assert rhythm.commit_at_s(last_s, 0.0, since_s) == last_s
+        assert rhythm.commit_at_s(last_s, 0.0, since_s, 9) == last_s
         assert 0 < rhythm.poll_in_s(1.5, since_s) <= 1.5
         moments.add(round(at_s % 1.5, 4))
-    assert max(moments) - min(moments) < 1e-3
+    assert max(moments) - min(moments) < 1e-3 and min(moments) % 0.5 == pytest.approx(0.31)
+
+
+def test_a_paced_model_commits_just_after_the_ends_of_uploads_are_heard_and_never_later_for_it():
+    rhythm, rng = Rhythm(1.5, 0.5), random.Random(0)
+    assert rhythm.commit_at_s(10.0, 1.5, 10.0, 9) == 11.5
+    rhythm.play(True)
+    for last_s in (rng.uniform(0, 1e6) for _ in range(1000)):
+        at_s = rhythm.commit_at_s(last_s, 1.5, last_s, 9)
+        assert last_s + 1 < at_s < last_s + 1.503 and at_s % 0.5 == pytest.approx(0.31)
+        for late_s in -0.001, 0.1:
+            assert rhythm.commit_at_s(at_s + late_s, 1.5, at_s, 9) == pytest.approx(at_s + 1.5, abs=1e-6)
+        assert rhythm.commit_at_s(last_s, 1.5, last_s, 2) == last_s + 1.5
+        assert rhythm.commit_at_s(last_s, 1.9, last_s, 9) == last_s + 1.9
 
 
 async def test_a_bench_of_paced_models_verifies_every_total_though_an_aggregator_dies():

@@ -361,7 +361,10 @@ class Aggregator:
                 self._move_out_if_free(me, state.view)
                 is_any_well = not all(beat.trouble for beat in state.view.beats.values())
                 await self._presence.police(me, state.view, self.fitness.may_lead(is_any_well))
-                spacing_s = polling.spacing_s(self.settings, state, state.view.leader == me.id, now_s())
+                leads = state.view.leader == me.id
+                spacing_s = polling.spacing_s(
+                    self.settings, state, leads, self.tracker.rhythm.has_company, now_s()
+                )
                 if self._closing and self._closing[1].is_reducing:
                     spacing_s = max(spacing_s, self.settings.poll_s)
                 self.tracker.spacing_s = spacing_s

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 Equip = Callable[[str, Aggregator], contextlib.AbstractContextManager[object]]
 _AN_HOUR_S = 3600
+_TICK_S, _DOZING_TICK_S = 1.0, 3.0
 
 
 class Host:
@@ -88,6 +89,11 @@ class Host:
             one for one in self.served.values() if one.tracker.state and not one.fitness.of(Ailment.BARRED)
         )
         return next(able, self.first)
+
+    @property
+    def tick_s(self) -> float:
+        """Between the server's chores, which share a wake-up."""
+        return _DOZING_TICK_S if all(one.tracker.is_dozing for one in self.served.values()) else _TICK_S
 
     def drain(self) -> None:
         """Models that begin later follow the first."""

@@ -44,7 +44,10 @@ def doze_s(settings: AggregatorSettings, is_deep: bool = False) -> float:
     return usual_s * (_DOZES_A_DEEP_ONE if is_deep else 1)
 
 
-def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: float) -> float:
+def spacing_s(
+    settings: AggregatorSettings, state: State, leads: bool, has_company: bool, now_s: float
+) -> float:
+    """`has_company` says that the server's other models poll in time with this one."""
     (view, book), poll_s = state, settings.poll_s
     longest_s, goal = (
         min(_LONGEST_IN_POLLS * poll_s, _LONGEST_IN_FENCINGS * settings.fence_after_s),
@@ -65,6 +68,6 @@ def spacing_s(settings: AggregatorSettings, state: State, leads: bool, now_s: fl
     if view.leader is None or (is_near and book.counted and not view.config.paused):
         return poll_s
     has_a_fleet = any(told.check_ins_per_s >= _FLEET_CHECK_INS_PER_S for told in view.traffic.values())
-    if is_paced(book) and has_a_fleet:
+    if is_paced(book) and (has_a_fleet or has_company):
         return max(poll_s, longest_s)
     return max(poll_s, min(longest_s, (now_s - book.first_seen_s) / _SPACINGS_A_ROUND))

@@ -53,7 +53,7 @@ async def step_aside_if_cut_off(
     """
 
     async def is_closing(number: int) -> bool:
-        await tracker.pause(2 * settings.poll_s)
+        await tracker.pause_or_longer(2 * settings.poll_s)
         now = (await tracker.recent()).view.round
         return now.number == number and now.phase != "open"
 

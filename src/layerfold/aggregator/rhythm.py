@@ -1,20 +1,42 @@
-"""Has the models on one server commit and poll at the same moments, so that they can share their calls."""
+"""Has the models on one server commit and poll at the same moments, so that they can share their calls.
+
+A commit comes just after the ends of uploads are heard, so that the wait for their batch adds nothing.
+"""
 
 import math
 import random
 
 _POLLS_AFTER_COMMITS = 0.1
 """Of a period. A model that commits needs no poll, and by then it knows."""
+_LONGEST_WAIT_S = 1.5
+"""For a read that a request needs. Its answer is due within `answer_s`."""
+_STREAM = 6
+"""With fewer updates to a commit, many commits begin at an update's own time, and each would come sooner."""
+_EARLY_TIMER_S = 0.002
+_CHECKING_S = 0.06
+"""For the bodies of one batch."""
 
 
 class Rhythm:
     """One model's place in it."""
 
-    def __init__(self, period_s: float, beside: "Rhythm | None" = None) -> None:
-        self._period_s = period_s
+    def __init__(self, period_s: float, batch_s: float, beside: "Rhythm | None" = None) -> None:
+        """Requests may be heard only at multiples of `batch_s`, and the ends of uploads twice as often."""
+        self._period_s, self._batch_s = period_s, batch_s
         self._playing: set[Rhythm] = beside._playing if beside else set()
-        self._phase: float = beside._phase if beside else random.SystemRandom().random()
+        self._phase: float = beside._phase if beside else self._any_phase()
         """Or the servers on one machine would all commit at once."""
+
+    def _any_phase(self) -> float:
+        return self._after_a_batch_s(random.SystemRandom().uniform(0, self._period_s)) / (self._period_s or 1)
+
+    def _after_a_batch_s(self, at_s: float) -> float:
+        """The last good moment by then. It is between two batches of requests, which begin uploads."""
+        batches = self._period_s / self._batch_s
+        if batches < 2 or not math.isclose(batches, round(batches)):
+            return at_s
+        first_s = self._batch_s / 2 + _CHECKING_S
+        return first_s + self._batch_s * math.floor((at_s + _EARLY_TIMER_S - first_s) / self._batch_s)
 
     def play(self, is_playing: bool) -> None:
         """Only a model does that is awake, and whose phones would not feel the wait."""
@@ -24,12 +46,19 @@ class Rhythm:
     def has_company(self) -> bool:
         return self in self._playing and len(self._playing) > 1
 
-    def commit_at_s(self, last_s: float, interval_s: float, since_s: float) -> float:
+    def commit_at_s(self, last_s: float, interval_s: float, since_s: float, waiting: int) -> float:
         """For updates that have waited `since_s`. One that is due much sooner than usual keeps no time."""
         if not self.has_company or interval_s < self._period_s / 2:
-            return last_s + interval_s
+            keeps_time = self in self._playing and interval_s == self._period_s and waiting >= _STREAM
+            return self._after_a_batch_s(last_s + interval_s) if keeps_time else last_s + interval_s
         earliest_s = max(since_s, last_s + self._period_s / 4)
         return (math.ceil(earliest_s / self._period_s - self._phase) + self._phase) * self._period_s
+
+    def others_poll_in_s(self, now_s: float) -> float:
+        """For a model that makes no polls of its own. 0 if no other's are kept in time."""
+        polls_s = (self._phase + _POLLS_AFTER_COMMITS) * self._period_s
+        has_moments = self._playing and self._period_s <= _LONGEST_WAIT_S
+        return (polls_s - now_s) % self._period_s if has_moments else 0.0
 
     def poll_in_s(self, most_s: float, now_s: float) -> float:
         if not self.has_company or most_s < self._period_s:

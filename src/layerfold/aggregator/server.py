@@ -156,7 +156,7 @@ async def _collect_by_the_clock(host: Host) -> None:
 
 async def _watch_scratch(disk: ScratchDisk, host: Host) -> None:
     while True:
-        await tick(1.0)
+        await tick(host.tick_s)
         trouble, is_stalled = disk.trouble, disk.is_stalled
         for one in host.served.values():
             one.fitness.note(Ailment.SCRATCH_FAILED, trouble)
@@ -285,7 +285,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         _listen(door, settings.plain_listen, quick, is_plain=True)
     logs.event(logger, "listening", address=settings.listen, tls=bool(settings.tls) and openssl.VERSION)
     loops: dict[str, Callable[[], Awaitable[None]]] = {
-        "watching the load and the certificate": door.watch,
+        "watching the load and the certificate": lambda: door.watch(lambda: host.tick_s),
         "watching the scratch disk": lambda: _watch_scratch(outfitter.scratch, host),
         "batching requests": lambda: quick.run(door),
         "collecting garbage": lambda: _collect_by_the_clock(host),

@@ -21,6 +21,8 @@ _BUFFER_PATIENCE_S = 2.0
 _JUDGE_AFTER_S = 1.0
 _RECALL_S = 4.0
 """A slow upload looks this often whether its buffer is wanted for one that is whole."""
+_AMPLE_SHARE = 0.75
+"""With so much memory spare, an upload is first judged only then. Most have ended, and wake the loop once."""
 _SMALL_BYTES = 64 << 10
 _CHUNK_BYTES = 2 << 20
 _FOR_FILES = 0.1
@@ -131,7 +133,7 @@ class Bodies:
 
         # A cut ends this too. The reader says so again once the bytes are in a file.
         with contextlib.suppress(Refusal):
-            await fill(_JUDGE_AFTER_S)
+            await fill(_RECALL_S if self._pool.spare_share > _AMPLE_SHARE else _JUDGE_AFTER_S)
             expected_s = (now_s() - started_s) * len(buffer) / max(1, held_bytes)
             if held_bytes < len(buffer) and self._is_lagging():
                 expected_s = min(expected_s, longest_in_memory_s(0))

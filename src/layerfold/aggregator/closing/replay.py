@@ -62,7 +62,7 @@ class Replayer:
         """Replay each incarnation that is fenced while its round is open, if it falls to this one."""
         done = set[str]()
         while True:
-            await self._tracker.pause(poll_s)
+            await self._tracker.pause_or_longer(poll_s)
             view, book = state = await self._tracker.recent()
             done &= view.sequences.keys()
             fenced = view.sequences.keys() - view.members.keys() - done

@@ -81,7 +81,7 @@ class Cadence:
             is_paced = self._book.settings.invite_s > 0
             least_s = interval_s(self._settings, len(pending), self._speed.last.seconds, is_paced)
         least_s /= _OVERDUE_SPEED_UP if pending.overdue else 1
-        return self._rhythm.commit_at_s(self.due_s, least_s, self._waited_since_s)
+        return self._rhythm.commit_at_s(self.due_s, least_s, self._waited_since_s, pending.unlisted)
 
     def _reaches_goal(self, members: int, now_s: float) -> bool:
         """Whether the waiting updates would give the round its goal, or a quorum that it waits for.

@@ -41,8 +41,8 @@ QUEUE_LIMIT = 4096
 _A_TURN = 16
 _TURNS_TO_A_HANDLER = 8
 """Of the loop. aiohttp takes three."""
-_TRANSFER_BATCHES = 2.5
-"""For each batch of requests."""
+_TRANSFER_BATCHES = 2
+"""For each batch of requests. `rhythm.py` times the commits by it."""
 _LONG_WAIT_S = 0.05
 _BACKLOG = 8192
 _TICK_S = 1.0
@@ -176,12 +176,12 @@ class Door:
         self._load.refusals[Reason.OVERLOADED.value] += count
         metrics.refusals.labels(Reason.OVERLOADED.value).inc(count)
 
-    async def watch(self) -> None:
+    async def watch(self, every_s: Callable[[], float] = lambda: _TICK_S) -> None:
         """Keeps the measure of load and the certificate up to date."""
         lanes = self.greetings, self.uploads, self.downloads
         before, before_s = [lane.figures() for lane in lanes], now_s()
         while True:
-            await tick(_TICK_S)
+            await tick(every_s())
             figures, took_s = [lane.figures() for lane in lanes], now_s() - before_s
             if refused := figures[0].refused - before[0].refused:
                 self._count_refusals(refused)

@@ -46,7 +46,7 @@ class QuickRoutes:
     async def run(self, door: Door) -> None:
         """Has phones heard in batches while the rounds have more than they need."""
         while True:
-            await tick(1.0)
+            await tick(self._host.tick_s)
             awake = [one for one in self._host.served.values() if not one.tracker.is_dozing]
             has_time = not any(one.load.commits.are_long or one.tracker.has_lost_a_member for one in awake)
             are_paced = all(one.tracker.state and is_paced(one.tracker.state.book) for one in awake)

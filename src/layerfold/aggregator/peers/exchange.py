@@ -81,7 +81,7 @@ class Exchange:
                     if due_s <= next_look_s or (member in dozing and due_s < math.inf):
                         self._greet_at_s[member] = math.inf
                         group.create_task(self._greet(member))
-                await self._tracker.pause(poll_s)
+                await self._tracker.pause_or_longer(poll_s)
 
     async def _greet(self, member: str) -> None:
         try:

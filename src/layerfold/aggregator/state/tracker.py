@@ -82,7 +82,9 @@ class Tracker:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
         self.budget: memory.Budget = memory.Budget(settings, beside.budget if beside else None)
         self.budget.open_round = lambda: (self.state.book, self.kit_bytes()) if self.state else None
-        self.rhythm: Rhythm = Rhythm(settings.commit_interval_s, beside.rhythm if beside else None)
+        self.rhythm: Rhythm = Rhythm(
+            settings.commit_interval_s, settings.poll_s, beside.rhythm if beside else None
+        )
         self.holders, self._open_scheme = holders, open_scheme
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
         self._is_public = settings.is_public
@@ -133,8 +135,20 @@ class Tracker:
 
     async def pause(self, period_s: float) -> None:
         """For a chore that looks at the state. In a doze, nothing changes before the next read."""
-        if not self.is_dozing:
-            return await tick(period_s)
+        await (self._next_read() if self.is_dozing else tick(period_s))
+
+    async def pause_or_longer(self, period_s: float) -> None:
+        """As `pause`, but it also waits for the next read where a paced round has them further apart."""
+        await (
+            self._next_read() if self._polls_seldom and period_s < self.spacing_s else self.pause(period_s)
+        )
+
+    @property
+    def _polls_seldom(self) -> bool:
+        """As in the middle of a paced round."""
+        return bool(self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s)
+
+    async def _next_read(self) -> None:
         self._stirred.clear()
         await self._stirred.wait()
 
@@ -163,7 +177,7 @@ class Tracker:
     @property
     def can_wait_for_a_commit(self) -> bool:
         """To beat and to poll. If this server dies, a close waits for its phones once it has invited any."""
-        if not (self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s):
+        if not (self.state and self._polls_seldom):
             return False
         said = self.state.view.beats.get(self.my_id)
         return bool(said and said.invited and said.round == self.state.book.number)
@@ -173,10 +187,12 @@ class Tracker:
 
         If there is room, the read also looks for the phone's claim, for `View.absent`.
         """
+        if self.is_visiting and self.state and is_paced(self.state.book):
+            await asyncio.sleep(self.rhythm.others_poll_in_s(now_s()))
         self.rouse()
         if phone and self.state and not self.state.view.is_booked:
             self._claims_asked.append(self.state.view.round.claim_key(phone))
-        if self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s:
+        if self._polls_seldom:
             return self._own(await self.fresh(self.spacing_s, _PATIENT_CROWD))
         return await self.fresh_soon()
 
@@ -259,9 +275,12 @@ class Tracker:
                 serve(Fresh(*state))
 
     async def _refresh(self) -> Fresh:
-        for _ in range(_ATTEMPTS):
-            if state := await self._take_in(await self._call(self.take_beat("read"))):
-                return Fresh(*state)
+        try:
+            for _ in range(_ATTEMPTS):
+                if state := await self._take_in(await self._call(self.take_beat("read"))):
+                    return Fresh(*state)
+        finally:
+            self._stirred.set()  # The chores go on through an outage.
         raise Unavailable("rounds are being published faster than this server can read them")
 
     def is_bookkeeper(self, view: View) -> bool:
