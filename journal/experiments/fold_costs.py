@@ -40,7 +40,7 @@ def check(body, hashing=None):
         fixed_point.Unscaled(layer, values, 1024, policy.clip(layer), None, policy.grid_exponent(layer))
         for layer, values in accepted.parse(body).layers.items()
     ]
-    return fixed_point.scale_each(terms, hashing)
+    return fixed_point.scale_each([terms[0]._replace(hashing=hashing), *terms[1:]])
 
 
 def apart():

@@ -105,10 +105,13 @@ def test_measuring_hashes_the_whole_body_wherever_its_tensors_lie():
         body, ends = memoryview(b"".join(pieces) + rng.bytes(seed % 3)), np.cumsum(list(map(len, pieces)))
         inside = [(body[end - len(one[0]) : end], *one[1:]) for one, end in zip(apart, ends, strict=True)]
         mixed = [[*inside, apart[0]][at] for at in rng.permutation(len(inside) + 1)]
-        with Hashing(body) as hashing:
-            found = _kernel.examine(((mixed, *NO_PROBE),), hashing.native)
-            assert hashing.hexdigest() == xxh3_128(body).hexdigest(), seed
-        assert repr(found) == repr(_kernel.examine(((mixed, *NO_PROBE),))), seed
+        with Hashing(body) as first, Hashing(body[1:]) as second:
+            layers = (mixed, *NO_PROBE, first.native), (apart, *NO_PROBE), (inside, *NO_PROBE, second.native)
+            found = _kernel.examine(layers)
+            assert [first.hexdigest(), second.hexdigest()] == [
+                xxh3_128(body[at:]).hexdigest() for at in (0, 1)
+            ]
+        assert repr(found) == repr(_kernel.examine(tuple(one[:4] for one in layers))), seed
 
 
 @np.errstate(all="ignore")

@@ -6,16 +6,18 @@ import functools
 
 import numpy as np
 import pytest
+from blake3 import blake3
+from xxhash import xxh3_128
 
 from layerfold.aggregator.counting import log
 from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.state.reads import Booked
-from layerfold.aggregator.state.scheme import Guest
+from layerfold.aggregator.state.scheme import Guest, Sent
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
-from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Count, Reduced
 from layerfold.support.clock import now_s
 from tests.kit.held import held_rounds
@@ -103,6 +105,35 @@ async def test_a_body_gets_one_verdict_however_often_and_wherever_it_is_checked(
         with pytest.raises(Refusal) as refused:
             scheme.check(update.ticket, update.digest, body)
         assert refused.value.reason.final
+
+
+@contract
+async def test_bodies_that_are_checked_together_get_the_verdicts_that_each_would_alone(
+    world, server, scheme, twin
+):
+    a, b, c = (world.update(phone, LAYERS) for phone in "abc")
+    not_finite = world.update("d", deltas=dict.fromkeys(LAYERS, np.full(4, np.nan, np.float32)))
+    flipped = c.body[:-1] + bytes([c.body[-1] ^ 1])
+    bodies = [
+        Sent(one.ticket, hasher(hashed).hexdigest(), body)
+        for hasher in (xxh3_128, blake3)
+        for one, hashed, body in (
+            (a, a.body, a.body),
+            (c, c.body, flipped),
+            (c, c.body, c.body[:-1]),
+            (c, c.body[:-1], c.body[:-1]),
+            (not_finite, not_finite.body, not_finite.body),
+            (b, b.body, b.body),
+        )
+    ]
+
+    def told(verdicts):
+        return [one.reason if isinstance(one, Refusal) else one[0] for one in verdicts]
+
+    together = told(scheme.check_all(bodies))
+    assert together == told(map(twin.verdict_on, bodies))
+    assert together[1:4] == together[7:10] == [Reason.DIGEST_MISMATCH] * 2 + [Reason.BAD_FORMAT]
+    assert [together[at].phone for at in (0, 5, 6, 11)] == list("abab")
 
 
 def replayed(scheme, update):

@@ -230,7 +230,7 @@ class _Outfitter:
     def equip(self, scope: str, aggregator: Aggregator) -> Iterator[None]:
         door, uploads, models = self._door, aggregator.uploads, self.phones.models
         uploads.hear_all = lambda: self.taking_in.hear_all(scope)
-        uploads.least_for_a_thread_bytes = 128 << 10
+        uploads.checks.least_for_a_thread_bytes = 128 << 10
         aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
         aggregator.schemes.turn_files.disk = self.scratch
         room = self._most_files, self.phones.first.bodies.spools if scope else None

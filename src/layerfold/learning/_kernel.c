@@ -595,29 +595,35 @@ static PyObject *limit_vectors(PyObject *module, PyObject *args) {
 typedef struct {
     Layer layer;
     Py_buffer runs, signs, recent_signs;
+    Py_buffer body; /* With `update` and `state`, if this is the first layer of a body that is to be hashed. */
+    unsigned long long update, state;
     double squares, product, recent_product;
     float highest, typical;
 } Examined;
 
-/* A thread waits for the GIL each time that it wants it back, so a whole update gives it up once. */
+/* A thread waits for the GIL each time that it wants it back, so many updates give it up once. */
 static PyObject *examine(PyObject *module, PyObject *args) {
     PyObject *layers, *list, *found = NULL;
-    Py_buffer body = {0};
-    unsigned long long update = 0, state = 0;
-    if (!PyArg_ParseTuple(args, "O!|(KKy*)", &PyTuple_Type, &layers, &update, &state, &body)) return NULL;
-    Hashing hashing = {(void *)(uintptr_t)update, (void *)(uintptr_t)state, body.buf, (char *)body.buf + body.len};
+    if (!PyArg_ParseTuple(args, "O!", &PyTuple_Type, &layers)) return NULL;
     Py_ssize_t count = PyTuple_GET_SIZE(layers);
     Examined *all = PyMem_Calloc(count, sizeof *all), *one;
-    if (!all) return PyBuffer_Release(&body), PyErr_NoMemory();
+    if (!all) return PyErr_NoMemory();
     int valid = 1;
     for (one = all; valid && one < all + count; one++)
-        valid = PyArg_Parse(PyTuple_GET_ITEM(layers, one - all), "(Oy*y*y*)", &list, &one->runs,
-                            &one->signs, &one->recent_signs) &&
+        valid = (PyTuple_Check(PyTuple_GET_ITEM(layers, one - all)) || refuse("not a layer")) &&
+                PyArg_ParseTuple(PyTuple_GET_ITEM(layers, one - all), "Oy*y*y*|(KKy*)", &list, &one->runs, &one->signs,
+                                 &one->recent_signs, &one->update, &one->state, &one->body) &&
                 ((one->runs.len == one->signs.len && one->runs.len == one->recent_signs.len) || refuse("bad lengths")) &&
                 borrow(&one->layer, list);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
+        Hashing hashing = {0};
         for (one = all; one < all + count; one++) {
+            if (one->update) {
+                const char *start = one->body.buf;
+                hash_up_to(&hashing, hashing.end);
+                hashing = (Hashing){(void *)(uintptr_t)one->update, (void *)(uintptr_t)one->state, start, start + one->body.len};
+            }
             one->squares = measure_layer(&one->layer, &one->highest, &hashing);
             one->typical = typical_value(&one->layer);
             one->product = probe_layer(&one->layer, one->runs.buf, one->signs.buf, one->runs.len / 4);
@@ -636,9 +642,9 @@ static PyObject *examine(PyObject *module, PyObject *args) {
         PyBuffer_Release(&one->runs);
         PyBuffer_Release(&one->signs);
         PyBuffer_Release(&one->recent_signs);
+        PyBuffer_Release(&one->body);
     }
     PyMem_Free(all);
-    PyBuffer_Release(&body);
     return found;
 }
 

@@ -22,15 +22,17 @@ def fold(
     and where to squeeze the two together. Return the bytes used there.
     """
 
+_Examined = tuple[Sequence[Values], NDArray[np.uint32] | bytes, bytes, bytes]
+_Hashing = tuple[int, int, bytes | bytearray | memoryview]
+
 def examine(
-    layers: tuple[tuple[Sequence[Values], NDArray[np.uint32] | bytes, bytes, bytes], ...],
-    hashing: tuple[int, int, bytes | bytearray | memoryview] = ...,
-    /,
+    layers: tuple[_Examined | tuple[*_Examined, _Hashing], ...], /
 ) -> list[tuple[float, float, tuple[float, float], float]]:
     """For each layer, its runs and two sets of signs: what `measure` gives, two products, a typical value.
 
     A product is the sum of these rising runs of 32 values, each negated where its bit of the signs is set.
-    `hashing` is the addresses of a hash's update function and its state, and a body, which it gets whole.
+    A body's first layer may bring the addresses of a hash's update function and its state, and the body,
+    which that function then gets whole.
     """
 
 def squeeze(plain: memoryview, into: memoryview, /) -> int:

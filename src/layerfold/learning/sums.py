@@ -131,13 +131,16 @@ class RunningSum:
         """Several at once cost less than each alone. They also go into `own`."""
         group = list[Scaled]()
         for update in updates:
-            if update.peak:
-                fits = self._fits(update.peak, update.counted.shift)
+            if peak := update.peak:
+                fits = self._fits(peak, shift := update.counted.shift)
                 if len(group) == _UPDATES_A_PASS or not fits:
                     self._fold(group, own)
                 if own and not fits:
                     self.settle(own)
-                self._make_room(update.peak, update.counted.shift)
+                if fits and self._narrow_bound:
+                    self._narrow_bound += peak << shift - self._shift
+                else:
+                    self._make_room(peak, shift)
                 group.append(update)
         self._fold(group, own)
 

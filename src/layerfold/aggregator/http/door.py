@@ -39,6 +39,8 @@ _KINDS = {
 QUEUE_LIMIT = 4096
 """Of each kind. For check-ins that is about half a second's work."""
 _A_TURN = 16
+_TURNS_FOR_WORK_IN_HAND = 8
+"""Between two batches of queued requests. A claim takes about 20 turns, and its bodies hold memory."""
 _TURNS_TO_A_HANDLER = 8
 """Of the loop. aiohttp takes three."""
 _TRANSFER_BATCHES = 2
@@ -129,16 +131,23 @@ class Door:
         if not self._is_admitting:
             self._admit()
 
-    def _admit_soon(self) -> None:
+    def _admit_soon(self, turns: int = 1) -> None:
         if not self._is_admitting:
             self._is_admitting = True
-            asyncio.get_running_loop().call_soon(self._admit)
+            self._admit_after(turns)
+
+    def _admit_after(self, turns: int) -> None:
+        if turns:
+            asyncio.get_running_loop().call_soon(self._admit_after, turns - 1)
+        else:
+            self._admit()
 
     def _admit(self) -> None:
         self._is_admitting = False
         for kind in range(len(self._queues)):
             if self._admit_some(kind):
-                self._admit_soon()
+                has_work = any(load.commits.waiting for load in self._load.of_every_model)
+                self._admit_soon(_TURNS_FOR_WORK_IN_HAND if has_work else 1)
 
     def _admit_some(self, kind: int) -> bool:
         """Whether more may be waiting."""

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+import itertools
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.schemes.integers import IntegerScheme
 from layerfold.aggregator.state.digest import Final
-from layerfold.aggregator.state.scheme import Compute, Guest, Released, Sealed
+from layerfold.aggregator.state.scheme import Compute, Guest, Released, Sealed, Sent, Verdict
 from layerfold.learning import fixed_point, grid, optimiser, scoring
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
@@ -18,13 +19,15 @@ from layerfold.learning.total import Total
 from layerfold.protocol import scores
 from layerfold.protocol.messages import Invitation, LayerOutcome, Receipt
 from layerfold.protocol.names import Bytes
-from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Reduced
 from layerfold.protocol.scores import Figures, Trend
 from layerfold.protocol.tickets import Ticket
+from layerfold.protocol.update import Update
 from layerfold.protocol.weights import Floats
 from layerfold.support import xxh3
+
+_Parsed = tuple[Update, list[fixed_point.Unscaled]]
 
 
 class PlainScheme(IntegerScheme):
@@ -34,22 +37,29 @@ class PlainScheme(IntegerScheme):
         prices = self.policy.prices(guest.maker, guest.profile, guest.by_layer, guest.short is not None)
         return replace(draft, prices=prices, usual_norms=self.policy.usual_norms(guest.maker))
 
-    def check_sent(
-        self, ticket: Ticket, digest: str, body: Bytes
-    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
-        """A sound body is hashed and measured in one read. Any other is judged again, the hash first."""
-        if len(digest) == xxh3.DIGITS:
-            with contextlib.suppress(Refusal), xxh3.Hashing(body) as hashing:
-                checked = self.check(ticket, digest, body, hashing)
-                if hashing.hexdigest() == digest:
-                    return checked
-        return super().check_sent(ticket, digest, body)
+    def check_all(self, bodies: Sequence[Sent]) -> list[Verdict]:
+        """Sound ones are hashed and measured in one read. Any other is judged again alone, the hash first."""
+        parsed, sound = dict[int, _Parsed](), dict[int, Verdict]()
+        with contextlib.ExitStack() as stack:
+            for at, (ticket, digest, body) in enumerate(bodies):
+                if len(digest) == xxh3.DIGITS:
+                    with contextlib.suppress(Exception):
+                        parsed[at] = self._parse(ticket, body, stack.enter_context(xxh3.Hashing(body)))
+            measures = iter(fixed_point.measure_each([one for _, some in parsed.values() for one in some]))
+            for at, (update, unscaled) in parsed.items():
+                (ticket, digest, _), own = bodies[at], list(itertools.islice(measures, len(unscaled)))
+                if (hashing := unscaled[0].hashing) and hashing.hexdigest() == digest:
+                    with contextlib.suppress(Exception):
+                        sound[at] = self._count(ticket, digest, update, fixed_point.scale_each(unscaled, own))
+        return [sound.get(at) or self.verdict_on(sent) for at, sent in enumerate(bodies)]
 
-    def check(
-        self, ticket: Ticket, digest: str, body: Bytes, hashing: xxh3.Hashing | None = None
-    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
+    def check(self, ticket: Ticket, digest: str, body: Bytes) -> tuple[Receipt, list[fixed_point.Scaled]]:
+        update, unscaled = self._parse(ticket, body)
+        return self._count(ticket, digest, update, fixed_point.scale_each(unscaled))
+
+    def _parse(self, ticket: Ticket, body: Bytes, hashing: xxh3.Hashing | None = None) -> _Parsed:
         update, policy = self.format.parse(body), self.policy
-        unscaled = [
+        return update, [
             fixed_point.Unscaled(
                 layer,
                 values,
@@ -57,10 +67,14 @@ class PlainScheme(IntegerScheme):
                 policy.clip(layer),
                 policy.meter(layer),
                 self._grids[layer],
+                None if place else hashing,
             )
-            for layer, values in update.layers.items()
+            for place, (layer, values) in enumerate(update.layers.items())
         ]
-        layers = fixed_point.scale_each(unscaled, hashing)
+
+    def _count(
+        self, ticket: Ticket, digest: str, update: Update, layers: list[fixed_point.Scaled]
+    ) -> tuple[Receipt, list[fixed_point.Scaled]]:
         counted = tuple(layer.counted for layer in layers)
         receipt = Receipt(
             self.number, ticket.maker, ticket.phone, digest, update.examples, ticket.profile, counted

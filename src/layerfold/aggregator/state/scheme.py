@@ -51,6 +51,17 @@ class BodyFormat(Protocol):
         """A replay folds these layers as they were counted, with no second check."""
 
 
+class Sent(NamedTuple):
+    """A whole body, not yet hashed."""
+
+    ticket: Ticket
+    digest: str
+    body: Bytes
+
+
+Verdict = tuple[Receipt, list[Scaled]] | Exception
+
+
 class LayerSum(Protocol):
     """One incarnation's updates to one layer. The order in which they are added must not matter."""
 
@@ -234,6 +245,16 @@ class Scheme(ABC, Generic[TotalT]):
         """Add what the phone is to train, and how. The ticket comes later, and names `private_layers`."""
 
     # Check
+
+    def check_all(self, bodies: Sequence[Sent]) -> list[Verdict]:
+        """On a thread."""
+        return list(map(self.verdict_on, bodies))
+
+    def verdict_on(self, sent: Sent) -> Verdict:
+        try:
+            return self.check_sent(*sent)
+        except Exception as error:
+            return error
 
     def check_sent(self, ticket: Ticket, digest: str, body: Bytes, /) -> tuple[Receipt, list[Scaled]]:
         """As `check`, of a body not yet hashed. The hash comes first, since other refusals are final."""

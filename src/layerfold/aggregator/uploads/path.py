@@ -9,16 +9,16 @@ import re
 from collections.abc import Callable, Coroutine
 
 from layerfold.aggregator import metrics
-from layerfold.aggregator.counting.log import Checked
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.patience import Late, Patience
 from layerfold.aggregator.state.archive import Archive
-from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.reads import State
+from layerfold.aggregator.state.scheme import Sent
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Awaited, Key, Unsaved
+from layerfold.aggregator.uploads.checking import Checks
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.verdicts import OF_THE_PHONE, Verdicts, being_saved, waiting_for_storage
 from layerfold.errors import LayerfoldError
@@ -27,7 +27,6 @@ from layerfold.protocol.messages import Receipt
 from layerfold.protocol.reasons import Reason, Refusal, whole_number
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.support.clock import now_s
-from layerfold.support.errands import Errands
 from layerfold.support.sharing import spawn, wait_for_event
 from layerfold.trust.seal import SealKey
 
@@ -59,10 +58,6 @@ def _extent(offset: str | None, size_bytes: int | None, most_bytes: int) -> tupl
     return offset_bytes, offset_bytes + size_bytes
 
 
-def _check(book: Book, ticket: Ticket, digest: str, body: names.Bytes) -> Checked:
-    return Checked(*book.scheme.check_sent(ticket, digest, body), body)
-
-
 def _log_a_failure(work: asyncio.Task[Receipt]) -> None:
     """Its request has been answered, so nobody else would see it."""
     if not work.cancelled() and (error := work.exception()) and not isinstance(error, LayerfoldError):
@@ -88,9 +83,7 @@ class Uploads:
         """Apart, so that a crowd of look-ups keeps no upload out."""
         self.hear_all: Callable[[], Coroutine[None, None, None]] | None = None
         """Hands over every upload that has reached this machine and waits for its batch or its turn."""
-        self.least_for_a_thread_bytes = 0
-        """A smaller body is checked on the loop, in less time than a visit to a real thread would take it."""
-        self._checks = Errands()
+        self.checks = Checks()
         self.on_all_heard: Callable[[], None] = lambda: None
         self._hearing: tuple[int, asyncio.Task[None]] | None = None
         self._search: asyncio.Task[None] | None = None
@@ -252,9 +245,7 @@ class Uploads:
         ticket, book = attempt.ticket, (await self._tracker.recent()).book
         if book.number != ticket.round:
             return
-        check = functools.partial(_check, book, ticket, attempt.digest, body)
-        is_small = len(body) < self.least_for_a_thread_bytes
-        checked = check() if is_small else await self._checks.run(check, len(body))
+        checked = await self.checks.of(book.scheme, Sent(ticket, attempt.digest, body))
         on_checked()
         state = await self._tracker.recent()
         if (

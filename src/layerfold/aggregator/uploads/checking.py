@@ -1,0 +1,89 @@
+"""Checks whole bodies on threads, several to a visit. See journal/one-machine.md.
+
+A thread that checks one body at a time takes the GIL for each, and finds the caches emptied by the last.
+"""
+
+import asyncio
+import math
+
+from layerfold.aggregator.counting.log import Checked
+from layerfold.aggregator.state.scheme import AnyScheme, Sent, Verdict
+from layerfold.support.clock import now_s
+
+_VISIT_BYTES = 64 << 20
+"""About 10 ms of work. More goes to another thread."""
+_GATHER_S = 0.02
+"""A body waits this long for others, if the last one came less than this before it."""
+
+
+def _end(result: asyncio.Future[Checked], sent: Sent, verdict: Verdict) -> None:
+    if result.done():
+        return
+    if isinstance(verdict, Exception):
+        result.set_exception(verdict)
+    else:
+        result.set_result(Checked(*verdict, sent.body))
+
+
+class _Visit:
+    def __init__(self, scheme: AnyScheme) -> None:
+        self.scheme, self.size_bytes = scheme, 0
+        self.waiting: dict[asyncio.Future[Checked], Sent] = {}
+        self.timer: asyncio.Handle | None = None
+
+    def begin(self) -> None:
+        assert self.timer
+        self.timer.cancel()
+        self.timer = None
+        self.waiting = {result: sent for result, sent in self.waiting.items() if not result.done()}
+        try:
+            running = asyncio.get_running_loop().run_in_executor(
+                None, self.scheme.check_all, list(self.waiting.values())
+            )
+        except RuntimeError as error:  # No thread could be started.
+            self._end_all([error] * len(self.waiting))
+        else:
+            running.add_done_callback(self._on_back)
+
+    def _on_back(self, running: asyncio.Future[list[Verdict]]) -> None:
+        try:
+            verdicts = running.result()
+        except Exception as error:
+            verdicts = [error] * len(self.waiting)
+        self._end_all(verdicts)
+
+    def _end_all(self, verdicts: list[Verdict]) -> None:
+        waiting, self.waiting = self.waiting, {}
+        for (result, sent), verdict in zip(waiting.items(), verdicts, strict=True):
+            _end(result, sent, verdict)
+        verdicts.clear()  # An error's traceback leads to them.
+
+
+class Checks:
+    def __init__(self) -> None:
+        self.least_for_a_thread_bytes = 0
+        """A smaller body is checked on the loop, in less time than a visit to a real thread would take it."""
+        self._next: _Visit | None = None
+        self._last_s = -math.inf
+
+    def of(self, scheme: AnyScheme, sent: Sent) -> asyncio.Future[Checked]:
+        """If the check has begun, a cancellation does not stop it."""
+        loop = asyncio.get_running_loop()
+        result: asyncio.Future[Checked] = loop.create_future()
+        if len(sent.body) < self.least_for_a_thread_bytes:
+            _end(result, sent, scheme.check_all([sent])[0])
+            return result
+        is_in_a_crowd, self._last_s = now_s() < self._last_s + _GATHER_S, now_s()
+        if not ((visit := self._next) and visit.timer and visit.scheme is scheme):
+            visit = self._next = _Visit(scheme)
+            visit.timer = loop.call_later(_GATHER_S * is_in_a_crowd, self._begin, visit)
+        visit.waiting[result] = sent
+        visit.size_bytes += len(sent.body)
+        if visit.size_bytes >= _VISIT_BYTES:
+            self._begin(visit)
+        return result
+
+    def _begin(self, visit: _Visit) -> None:
+        if visit is self._next:
+            self._next = None
+        visit.begin()
