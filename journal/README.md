@@ -264,6 +264,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [What the loop and the ledger cost when nothing much happens](cost-of-waking.md)
 - [The cost of a byte, from the fold to the disk](cost-of-a-byte.md)
 - [The floor under a download, and its memory](download-floor.md)
+- [TLS records of our own, over a library's cipher](own-records.md)
 - [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)
 - [Sealed pieces outside TLS](bare-pieces.md)

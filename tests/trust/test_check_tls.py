@@ -1,5 +1,7 @@
 """`layerfold check-tls`, which an operator runs between an upgrade and a restart."""
 
+from pathlib import Path
+
 import pytest
 
 from layerfold.cli.check_tls import check_tls
@@ -9,7 +11,9 @@ from layerfold.support.wire import openssl
 
 def test_it_names_the_openssl_that_works(capsys):
     check_tls()
-    assert openssl.VERSION in capsys.readouterr().out
+    said = capsys.readouterr().out
+    assert openssl.VERSION in said
+    assert "ipp-crypto" in said or " vaes " not in Path("/proc/cpuinfo").read_text()
 
 
 def test_it_fails_if_host_names_go_unchecked(monkeypatch):

@@ -42,7 +42,7 @@ def _carries(identity: "Identity", host: str) -> bool:
 def check_tls() -> None:
     """Check that servers can use the TLS that is installed. Run it after an upgrade, before any restart."""
     try:
-        from layerfold.support.wire import openssl
+        from layerfold.support.wire import cipher, openssl
         from layerfold.trust.authority import Authority
 
         with drafts.folder() as folder:
@@ -54,7 +54,8 @@ def check_tls() -> None:
             f"do not restart a server: its TLS does not work ({describe(error)}). "
             "Install Layerfold again, together with cryptography and pyopenssl"
         ) from None
-    print(f"Servers can start here. Their TLS is {openssl.VERSION}.")
+    records = ", with AES-GCM by ipp-crypto" if cipher.LIBRARY else ""
+    print(f"Servers can start here. Their TLS is {openssl.VERSION}{records}.")
 
 
 def register(app: typer.Typer) -> None:

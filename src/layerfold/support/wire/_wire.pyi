@@ -4,13 +4,23 @@ from collections.abc import Sequence
 from _typeshed import ReadableBuffer, WriteableBuffer
 
 def use_openssl(addresses: bytes, /) -> None: ...
+def use_cipher(addresses: bytes, /) -> None: ...
+def take_records_over(records_a_key: int, /) -> None:
+    """For new links, after `use_cipher`. With 0 they stay with OpenSSL."""
+
+def secrets_callback() -> int:
+    """The address of a callback for OpenSSL's key log. Only links whose context has it are taken over."""
 
 class Link:
     """A non-blocking socket, which the caller keeps open. A failure shows as a short count and in `error`."""
 
     fd: int
     tls: int
-    """The address of OpenSSL's connection, or 0."""
+    """The address of OpenSSL's connection, or 0. The handshake's end may free it."""
+    alert: int
+    """That ended the link's own records: the peer's, or less than 0 if ours."""
+    has_peer_certificate: bool
+    """One that the authority did not sign has failed the handshake."""
     has_ended: bool
     awaits_handshake: bool
     """A send can go on only once the peer has spoken, however much room there is."""

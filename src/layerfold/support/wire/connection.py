@@ -18,7 +18,6 @@ from collections.abc import Callable
 from typing import Any, Protocol
 
 from layerfold.support.sharing import spawn, wait_for_event
-from layerfold.support.wire import openssl
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Job, Lane, Parts
@@ -26,7 +25,7 @@ from layerfold.support.wire.lanes import Job, Lane, Parts
 logger = logging.getLogger(__name__)
 
 _INBOX = memoryview(bytearray(32 << 10))
-"""Larger than a TLS record, so that no byte stays in OpenSSL, where the loop would not hear of it."""
+"""Larger than a TLS record, so that no byte stays in the link, where the loop would not hear of it."""
 _MAX_HELD_BYTES = 64 << 10
 _DIRECT_BYTES = 128 << 10
 """The most that the loop encrypts at once."""
@@ -101,7 +100,7 @@ class Connection(asyncio.Transport):
 
     @property
     def has_peer_certificate(self) -> bool:
-        return openssl.has_peer_certificate(self._link)
+        return self._link.has_peer_certificate
 
     def has_unread(self) -> bool:
         """Whether the kernel holds enough to wake a reader. All that is left of a `receive` is enough.

@@ -47,6 +47,7 @@ class Credentials:
         context.set_mode(SSL.MODE_RELEASE_BUFFERS)
         context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
         context.set_verify(self._verify_mode)
+        openssl.hand_records_over(context)
         try:
             context.use_certificate_chain_file(identity.cert)
             # OpenSSL's own reader would ask for a passphrase at the terminal, and wait.

@@ -1,10 +1,12 @@
-/* Moves bytes on one non-blocking socket, through OpenSSL or not.
+/* Moves bytes on one non-blocking socket, with TLS or not.
  *
  * Python's own TLS takes the GIL for every 16 KiB record, which limits a process to one core. The OpenSSL
  * here is the one inside `cryptography`: openssl.py hands over its functions, so nothing is linked.
  *
  * OpenSSL never sees the socket. It is lent a bounded piece of memory for each call, so no peer can keep it in
- * one, no write of its own is ever retried, and no error of the socket's spoils its state. */
+ * one, no write of its own is ever retried, and no error of the socket's spoils its state.
+ *
+ * It copies each byte three times, so after the handshake records.c takes its place wherever it can. */
 #include "wire.h"
 
 #ifdef __linux__
@@ -21,8 +23,7 @@
 
 enum {
     SLICE_BYTES = 2 << 20,   /* a step gives way after this much */
-    PLAIN_BYTES = 16 << 10,  /* in a full record */
-    RECORD_BYTES = 20 << 10, /* more than OpenSSL can have taken and not yet handed over */
+    RECORD_BYTES = 20 << 10, /* more than TLS can have taken and not yet handed over */
     BATCH_BYTES = 256 << 10, /* for one system call; it stays in the cache between the cipher and the socket */
     SENT_BYTES = 128 << 10,  /* the same for sending, where the kernel's new pages need room in the cache too */
     FREE_QUEUE_BYTES = 64 << 10, /* any send may leave this much in the kernel, besides its share */
@@ -57,7 +58,14 @@ static struct {
     long (*set_bio_end)(void *, int);
     unsigned long (*take_error)(void);
     void (*clear_errors)(void);
+    void *(*peer_certificate)(const void *);
+    void (*free_certificate)(void *);
+    const void *(*suite)(const void *);
+    const char *(*name_of_suite)(const void *);
 } ssl;
+
+static _Atomic uint64_t records_a_key; /* or 0, and new links stay with OpenSSL */
+static _Thread_local Link *shaking;    /* OpenSSL's callback is told only its own connection */
 
 void broken(const char *condition, const char *file, int line) {
     fprintf(stderr, "%s:%d: a fault in Layerfold: %s does not hold\n", file, line, condition);
@@ -88,11 +96,20 @@ bool link_secure(Link *link, void *context, bool is_server) {
     REQUIRE(!link->tls && !link->is_open);
     if (!context) return link->is_open = true;
     if (!(link->tls = ssl.new(context))) return false;
+    uint64_t most = records_a_key;
+    if (most && !(link->records = records_new(is_server, most))) return false;
     ssl.clear_mode(link->tls, SSL_MODE_AUTO_RETRY); /* so that each key update ends a call, and can be charged */
     /* Otherwise each record that is sent takes malloc's lock twice, and after the handshake nothing changes that. */
     if (link->fd < KEEPING_DESCRIPTORS) ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
     (is_server ? ssl.set_accept_state : ssl.set_connect_state)(link->tls);
     return true;
+}
+
+static bool is_secure(Link *link) { return link->tls || link->records; }
+
+/* Plain bytes that the socket no longer shows. */
+static bool has_data(Link *link) {
+    return link->tls ? ssl.pending(link->tls) : link->records && records_have_data(link->records);
 }
 
 /* The table in wire.h. */
@@ -116,6 +133,7 @@ void link_go(Link *link, Place to) {
 void link_free(Link *link) {
     REQUIRE(!link->parts && (link->place == IDLE || (link->place == RUNNING && !link->owner)));
     if (link->tls) ssl.free(link->tls);
+    records_free(link->records);
     free(link->unsent), free(link->words), free(link->opening);
     free(link);
 }
@@ -198,10 +216,9 @@ static Progress send_records(Link *link, char *records, Py_ssize_t size, Py_ssiz
     return YIELDED;
 }
 
-/* What OpenSSL wrote of its own accord: a handshake, an alert, or its answer to a request for new keys. After the
+/* What TLS wrote of its own accord: a handshake, an alert, or its answer to a request for new keys. After the
  * handshake an answer may wait in line for the next send, and a peer that lets too many wait is cut off. */
-static Progress send_answers(Link *link, void *answers, char *space) {
-    int size = ssl.read_bio(answers, space, BATCH_BYTES);
+static Progress send_answers(Link *link, char *space, int size) {
     if (size <= 0) return YIELDED;
     if (size == BATCH_BYTES) return end(link, ENOBUFS);
     if (link->unsent) {
@@ -219,8 +236,8 @@ static Progress send_answers(Link *link, void *answers, char *space) {
 /* Key updates, empty records, padding and records of a few bytes all cost time and bring next to no data. So data
  * earns credit, everything that arrives spends it, and a peer with none left is cut off. It may send 31 key
  * updates in a row or one for each 3 KB, and records of 50 bytes for ever. journal/one-stranger.md has the costs. */
-static bool charge(Link *link, Py_ssize_t taken_bytes, int plain_bytes, bool was_message) {
-    Py_ssize_t toll_bytes = was_message ? MESSAGE_TOLL_BYTES : taken_bytes && plain_bytes ? RECORD_TOLL_BYTES : 0;
+static bool charge(Link *link, Py_ssize_t taken_bytes, int plain_bytes, bool was_data, bool was_message) {
+    Py_ssize_t toll_bytes = was_message ? MESSAGE_TOLL_BYTES : taken_bytes && was_data ? RECORD_TOLL_BYTES : 0;
     link->credit_bytes = Py_MIN(CREDIT_BYTES, link->credit_bytes + CREDIT_A_BYTE * plain_bytes - taken_bytes - toll_bytes);
     return link->credit_bytes > 0;
 }
@@ -229,32 +246,84 @@ static bool needs_records(Link *link, Py_ssize_t until) {
     return !link->is_open || (link->job != SEND && link->moved < until);
 }
 
-/* Has OpenSSL work through the `left` bytes in `bio`, until it has used them up or the job needs no more. */
-static Progress decrypt(Link *link, void *bio, Py_ssize_t *left) {
+static void note_secret(const void *tls, const char *line) {
+    if (shaking && shaking->tls == tls && shaking->records) records_note_secret(shaking->records, line);
+}
+
+static int shake_hands(Link *link) {
+    shaking = link;
+    int result = ssl.shake_hands(link->tls);
+    shaking = NULL;
+    if (result <= 0) return result;
+    void *certificate = ssl.peer_certificate(link->tls);
+    link->has_peer_certificate = certificate;
+    ssl.free_certificate(certificate);
+    return result;
+}
+
+/* When the handshake has just ended, and all that it wrote to `written` has been taken out. It frees that too. */
+static bool take_over(Link *link, void *written, char *space) {
+    static const char zeros[PLAIN_BYTES];
+    if (!records_can_begin(link->records, ssl.name_of_suite(ssl.suite(link->tls)))) {
+        records_free(link->records), link->records = NULL;
+        return true;
+    }
+    int size = ssl.write(link->tls, zeros, PLAIN_BYTES) > 0 ? ssl.read_bio(written, space, RECORD_BYTES) : 0;
+    if (!records_begin(link->records, (uint8_t *)space, size)) return false;
+    ssl.free(link->tls), link->tls = NULL;
+    return true;
+}
+
+/* This and the next work through the `left` bytes at `from`, until they are used up or the job needs no more. */
+static Progress open_records(Link *link, const char *from, Py_ssize_t *left) {
+    while (needs_records(link, link->wanted)) {
+        Py_ssize_t size;
+        char *at = next_piece(link, &size);
+        Opened got = records_open(link->records, (const uint8_t *)from, *left, (uint8_t *)at, size);
+        from += got.taken_bytes, *left -= got.taken_bytes;
+        link->moved += got.plain_bytes, link->offset += got.plain_bytes;
+        if (got.outcome >= WAS_ALERTED) {
+            link->alert = got.outcome == WAS_ALERTED ? got.alert : -got.alert;
+            return end(link, got.alert == CLOSE_NOTIFY ? 0 : EPROTO);
+        }
+        if (!charge(link, got.taken_bytes, got.plain_bytes, got.outcome == GAVE_DATA, got.outcome == GAVE_OTHER))
+            return end(link, EBADMSG);
+        if (got.outcome == NEEDS_MORE) return WANTS_READ;
+    }
+    return YIELDED;
+}
+
+/* It also returns when the handshake ends, so that OpenSSL reads nothing under the keys that follow. */
+static Progress open_by_openssl(Link *link, const char *from, Py_ssize_t *left, void *answers) {
+    void *bio = ssl.bio_of_bytes(from, *left);
+    if (!bio) return end(link, ENOMEM);
+    ssl.set_bio_end(bio, -1);             /* "try again", and not the connection's end */
+    ssl.set_bio(link->tls, bio, answers); /* which frees the last one */
     for (int fetched = 0; needs_records(link, link->wanted);) {
         Py_ssize_t size, before = *left;
         char *at = link->is_open ? next_piece(link, &size) : NULL, *unused;
         /* The cipher's time hides the wait for the memory that its output is then copied to. */
         for (; at && fetched < Py_MIN(Py_MIN(size, before), PLAIN_BYTES); fetched += 64) __builtin_prefetch(at + fetched, 1, 2);
-        int count = at ? ssl.read(link->tls, at, size) : ssl.shake_hands(link->tls);
+        int count = at ? ssl.read(link->tls, at, size) : shake_hands(link);
         int kind = count > 0 ? 0 : ssl.get_error(link->tls, count), plain_bytes = at ? Py_MAX(0, count) : 0;
         *left = ssl.bytes_in_bio(bio, &unused);
         if (kind == SSL_ERROR_ZERO_RETURN) return end(link, link->job == SEND ? EPIPE : 0);
         if (kind && kind != SSL_ERROR_WANT_READ) return link->tls_error = ssl.take_error(), end(link, EPROTO);
         link->is_open |= !kind, link->moved += plain_bytes, link->offset += plain_bytes;
         fetched = Py_MAX(0, fetched - plain_bytes);
-        if (!charge(link, before - *left, plain_bytes, kind && *left)) return end(link, EBADMSG);
+        if (!charge(link, before - *left, plain_bytes, plain_bytes, kind && *left)) return end(link, EBADMSG);
         if (kind && !*left) return WANTS_READ;
+        if (!at && link->is_open) break;
     }
     return YIELDED;
 }
 
-/* Records that OpenSSL has not used must stay in the socket, where a poller sees them. So bytes are taken outright
+/* Records that TLS has not used must stay in the socket, where a poller sees them. So bytes are taken outright
  * only if they are sure to fit in the job. Otherwise they are looked at first, and taken as far as they were used. */
 static Progress receive_records(Link *link, Py_ssize_t until, char *batch, void *answers) {
     while (needs_records(link, until)) {
         Py_ssize_t size = link->wanted - link->moved - RECORD_BYTES;
-        bool must_fit = link->is_open && size > RECORD_BYTES, has_plain = ssl.pending(link->tls);
+        bool must_fit = link->is_open && size > RECORD_BYTES, has_plain = has_data(link);
         size = must_fit ? Py_MIN(size, BATCH_BYTES) : RECORD_BYTES;
         Py_ssize_t got = has_plain ? 0 : recv(link->fd, batch, size, must_fit ? 0 : MSG_PEEK);
         if (would_block(got) && link->is_open) return WANTS_READ;
@@ -262,14 +331,18 @@ static Progress receive_records(Link *link, Py_ssize_t until, char *batch, void 
         else if (got <= 0 && !has_plain) return end(link, got ? errno : link->job == SEND ? EPIPE : 0);
 
         Py_ssize_t left = got;
-        void *bio = ssl.bio_of_bytes(batch, got);
-        if (!bio) return end(link, ENOMEM);
-        ssl.set_bio_end(bio, -1);             /* "try again", and not the connection's end */
-        ssl.set_bio(link->tls, bio, answers); /* which frees the last one */
-        Progress why = decrypt(link, bio, &left);
+        Progress why = link->tls ? open_by_openssl(link, batch, &left, answers) : open_records(link, batch, &left);
         REQUIRE(!must_fit || !left || why == FINISHED);
-        if (!must_fit && got > left && recv(link->fd, batch, got - left, MSG_TRUNC) != got - left) return end(link, ECONNRESET);
-        Progress answered = send_answers(link, answers, batch);
+        bool is_in_step = must_fit || got == left || recv(link->fd, batch, got - left, MSG_TRUNC) == got - left;
+
+        int answer_bytes = link->tls        ? ssl.read_bio(answers, batch, BATCH_BYTES)
+                           : link->alert < 0 ? records_alert(link->records, -link->alert, (uint8_t *)batch)
+                                             : 0;
+        bool is_due = link->tls && link->records && link->is_open;
+        if (is_due && (answer_bytes == BATCH_BYTES || !take_over(link, answers, batch + BATCH_BYTES)))
+            return end(link, EPROTO);
+        if (!is_in_step) return end(link, ECONNRESET);
+        Progress answered = send_answers(link, batch, answer_bytes);
         if (why == FINISHED || answered != YIELDED) return why == FINISHED ? why : answered;
         if (why == WANTS_READ && got < size && !has_plain) return why;
     }
@@ -292,8 +365,18 @@ static Progress wait_for_room(Link *link) {
     return count < 0 && !would_block(count) ? end(link, errno) : WANTS_WRITE;
 }
 
+/* Seals up to `*size` bytes, and sets that to how many. Returns the bytes written, or 0 after a failure. */
+static int seal_record(Link *link, const char *plain, int *size, char *into, void *sealed) {
+    if (!link->tls) return records_seal(link->records, (const uint8_t *)plain, size, (uint8_t *)into);
+    *size = ssl.write(link->tls, plain, *size);
+    int record_bytes = *size > 0 ? ssl.read_bio(sealed, into, RECORD_BYTES) : 0;
+    if (record_bytes <= 0) link->tls_error = ssl.take_error();
+    return Py_MAX(0, record_bytes);
+}
+
 /* A batch is cut to the room in the socket, so that a waiting link holds little. */
 static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void *sealed) {
+    if (!link->tls && records_have_alerted(link->records)) return end(link, EPIPE);
     Progress why = YIELDED;
     for (Py_ssize_t room = 0; why == YIELDED && link->moved < until;) {
         Py_ssize_t size, plain_bytes = 0, filled = 0;
@@ -301,9 +384,8 @@ static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void 
         if (room < SENT_BYTES && size > PLAIN_BYTES && (room = room_in_socket(link)) <= 0) return wait_for_room(link);
         do {
             int count = Py_MIN(size - plain_bytes, PLAIN_BYTES);
-            count = ssl.write(link->tls, at + plain_bytes, count);
-            int record_bytes = count > 0 ? ssl.read_bio(sealed, batch + filled, RECORD_BYTES) : 0;
-            if (record_bytes <= 0) return link->tls_error = ssl.take_error(), end(link, EPROTO);
+            int record_bytes = seal_record(link, at + plain_bytes, &count, batch + filled, sealed);
+            if (!record_bytes) return end(link, EPROTO);
             REQUIRE(record_bytes < RECORD_BYTES);
             plain_bytes += count, filled += record_bytes;
         } while (plain_bytes < size && filled < Py_MIN(SENT_BYTES, room));
@@ -315,23 +397,26 @@ static Progress send_in_batches(Link *link, Py_ssize_t until, char *batch, void 
 
 /* Gives OpenSSL somewhere to write, until `take_back`. NULL if there is no memory. */
 static void *lend(Link *link) {
-    void *bio = own_batch() ? ssl.new_bio(ssl.memory_bio()) : NULL;
+    void *bio = ssl.new_bio(ssl.memory_bio());
     ssl.clear_errors();
     ssl.set_bio(link->tls, NULL, bio);
     return bio;
 }
 
-static void take_back(Link *link) { ssl.set_bio(link->tls, NULL, NULL); }
+static void take_back(Link *link) {
+    if (link->tls) ssl.set_bio(link->tls, NULL, NULL);
+}
 
 static Progress move_securely(Link *link, Py_ssize_t until) {
     Progress why = YIELDED;
     if (link->unsent && (link->job == SEND || !link->is_open))
         why = send_records(link, link->unsent, link->unsent_bytes, link->unsent_plain_bytes);
     if (why != YIELDED) return why;
-    void *written = lend(link);
-    if (!written) return end(link, ENOMEM);
+    void *written = NULL;
+    if (!own_batch() || (link->tls && !(written = lend(link)))) return end(link, ENOMEM);
     /* Otherwise each record takes malloc's lock twice. Only setting a mode tells the layer that reads records. */
-    if (link->wanted - link->moved > PLAIN_BYTES) ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS), ssl.set_mode(link->tls, 0);
+    if (link->tls && link->wanted - link->moved > PLAIN_BYTES)
+        ssl.clear_mode(link->tls, SSL_MODE_RELEASE_BUFFERS), ssl.set_mode(link->tls, 0);
     why = receive_records(link, until, own_batch(), written);
     if (why == YIELDED && link->job == SEND) why = send_in_batches(link, until, own_batch(), written);
     take_back(link);
@@ -339,10 +424,10 @@ static Progress move_securely(Link *link, Py_ssize_t until) {
 }
 
 static Progress move(Link *link, Py_ssize_t until) {
-    return link->tls && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
+    return is_secure(link) && link->job != DISCARD ? move_securely(link, until) : move_plainly(link, until);
 }
 
-/* Takes a whole record, so that the loop need not call OpenSSL for a short request, nor miss a part left in it. */
+/* Takes a whole record, so that the loop need not decrypt a short request, nor miss a part left in it. */
 static Progress greet(Link *link) {
     REQUIRE(!link->opening && !link->moved);
     char record[PLAIN_BYTES];
@@ -387,14 +472,14 @@ Progress link_step(Link *link) {
     bool is_answer = link->words && link->job == GREET;
     if (!say_words(link)) return WANTS_WRITE;
     if (link->error || link->is_last || (link->has_ended && link->job != SEND) || link->moved >= link->wanted) return FINISHED;
-    if (is_answer && !(link->tls && ssl.pending(link->tls))) return WANTS_READ; /* it is too soon to look */
+    if (is_answer && !has_data(link)) return WANTS_READ; /* it is too soon to look */
     Py_ssize_t until = link->moved + Py_MIN(SLICE_BYTES, link->wanted - link->moved);
     if (link->job == SEND && link->owner) limit_queue(link);
     Progress why = link->job == GREET ? greet(link) : move(link, until);
     if (link->moved >= link->wanted) return FINISHED;
     if (why == WANTS_WRITE && link->queue_bytes) tell_limit(link, link->queue_bytes / 2); /* for fewer, longer steps */
     if (why == WANTS_READ && link->is_open) {
-        Py_ssize_t slack = link->tls ? RECORD_BYTES : 0;
+        Py_ssize_t slack = is_secure(link) ? RECORD_BYTES : 0;
         wake_at(link, Py_MIN(link->wanted + slack, link->coming - slack) - link->moved);
     }
     return why;
@@ -404,12 +489,16 @@ Progress link_step(Link *link) {
 void link_rest(Link *link) {
     wake_at(link, 1), link->queue_bytes = 0;
     if (link->tls) ssl.set_mode(link->tls, SSL_MODE_RELEASE_BUFFERS);
+    else if (link->records) records_rest(link->records);
 }
 
 static void say_goodbye(Link *link) {
-    if (!link->tls || !link->is_open || link->has_ended || link->unsent || link->words) return;
+    if (!is_secure(link) || !link->is_open || link->has_ended || link->unsent || link->words) return;
+    char *batch = own_batch();
+    if (!batch) return;
+    if (!link->tls) return (void)send_answers(link, batch, records_alert(link->records, CLOSE_NOTIFY, (uint8_t *)batch));
     void *written = lend(link);
-    if (written) ssl.shutdown(link->tls), send_answers(link, written, own_batch());
+    if (written) ssl.shutdown(link->tls), send_answers(link, batch, ssl.read_bio(written, batch, BATCH_BYTES));
     take_back(link);
     ssl.clear_errors();
 }
@@ -555,6 +644,10 @@ static void Link_dealloc(LinkObject *self) {
 
 static PyObject *Link_fd(LinkObject *self, void *unused) { return PyLong_FromLong(self->link->fd); }
 static PyObject *Link_tls(LinkObject *self, void *unused) { return PyLong_FromVoidPtr(self->link->tls); }
+static PyObject *Link_alert(LinkObject *self, void *unused) { return PyLong_FromLong(self->link->alert); }
+static PyObject *Link_has_peer_certificate(LinkObject *self, void *unused) {
+    return PyBool_FromLong(self->link->has_peer_certificate);
+}
 static PyObject *Link_has_ended(LinkObject *self, void *unused) { return PyBool_FromLong(self->link->has_ended); }
 static PyObject *Link_awaits_handshake(LinkObject *self, void *unused) {
     return PyBool_FromLong(!self->link->is_open && !self->link->unsent);
@@ -578,6 +671,8 @@ PyTypeObject LinkType = {
     .tp_getset = (PyGetSetDef[]){
         {"fd", (getter)Link_fd},
         {"tls", (getter)Link_tls},
+        {"alert", (getter)Link_alert},
+        {"has_peer_certificate", (getter)Link_has_peer_certificate},
         {"has_ended", (getter)Link_has_ended},
         {"awaits_handshake", (getter)Link_awaits_handshake},
         {"error", (getter)Link_error},
@@ -587,15 +682,41 @@ PyTypeObject LinkType = {
     },
 };
 
+/* False with an exception. */
+static bool fill_table(void *table, Py_ssize_t size, PyObject *addresses) {
+    if (PyBytes_Check(addresses) && PyBytes_GET_SIZE(addresses) == size) return memcpy(table, PyBytes_AS_STRING(addresses), size);
+    return PyErr_Format(PyExc_ValueError, "expected %zd bytes of addresses", size);
+}
+
 static PyObject *use_openssl(PyObject *module, PyObject *addresses) {
-    if (!PyBytes_Check(addresses) || PyBytes_GET_SIZE(addresses) != sizeof ssl)
-        return PyErr_Format(PyExc_ValueError, "expected %zu bytes of addresses", sizeof ssl);
-    memcpy(&ssl, PyBytes_AS_STRING(addresses), sizeof ssl);
+    return fill_table(&ssl, sizeof ssl, addresses) ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *use_cipher(PyObject *module, PyObject *addresses) {
+    Cipher cipher;
+    if (!fill_table(&cipher, sizeof cipher, addresses)) return NULL;
+    records_use(&cipher);
     Py_RETURN_NONE;
 }
 
+static PyObject *take_records_over(PyObject *module, PyObject *number) {
+    uint64_t most = PyLong_AsUnsignedLongLong(number);
+    if (PyErr_Occurred()) return NULL;
+    records_a_key = most;
+    Py_RETURN_NONE;
+}
+
+static PyObject *secrets_callback(PyObject *module, PyObject *unused) { return PyLong_FromVoidPtr(note_secret); }
+
 static struct PyModuleDef definition = {
-    PyModuleDef_HEAD_INIT, "_wire", NULL, -1, (PyMethodDef[]){{"use_openssl", use_openssl, METH_O}, {NULL}},
+    PyModuleDef_HEAD_INIT, "_wire", NULL, -1,
+    (PyMethodDef[]){
+        {"use_openssl", use_openssl, METH_O},
+        {"use_cipher", use_cipher, METH_O},
+        {"take_records_over", take_records_over, METH_O},
+        {"secrets_callback", secrets_callback, METH_NOARGS},
+        {NULL},
+    },
 };
 
 PyMODINIT_FUNC PyInit__wire(void) {

@@ -16,7 +16,8 @@ from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL
 
 from layerfold.errors import LayerfoldError
-from layerfold.support.wire._wire import Link, use_openssl
+from layerfold.support.wire import cipher
+from layerfold.support.wire._wire import Link, secrets_callback, use_openssl
 
 FUNCTIONS = (
     "SSL_new",
@@ -40,21 +41,26 @@ FUNCTIONS = (
     "BIO_set_mem_eof_return",
     "ERR_get_error",
     "ERR_clear_error",
+    "SSL_get_peer_certificate",
+    "X509_free",
+    "SSL_get_current_cipher",
+    "SSL_CIPHER_get_name",
 )
 """For link.c, in its order."""
 _CALLED_HERE = (
     "SSL_get0_param",
     "SSL_set_tlsext_host_name",
     "SSL_set_alpn_protos",
-    "SSL_get_peer_certificate",
+    "SSL_CTX_set_keylog_callback",
     "SSL_get_verify_result",
     "X509_VERIFY_PARAM_set1_ip",
     "X509_VERIFY_PARAM_set1_host",
     "X509_verify_cert_error_string",
-    "X509_free",
     "ERR_reason_error_string",
 )
 VERSION = SSL.OpenSSL_version(SSL.OPENSSL_VERSION).decode()
+_ALERTS = (20 << 23) + 1000
+"""OpenSSL's error for a peer's alert is this and its number: `ERR_LIB_SSL` and `SSL_AD_REASON_OFFSET`."""
 
 _ffi: Any = Binding.ffi
 _lib: Any = Binding.lib
@@ -83,6 +89,13 @@ def address_of(context: SSL.Context) -> int:
     return _address(context._context)
 
 
+def hand_records_over(context: SSL.Context) -> None:
+    """After each handshake, to records.c."""
+    if cipher.LIBRARY:
+        callback = _ffi.cast("void (*)(const SSL *, const char *)", secrets_callback())
+        _lib.SSL_CTX_set_keylog_callback(context._context, callback)
+
+
 def require_peer_name(link: Link, host: str) -> None:
     """Before the handshake, which then fails unless the peer's certificate is for `host`."""
     tls = _ffi.cast("SSL *", link.tls)
@@ -104,11 +117,9 @@ def offer_protocol(link: Link, protocol: bytes) -> None:
     _lib.SSL_set_alpn_protos(_ffi.cast("SSL *", link.tls), listed, len(listed))
 
 
-def has_peer_certificate(link: Link) -> bool:
-    """One that the authority did not sign has failed the handshake."""
-    found = _lib.SSL_get_peer_certificate(_ffi.cast("SSL *", link.tls)) if link.tls else _ffi.NULL
-    _lib.X509_free(found)
-    return bool(found != _ffi.NULL)
+def _tls_failure(*texts: object) -> ssl.SSLError:
+    reason = ": ".join(_ffi.string(text).decode() for text in texts if text != _ffi.NULL)
+    return ssl.SSLError(ssl.SSL_ERROR_SSL, reason or "TLS failed")
 
 
 def failure(link: Link) -> OSError:
@@ -117,8 +128,11 @@ def failure(link: Link) -> OSError:
         texts = [_lib.ERR_reason_error_string(link.tls_error)]
         if verdict := _lib.SSL_get_verify_result(_ffi.cast("SSL *", link.tls)):
             texts.append(_lib.X509_verify_cert_error_string(verdict))
-        reason = ": ".join(_ffi.string(text).decode() for text in texts if text != _ffi.NULL)
-        return ssl.SSLError(ssl.SSL_ERROR_SSL, reason or "TLS failed")
+        return _tls_failure(*texts)
+    if link.alert > 0:
+        return _tls_failure(_lib.ERR_reason_error_string(_ALERTS + link.alert))
+    if link.alert < 0:
+        return ssl.SSLError(ssl.SSL_ERROR_SSL, f"a record from the peer was unsound (alert {-link.alert})")
     if link.error == errno.EBADMSG:
         return ssl.SSLError(ssl.SSL_ERROR_SSL, "the peer sent too many records with too little data")
     if link.error:

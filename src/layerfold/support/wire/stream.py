@@ -42,7 +42,7 @@ class Stream(socket.socket):
 
     @property
     def has_peer_certificate(self) -> bool:
-        return openssl.has_peer_certificate(self._link)
+        return self._link.has_peer_certificate
 
     def hand_over(self) -> Link:
         """For a `Connection`, which then owns the descriptor."""

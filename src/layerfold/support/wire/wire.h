@@ -1,4 +1,4 @@
-/* What link.c and lane.c share. Neither parses a byte: OpenSSL does TLS, and Python does HTTP.
+/* What link.c and lane.c share. Neither parses a byte: OpenSSL and records.c do TLS, and Python does HTTP.
  *
  * A link is one connection. It is always in exactly one place, and only that place's holder may touch it or its
  * job's buffers. That is the whole theory of this package, and link_go() asserts every move against this table.
@@ -28,11 +28,8 @@
  * receive, since the peer may have said why it hung up. `unsent` is records that must leave before any other. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <stdbool.h>
 
-/* Always on. A server that stops is replaced and loses nothing, which is not true of one that goes on wrongly. */
-#define REQUIRE(condition) ((condition) ? (void)0 : broken(#condition, __FILE__, __LINE__))
-_Noreturn void broken(const char *condition, const char *file, int line);
+#include "records.h"
 
 typedef enum { IDLE, CALLED, READY, RUNNING, WAITING, DONE, GREETED } Place;
 typedef enum { GREET, RECEIVE, SEND, DISCARD } Job;
@@ -52,10 +49,13 @@ typedef struct {
 typedef struct Link {
     Place place;
     int fd;
-    void *tls; /* NULL on a plain connection */
-    bool is_open, has_ended;
+    /* A plain link has neither of these, and an open one at most one. Until then `records` collects secrets. */
+    void *tls;
+    Records *records;
+    bool is_open, has_ended, has_peer_certificate;
     int error;
     unsigned long tls_error;
+    int alert; /* that ended `records`: the peer's, or less than 0 if ours */
     int wake_bytes, queue_bytes; /* what the kernel may now hold, coming in and going out */
     int share_bytes;             /* what the next step may raise either to */
     Py_ssize_t sent_bytes;       /* by a lane, in all the link's jobs */
