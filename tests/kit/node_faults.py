@@ -37,8 +37,14 @@ async def one_node_in_this_process(rig, node):
 
 
 def put(store, data, name=None):
-    name = name or a_sum(data)
-    store.write([(name, len(data))], io.BytesIO(data).readinto)
+    name, source = name or a_sum(data), io.BytesIO(data)
+
+    def fill(view, hashing):
+        source.readinto(view)
+        if hashing:
+            hashing.update(bytes(view))
+
+    store.write([(name, len(data))], fill)
     return name
 
 

@@ -134,10 +134,11 @@ def test_a_fork_does_not_copy_the_memory_of_direct_io(store):
 def test_writes_that_begin_together_leave_the_reserve(store, monkeypatch):
     monkeypatch.setattr(store, "free_bytes", lambda: disk.RESERVE_BYTES + 5)
 
-    def meanwhile(view):
+    def meanwhile(view, hashing):
         with pytest.raises(OSError, match="full"):
             put(store, b"two")
         view[:] = b"one"
+        hashing.update(bytes(view))
 
     store.write([(a_sum(b"one"), 3)], meanwhile)
     assert store.load(put(store, b"two")) == b"two"

@@ -18,10 +18,11 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.hashes import SHA256
+from xxhash import xxh3_128_hexdigest
 
 from layerfold.errors import LayerfoldError
 from layerfold.storage.channel import MAX_HEAD_BYTES, Channel
-from layerfold.support import tls
+from layerfold.support import tls, xxh3
 from layerfold.support.heard import NotHttp
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
@@ -141,6 +142,19 @@ def test_bodies_take_nothing_that_follows_them(pair):
         assert channel.read_head(is_request=True) == ("GET", "/next", 0, {}, 0, False)
     assert (first.method, first.path, first.headers["Layerfold-Blobs"]) == ("POST", "/one", "a")
     assert (first.body_bytes, first.keeps_alive) == (sum(map(len, bodies)), True)
+
+
+@pytest.mark.parametrize("size_bytes", [1, 20_000, 3_000_001])
+def test_a_hash_is_given_a_body_as_it_comes_and_nothing_else(pair, size_bytes):
+    sender, _, receiver = pair
+    body, view = os.urandom(size_bytes), memoryview(bytearray(size_bytes))
+    with ThreadPoolExecutor(1) as thread, xxh3.Hashing() as hashing:
+        thread.submit(lambda: [Channel(sender).send("POST / HTTP/1.1", {}, body) for _ in range(2)])
+        receiver.read_head(is_request=True)
+        receiver.fill(view[: size_bytes // 2], hashing)
+        receiver.fill(view[size_bytes // 2 :], hashing)
+        receiver.read_head(is_request=True)
+        assert receiver.read(size_bytes) == view == body and hashing.hexdigest() == xxh3_128_hexdigest(body)
 
 
 def test_a_head_may_arrive_a_byte_at_a_time():

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from layerfold.protocol.names import Bytes
 from layerfold.support.heard import Heard, NotHttp
 from layerfold.support.wire.stream import Stream
+from layerfold.support.xxh3 import Hashing
 
 MAX_HEAD_BYTES = 128 << 10
 _READ_BYTES = 16 << 10
@@ -68,12 +69,14 @@ class Channel:
         self._early = bytes(data[end:])
         return _parse(bytes(data[:end]), is_request)
 
-    def fill(self, view: memoryview) -> None:
+    def fill(self, view: memoryview, hashing: Hashing | None = None) -> None:
         self.body_bytes += len(view)
         count = min(len(view), len(self._early))
         view[:count], self._early = self._early[:count], self._early[count:]
+        if hashing and count:
+            hashing.update(bytes(view[:count]))
         if count < len(view):
-            self.stream.fill(view[count:])
+            self.stream.fill(view[count:], hashing)
 
     def read(self, size_bytes: int) -> bytearray:
         self.fill(memoryview(data := bytearray(size_bytes)))

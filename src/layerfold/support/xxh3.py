@@ -40,7 +40,7 @@ class Hashing:
 
     _KIND = "XXH3_128bits"
 
-    def __init__(self, body: bytes | bytearray | memoryview) -> None:
+    def __init__(self, body: bytes | bytearray | memoryview = b"") -> None:
         self._body, self._state = body, 0
 
     def __enter__(self) -> Self:

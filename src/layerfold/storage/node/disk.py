@@ -21,10 +21,13 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.storage import messages
 from layerfold.storage.coding import pieces
+from layerfold.support import xxh3
 from layerfold.support.files import sync_directory
 from layerfold.support.pages import huge_buffer
 
 T = TypeVar("T")
+Fill = Callable[[memoryview, xxh3.Hashing | None], None]
+"""Writes the next bytes, and gives them to the hash while they are in the processor's cache."""
 
 CHUNK_BYTES = 8 << 20
 BLOCK_BYTES = 4096
@@ -135,9 +138,7 @@ class Disk:
         finally:
             os.close(descriptor)
 
-    def write(
-        self, sizes: Sequence[tuple[str, int]], fill: Callable[[memoryview], None], are_checked: bool = False
-    ) -> None:
+    def write(self, sizes: Sequence[tuple[str, int]], fill: Fill, are_checked: bool = False) -> None:
         """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked."""
         folders = [self._folder_of(name) for name, _ in sizes]
         temporaries, descriptors = list[str](), list[int]()
@@ -374,28 +375,29 @@ class Disk:
         return f"{self.root}/v{folder.version}" + (f"_{folder.scope}" if folder.scope else "")
 
     def _folder_of(self, name: str) -> str:
-        if pieces.parse_blob(name) is None:
+        if (parsed := pieces.parse_blob(name)) is None:
             raise BadBlob(f"not a blob's name: {name[:200]!r}")
-        return self._folder(folder_of(name))
+        return self._sums if isinstance(parsed, names.SumName) else self._folder(folder_of(name))
 
     def path_of(self, name: str) -> str:
         return f"{self._folder_of(name)}/{name}"
 
 
-def _receive(
-    descriptor: int, must_match: str | None, size: int, fill: Callable[[memoryview], None], buffer: memoryview
-) -> None:
-    hasher = names.hasher_for(must_match) if must_match else None
-    for offset in range(0, size, len(buffer)):
-        chunk = buffer[: size - offset]
-        fill(chunk)
-        if hasher:
-            hasher.update(chunk)
-        padded = buffer[: _whole_blocks(len(chunk))]
-        if _directly(os.write, descriptor, padded) < len(padded):
-            raise OSError(errno.ENOSPC, messages.FULL)
-    if must_match and hasher and not must_match.endswith(hasher.hexdigest()):
-        raise WrongBytes(f"the bytes sent for {must_match} have another hash")
+def _receive(descriptor: int, must_match: str | None, size: int, fill: Fill, buffer: memoryview) -> None:
+    """XXH3 is faster than memory, so it is given the bytes as they come. BLAKE3 would gain little by that."""
+    is_xxh3 = len((must_match or "").rpartition(".")[2]) == xxh3.DIGITS
+    hasher = names.hasher_for(must_match) if must_match and not is_xxh3 else None
+    with xxh3.Hashing() if is_xxh3 else contextlib.nullcontext() as hashing:
+        for offset in range(0, size, len(buffer)):
+            chunk = buffer[: size - offset]
+            fill(chunk, hashing)
+            if hasher:
+                hasher.update(chunk)
+            padded = buffer[: _whole_blocks(len(chunk))]
+            if _directly(os.write, descriptor, padded) < len(padded):
+                raise OSError(errno.ENOSPC, messages.FULL)
+        if must_match and (used := hashing or hasher) and not must_match.endswith(used.hexdigest()):
+            raise WrongBytes(f"the bytes sent for {must_match} have another hash")
     os.ftruncate(descriptor, size)
 
 

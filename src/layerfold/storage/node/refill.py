@@ -50,7 +50,7 @@ def write_whole(disk: Disk, batch: Mapping[str, Bytes]) -> None:
     """Blobs that have been checked against their names. They take the place of their pieces."""
     sources = [memoryview(data) for data in batch.values() if data][::-1]
 
-    def fill(view: memoryview) -> None:
+    def fill(view: memoryview, _: object) -> None:
         source = sources.pop()
         view[:] = source[: len(view)]
         if rest := source[len(view) :]:

@@ -27,6 +27,7 @@ from layerfold.storage.node.state import NodeState
 from layerfold.support.heard import NotHttp
 from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.stream import Stream
+from layerfold.support.xxh3 import Hashing
 
 T = TypeVar("T")
 
@@ -266,8 +267,8 @@ class _Handler:
         state.metrics.served_bytes.inc(sum(map(len, found.values())))
 
     @_on_the_wire()
-    def _receive(self, view: memoryview) -> None:
-        self._channel.fill(view)
+    def _receive(self, view: memoryview, hashing: Hashing | None) -> None:
+        self._channel.fill(view, hashing)
 
     @_on_the_wire()
     def _json(self, kind: type[T]) -> T:

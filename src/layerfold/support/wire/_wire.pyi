@@ -29,7 +29,16 @@ class Link:
     is_from_plain_port: bool
     tls_error: int
     def __new__(cls, fd: int, context: int, is_server: bool, /) -> Link: ...
-    def receive(self, parts: Sequence[WriteableBuffer], least_bytes: int, silence_s: float, /) -> int: ...
+    def receive(
+        self,
+        parts: Sequence[WriteableBuffer],
+        least_bytes: int,
+        silence_s: float,
+        update: int = 0,
+        hash: int = 0,
+        /,
+    ) -> int:
+        """The last two are the addresses of a hash's function and state. It is given all that comes."""
     def send(self, parts: Sequence[ReadableBuffer], silence_s: float, /) -> int:
         """After a short count, the next call must go on with the same bytes."""
     def say(self, text: bytes, /) -> None:

@@ -184,6 +184,12 @@ static char *next_piece(Link *link, Py_ssize_t *size) {
     }
 }
 
+static void hash_arrivals(Link *link) {
+    if (!link->hash || link->job != RECEIVE || link->hashed == link->moved) return;
+    link->update_hash(link->hash, (char *)link->parts[0].buf + link->hashed, link->moved - link->hashed);
+    link->hashed = link->moved;
+}
+
 /* This and the two below like it move bytes until `link->moved` reaches `until`, or something stops them. */
 static Progress move_plainly(Link *link, Py_ssize_t until) {
     int flags = link->job == DISCARD ? MSG_TRUNC : 0;
@@ -333,6 +339,7 @@ static Progress receive_records(Link *link, Py_ssize_t until, char *batch, void 
         Py_ssize_t left = got;
         Progress why = link->tls ? open_by_openssl(link, batch, &left, answers) : open_records(link, batch, &left);
         REQUIRE(!must_fit || !left || why == FINISHED);
+        hash_arrivals(link);
         bool is_in_step = must_fit || got == left || recv(link->fd, batch, got - left, MSG_TRUNC) == got - left;
 
         int answer_bytes = link->tls        ? ssl.read_bio(answers, batch, BATCH_BYTES)
@@ -476,6 +483,7 @@ Progress link_step(Link *link) {
     Py_ssize_t until = link->moved + Py_MIN(SLICE_BYTES, link->wanted - link->moved);
     if (link->job == SEND && link->owner) limit_queue(link);
     Progress why = link->job == GREET ? greet(link) : move(link, until);
+    hash_arrivals(link);
     if (link->moved >= link->wanted) return FINISHED;
     if (why == WANTS_WRITE && link->queue_bytes) tell_limit(link, link->queue_bytes / 2); /* for fewer, longer steps */
     if (why == WANTS_READ && link->is_open) {
@@ -521,7 +529,7 @@ Py_ssize_t job_end(LinkObject *self) {
     while (link->part_count) PyBuffer_Release(&link->parts[--link->part_count]);
     PyMem_Free(link->parts);
     PyMem_Free(link->origins), link->origins = NULL;
-    link->parts = NULL, self->is_busy = false;
+    link->parts = NULL, link->hash = NULL, self->is_busy = false;
     return link->moved;
 }
 
@@ -595,7 +603,10 @@ static PyObject *Link_receive(LinkObject *self, PyObject *args) {
     PyObject *parts;
     Py_ssize_t least;
     double silence_s;
-    if (!PyArg_ParseTuple(args, "Ond", &parts, &least, &silence_s) || !job_begin(self, RECEIVE, parts)) return NULL;
+    unsigned long long update = 0, hash = 0;
+    if (!PyArg_ParseTuple(args, "Ond|KK", &parts, &least, &silence_s, &update, &hash) || !job_begin(self, RECEIVE, parts)) return NULL;
+    if (hash && self->link->part_count != 1) return job_end(self), PyErr_Format(PyExc_ValueError, "a hash needs one part");
+    self->link->update_hash = (void *)(uintptr_t)update, self->link->hash = (void *)(uintptr_t)hash, self->link->hashed = 0;
     self->link->wanted = Py_MIN(self->link->wanted, least);
     self->link->coming = silence_s > 0 ? self->link->wanted : 0;
     return run(self, silence_s);

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from layerfold.support.wire import openssl
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.credentials import Credentials
+from layerfold.support.xxh3 import Hashing
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -67,12 +68,14 @@ class Stream(socket.socket):
             raise ConnectionAbortedError("the connection is closed")
         return self._link
 
-    def fill(self, view: memoryview) -> None:
+    def fill(self, view: memoryview, hashing: Hashing | None = None) -> None:
+        """`hashing` is given the bytes as they come."""
+        hashes = hashing.native[:2] if hashing else ()
         while view and self._stranger_until_s < math.inf:  # a piece at a time, or a trickle would go on
-            if not (count := self.recv_into(view)):
+            if not (count := self._open_link().receive([view], 1, self._patience_s(), *hashes)):
                 raise openssl.failure(self._link)
             view = view.cast("B")[count:]
-        if self._open_link().receive([view], view.nbytes, self._patience_s()) < view.nbytes:
+        if self._open_link().receive([view], view.nbytes, self._patience_s(), *hashes) < view.nbytes:
             raise openssl.failure(self._link)
 
     def recv_into(self, buffer: "WriteableBuffer", nbytes: int = 0, flags: int = 0) -> int:

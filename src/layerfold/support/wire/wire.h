@@ -76,6 +76,10 @@ typedef struct Link {
     Origin *origins;          /* by part, or NULL */
     Py_ssize_t moved, wanted; /* bytes: the job is finished when the first reaches the second */
     Py_ssize_t coming;        /* bytes that the peer has promised, counted as `moved` is */
+    /* A receive into one part may have its bytes hashed as they come, while they are in the cache. */
+    int (*update_hash)(void *hash, const void *bytes, size_t size);
+    void *hash;
+    Py_ssize_t hashed;
     char *opening;            /* after GREET, the `moved` bytes that came first, and a zero */
 
     /* For a lane. */
