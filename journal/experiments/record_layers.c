@@ -2,20 +2,22 @@
 #define _GNU_SOURCE
 #include <stdint.h>
 #include <string.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <time.h>
 
 enum { PLAIN = 16384, SEALED = PLAIN + 22 };
+enum { RING = 128 << 20 };
 enum { NO_PREFETCH, BYPASSING_L2, NEXT_RECORD };
 typedef long (*Call)(void *, void *, void *, void *, void *, void *, void *, void *, void *, void *, void *, void *, void *);
-typedef struct { Call calls[8]; void *state, *other; long prefetch, batch_bytes; } Way;
+typedef struct { Call calls[8]; void *state, *other; long prefetch, batch_bytes; uint8_t *ring; long ring_fd; } Way;
 #define PAD(a, b, c, d, e, f, g, h, i, j, k, l, m, ...) \
     (void *)(a), (void *)(b), (void *)(c), (void *)(d), (void *)(e), (void *)(f), (void *)(g), (void *)(h), (void *)(i), (void *)(j), (void *)(k), (void *)(l), (void *)(m)
 #define CALL(n, ...) way->calls[n](PAD(__VA_ARGS__, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0))
 
 static _Alignas(4096) uint8_t batch[1 << 20];
 static uint8_t nonce[12], head[5] = {23, 3, 3, 64, 17}, type = 23;
-static long filled;
+static long filled, ring_at;
 static int sending_fd;
 
 /* Each leaves one record at `to`, or has it appended to the batch, and returns what it has not yet counted. */
@@ -56,6 +58,7 @@ long by_ipp_in_strips(Way *way, uint8_t *from, uint8_t *to) {
     CALL(0, nonce, 12, head, 5, way->state);
     for (int at = 0; at < PLAIN; at += strip) {
         for (int line = 0; line < strip; line += way->prefetch) __builtin_prefetch(from + PLAIN + at + line, 0, 2);
+        for (int line = 0; way->ring && line < strip; line += 64) __builtin_prefetch(to + PLAIN + at + line, 0, 2);
         CALL(1, from + at, to + 5 + at, strip < PLAIN - at ? strip : PLAIN - at, way->state);
     }
     CALL(1, &type, to + 5 + PLAIN, 1, way->state), CALL(2, to + 6 + PLAIN, 16, way->state);
@@ -72,15 +75,16 @@ double step(Way *way, long (*seal)(Way *, uint8_t *, uint8_t *), uint8_t *from, 
     struct timespec began, ended;
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &began), sending_fd = fd;
     for (long at = 0; at < size; at += way->batch_bytes) {
-        filled = 0;
+        filled = 0, ring_at = way->ring ? (ring_at + way->batch_bytes + 4096) % (RING - (1 << 20)) : ring_at;
         for (uint8_t *record = from + at; record < from + at + way->batch_bytes; record += seal == by_s2n ? way->batch_bytes : PLAIN) {
             for (int line = 0; way->prefetch == BYPASSING_L2 && line < PLAIN; line += 64) __builtin_prefetch(record + line, 0, 0);
             for (int line = 0; way->prefetch == NEXT_RECORD && line < PLAIN; line += 4096)
                 for (int i = 0; i < 256; i += 64) __builtin_prefetch(record + PLAIN + line + i, 0, 2);
-            long count = seal(way, record, batch + filled);
+            long count = seal(way, record, (way->ring ? way->ring + ring_at : batch) + filled);
             filled += count;
         }
-        if (fd >= 0 && filled) send(fd, batch, filled, 0);
+        if (fd >= 0 && way->ring) sendfile(fd, way->ring_fd, &(off_t){ring_at}, filled);
+        else if (fd >= 0 && filled) send(fd, batch, filled, 0);
     }
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &ended);
     return ended.tv_sec - began.tv_sec + (ended.tv_nsec - began.tv_nsec) * 1e-9;

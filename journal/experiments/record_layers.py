@@ -19,7 +19,7 @@ import numpy as np
 from cryptography.hazmat.bindings._rust import _openssl
 from OpenSSL import SSL
 
-from layerfold.support.pages import huge_buffer
+from layerfold.support.pages import file_buffer, huge_buffer
 from layerfold.trust.authority import Authority
 
 STEP_BYTES, LINKS, KEY = 1 << 20, 32, bytes(16)
@@ -35,6 +35,8 @@ class Way(ctypes.Structure):
         ("other", c_void_p),
         ("prefetch", c_long),
         ("batch_bytes", c_long),
+        ("ring", c_void_p),
+        ("ring_fd", c_long),
     )
 
 
@@ -167,6 +169,10 @@ def ways(options, identity, loops):
         for strip in (512, 1536, 4096, 16384):
             found = way("by_ipp_in_strips", calls, state, strip, 64)
             yield f"... strips of {strip} bytes, with prefetches", found
+        kept.append(ring := np.frombuffer(file := file_buffer(128 << 20), np.uint8))
+        ring[:], found = 0, way("by_ipp_in_strips", calls, state, 1536, 64)
+        found[1].ring, found[1].ring_fd = ring.ctypes.data, file.obj.fileno()
+        yield "... strips of 1536 into a ring, and sendfile (unsafe)", found
         for size_kib in (64, 256, 512):
             yield f"... batches of {size_kib} KiB", way("by_ipp", calls, state, batch_bytes=size_kib << 10)
 
