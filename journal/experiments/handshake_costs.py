@@ -8,9 +8,11 @@ python journal/experiments/handshake_costs.py [--group X25519] [--rate 20] [--se
 import argparse
 import asyncio
 import multiprocessing
+import random
 import socket
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
@@ -31,14 +33,22 @@ def phones(address, options):
     context = SSL.Context(SSL.TLS_CLIENT_METHOD)
     context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")
     assert Binding.lib.SSL_CTX_set1_curves_list(context._context, options.group.encode())
-    while True:
+
+    def call():
         with socket.create_connection(address) as connection:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.setblocking(False)
             link = Link(connection.fileno(), openssl.address_of(context), False)
             link.send([b"a" * 700], 9)
             link.receive([bytearray(999)], 999, 9)
-        time.sleep(options.rate and 1 / options.rate)
+
+    rng, threads, due_s = random.Random(), ThreadPoolExecutor(64), time.monotonic()
+    while options.rate:
+        threads.submit(call)
+        due_s += rng.expovariate(options.rate / 2)
+        time.sleep(max(0, due_s - time.monotonic()))
+    while True:
+        call()
 
 
 def floor():
@@ -81,7 +91,7 @@ async def serve(listener, identity, options):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser()
     parser.add_argument("--group", default="P-256")
-    parser.add_argument("--rate", type=float, default=0, help="for each of two callers; 0 is flat out")
+    parser.add_argument("--rate", type=float, default=0, help="a second; 0 is flat out")
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--floor", action="store_true")
     options = parser.parse_args()
