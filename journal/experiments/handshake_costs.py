@@ -80,6 +80,8 @@ async def serve(listener, identity, options):
     )
     lane.native.expect({}, 4096, b"", 9, 999)
     lane.native.use_context(own.context())
+    if options.nap:
+        lane.native.nap_after_work(True)
     lane.native.listen(listener, False)
     await asyncio.sleep(1)
     before_s, before = time.process_time() - time.thread_time(), answered
@@ -93,6 +95,7 @@ if __name__ == "__main__":
     parser.add_argument("--group", default="P-256")
     parser.add_argument("--rate", type=float, default=0, help="a second; 0 is flat out")
     parser.add_argument("--seconds", type=float, default=4)
+    parser.add_argument("--nap", action="store_true")
     parser.add_argument("--floor", action="store_true")
     options = parser.parse_args()
     if options.floor:

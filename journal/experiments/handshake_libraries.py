@@ -37,7 +37,9 @@ def like_openssl(ssl, identity):
 def like_s2n(s2n, identity):
     s2n.s2n_init()
     s2n.s2n_config_set_cipher_preferences(config := s2n.s2n_config_new(), b"default_tls13")
-    s2n.s2n_config_add_cert_chain_and_key(config, *(Path(p).read_bytes() for p in (identity.cert, identity.key)))
+    s2n.s2n_config_add_cert_chain_and_key(
+        config, *(Path(p).read_bytes() for p in (identity.cert, identity.key))
+    )
 
     def serve(fd):
         s2n.s2n_connection_set_config(end := s2n.s2n_connection_new(0), config)
@@ -68,9 +70,13 @@ def once_us(context, serve):
 with tempfile.TemporaryDirectory() as folder:
     own = Authority.open_or_create(Path(folder)).issue("node", ["127.0.0.1"])
     makers = {"OpenSSL": like_openssl, "BoringSSL": like_openssl, "s2n": like_s2n}
-    servers = {name: makers[name](Library(path), own) for name, path in zip(makers, sys.argv[1:], strict=True)}
+    servers = {
+        name: makers[name](Library(path), own) for name, path in zip(makers, sys.argv[1:], strict=True)
+    }
 for group in ("P-256", "X25519"):
     callers = SSL.Context(SSL.TLS_CLIENT_METHOD)
     Binding.lib.SSL_CTX_set1_curves_list(callers._context, group.encode())
-    times_us = zip(*([once_us(callers, serve) for serve in servers.values()] for _ in range(1000)), strict=True)
+    times_us = zip(
+        *([once_us(callers, serve) for serve in servers.values()] for _ in range(1000)), strict=True
+    )
     print(group, {name: round(statistics.median(some)) for name, some in zip(servers, times_us, strict=True)})

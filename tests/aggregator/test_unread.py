@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import itertools
 import socket
 import struct
+import termios
+import time
 
 import numpy as np
 import pytest
@@ -15,6 +18,7 @@ from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import LocalCluster
 from layerfold.models import Checkpoint
+from layerfold.support.wire import lanes
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.connection import Connection
 from tests.aggregator.conftest import AGGREGATOR, LAYOUT, SETTINGS
@@ -106,6 +110,29 @@ async def test_the_door_can_hand_over_every_upload_before_its_batch_is_due():
         door.stop_listening()
         await server.shutdown(0.1)
         door.close()
+
+
+async def test_it_hands_over_an_upload_that_came_during_the_handshake_threads_nap(monkeypatch):
+    monkeypatch.setattr(lanes, "_LONGEST_NAP_S", 3600)
+    door = Door(settings := AggregatorSettings(storage=["unused"]), Load(settings), 1000)
+    heard, address, naps = [], free_address(), 0
+    door.listen(*address, heard.append)
+    door.batch(1e12)
+    with contextlib.ExitStack() as ends:
+        ends.callback(door.close)
+        ends.callback(door.stop_listening)
+        ends.callback(lambda: [connection.close() for connection in heard])
+        async with asyncio.timeout(120):
+            while naps < 5:
+                ends.enter_context(ask(address, "GET /v1/info"))
+                await asyncio.sleep(0.005)
+                napped_s = door.greetings.native.napped_s()
+                phone = ends.enter_context(ask(address, f"PUT /v1/updates/{(mark := time.monotonic_ns())}"))
+                has_arrived = not any(fcntl.ioctl(phone, termios.TIOCOUTQ, bytes(4)))
+                if has_arrived and napped_s and door.greetings.native.napped_s() == napped_s:
+                    await door.hear_uploads()
+                    assert any(b"/%d " % mark in connection.held for connection in heard)
+                    naps += 1
 
 
 @pytest.mark.parametrize("is_whole", [True, False])

@@ -101,6 +101,7 @@ class Door:
     def batch(self, every_s: float) -> None:
         """Hear requests this often, or at once if it is 0. A transfer's end holds up a receipt or a file."""
         self.hearing.batch(every_s)
+        self.greetings.native.nap_after_work(every_s > 0)
         self._transfers.batch(every_s / _TRANSFER_BATCHES)
 
     def download_share(self) -> float:
@@ -169,6 +170,7 @@ class Door:
 
     async def hear_uploads(self) -> None:
         """Return once every upload that has spoken has reached its handler."""
+        await self.greetings.wait_out_nap()
         self.hearing.hear_all()
         for _ in range(QUEUE_LIMIT // _A_TURN):
             has_more = self.greetings.native.hear_by_loop()

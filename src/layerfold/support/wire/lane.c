@@ -44,6 +44,10 @@ typedef struct {
     pthread_mutex_t lock;
     pthread_cond_t needed;
     bool is_stopping, has_first, is_resting, is_for_sending;
+    /* Handshakes that are served together after a nap cost a third less (journal/cost-of-a-handshake.md). */
+    _Atomic bool naps_after_work;
+    bool has_heard;          /* the first thread, in its last look */
+    _Atomic double napped_s; /* what came since then may have waited for a nap; 0 once all that has been served */
 
     Link **waiting; /* by descriptor */
     Link **ready;   /* a heap, by rank */
@@ -172,6 +176,20 @@ static void accept_some(Lane *lane, int listener, int mark) {
     watch(lane->poller, listener, EPOLLIN | EPOLLONESHOT, mark);
 }
 
+/* Without the lock, in the first thread, when nothing is ready. A lane that has been quiet hears at once. */
+static int rest(Lane *lane, struct epoll_event *events, double wait_s) {
+    double began_s = now_s();
+    bool will_nap = lane->naps_after_work && lane->has_heard;
+    int count = will_nap || lane->napped_s ? epoll_wait(lane->poller, events, EVENTS, 0) : 0;
+    if (!count) {
+        lane->napped_s = will_nap ? began_s : 0;
+        if (will_nap) usleep(1e6 * NAP_S), wait_s = 0;
+        count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
+    }
+    lane->has_heard = count > 0;
+    return count;
+}
+
 /* Lets go of the lock meanwhile. An event may be about a link that has left, and then costs at most a step. */
 static void hear(Lane *lane, bool is_first, bool may_rest) {
     struct epoll_event events[EVENTS];
@@ -182,7 +200,7 @@ static void hear(Lane *lane, bool is_first, bool may_rest) {
     else lane->is_resting |= may_rest;
     pthread_mutex_unlock(&lane->lock);
     if (may_nap) usleep(1e6 * NAP_S), wait_s -= NAP_S;
-    int count = epoll_wait(lane->poller, events, EVENTS, isinf(wait_s) ? -1 : (int)ceil(1000 * Py_MIN(wait_s, 3600)));
+    int count = may_rest ? rest(lane, events, wait_s) : epoll_wait(lane->poller, events, EVENTS, 0);
     for (int i = 0; i < count; i++)
         if (events[i].data.u64 >> 32 >= LISTENER) accept_some(lane, (int)events[i].data.u64, events[i].data.u64 >> 32);
         /* A kick is for the first thread. It comes only once, so that thread would sleep through all later jobs. */
@@ -478,6 +496,13 @@ static PyObject *Lane_limit(Lane *lane, PyObject *rate) {
     Py_RETURN_NONE;
 }
 
+static PyObject *Lane_nap_after_work(Lane *lane, PyObject *is_wanted) {
+    lane->naps_after_work = is_wanted == Py_True;
+    Py_RETURN_NONE;
+}
+
+static PyObject *Lane_napped_s(Lane *lane, PyObject *unused) { return PyFloat_FromDouble(lane->napped_s); }
+
 static PyObject *Lane_listen(Lane *lane, PyObject *args) {
     PyObject *listener;
     int is_plain, fd;
@@ -513,6 +538,8 @@ PyTypeObject LaneType = {
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},
         {"limit", (PyCFunction)Lane_limit, METH_O},
+        {"nap_after_work", (PyCFunction)Lane_nap_after_work, METH_O},
+        {"napped_s", (PyCFunction)Lane_napped_s, METH_NOARGS},
         {"listen", (PyCFunction)Lane_listen, METH_VARARGS},
         {"take_greeted", (PyCFunction)Lane_take_greeted, METH_O},
         {"figures", (PyCFunction)Lane_figures, METH_NOARGS},

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import time
 from collections.abc import Callable, Sequence
 from enum import IntEnum
 from typing import NamedTuple, cast
@@ -13,6 +14,8 @@ from layerfold.support.wire.hearing import Hearing
 Parts = Sequence[bytes | bytearray | memoryview]
 
 _SHORT_SHARE = 0.75
+_LONGEST_NAP_S = 1.0
+_LOOK_S = 0.005
 
 
 class Job(IntEnum):
@@ -65,6 +68,12 @@ class Lane:
     def limit(self, bytes_per_s: float) -> None:
         """For all its jobs together. They then wait as if the threads could not keep up."""
         self.native.limit(bytes_per_s)
+
+    async def wait_out_nap(self) -> None:
+        """Return once no nap holds up what has come so far. In a flood that is not waited for long."""
+        since_s = time.monotonic()
+        while 0 < self.native.napped_s() <= since_s and time.monotonic() < since_s + _LONGEST_NAP_S:
+            await asyncio.sleep(_LOOK_S)
 
     def figures(self) -> Figures:
         return Figures(*self.native.figures())
