@@ -265,6 +265,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The cost of a byte, from the fold to the disk](cost-of-a-byte.md)
 - [The floor under a download, and its memory](download-floor.md)
 - [TLS records of our own, over a library's cipher](own-records.md)
+- [The passes over a commit's bytes](passes-over-a-commit.md)
+- [The cost of a handshake](cost-of-a-handshake.md)
 - [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)
 - [Sealed pieces outside TLS](bare-pieces.md)

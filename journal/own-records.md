@@ -63,7 +63,14 @@ A key is replaced after 2^23 records, and the peer is asked to replace its own a
 |---|---|
 | `tests/support/test_records.py` | Every short length, against records made by hand. 29 kinds of unsound record, each with its alert. 200 odd streams, which OpenSSL must read and end alike. The cipher's code for two older processors. |
 | `tests/support/test_other_stacks.py` | Java, GnuTLS, BoringSSL and Go, with keys that last 12 to 40 records. |
-| `tests/fuzz/records_fuzzer.c` | libFuzzer, with a toy cipher so that the sanitizers see every access. Its first run found the cipher's state misaligned. |
+| `tests/fuzz/records_fuzzer.c` | libFuzzer, with a toy cipher so that the sanitizers see every access. Its first run found the cipher's state misaligned, and 429,000 more found nothing. |
+
+## What is left
+
+In a paced round the download threads spend 0.37 core-s a GB. The cipher, with its wait for the model, is 0.15. The kernel is most of the rest: 0.10 to clear the pages that a socket takes, and 0.04 to copy into them.
+
+Only sending from our own pages avoids those two. But sealing into a ring of 128 MB and then `sendfile` cost 0.28 against 0.25, since the cipher then waits to write as well. It is also unsafe, and
+`MSG_ZEROCOPY`, which is safe, writes to the same cold memory. **So the wall is one core's speed to memory: a download reads the model once, and writes a socket's pages once.** Only [sealed files](sealed-downloads.md) or a CDN do less.
 
 ## What it costs
 
