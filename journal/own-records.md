@@ -65,6 +65,9 @@ A key is replaced after 2^23 records, and the peer is asked to replace its own a
 | `tests/support/test_other_stacks.py` | Java, GnuTLS, BoringSSL and Go, with keys that last 12 to 40 records. |
 | `tests/fuzz/records_fuzzer.c` | libFuzzer, with a toy cipher so that the sanitizers see every access. Its first run found the cipher's state misaligned, and 429,000 more found nothing. |
 
+A model that did not write the code then read it, and ran nothing. It looked at the numbers at the handover, lengths, padding, opening in place, key updates across records, the order of alerts, and which assertions a peer can reach.
+It found no break. It did see that the sample is the key stream of the first real record, and stayed in the thread's memory. It is now wiped.
+
 ## What is left
 
 In a paced round the download threads spend 0.37 core-s a GB. The cipher, with its wait for the model, is 0.15. The kernel is most of the rest: 0.10 to clear the pages that a socket takes, and 0.04 to copy into them.

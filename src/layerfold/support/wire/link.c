@@ -275,9 +275,10 @@ static bool take_over(Link *link, void *written, char *space) {
         return true;
     }
     int size = ssl.write(link->tls, zeros, PLAIN_BYTES) > 0 ? ssl.read_bio(written, space, RECORD_BYTES) : 0;
-    if (!records_begin(link->records, (uint8_t *)space, size)) return false;
-    ssl.free(link->tls), link->tls = NULL;
-    return true;
+    bool has_begun = records_begin(link->records, (uint8_t *)space, size);
+    explicit_bzero(space, Py_MAX(0, size)); /* it is the key stream of the first real record */
+    if (has_begun) ssl.free(link->tls), link->tls = NULL;
+    return has_begun;
 }
 
 /* This and the next work through the `left` bytes at `from`, until they are used up or the job needs no more. */
