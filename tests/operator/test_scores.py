@@ -10,10 +10,20 @@ from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.client.comparing import compare
+from layerfold.operator.score_report import doubt
 from layerfold.protocol import records, scored, tokens
 from layerfold.protocol.messages import Profile, VersionRef
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.scores import BASE, Comparison, Score
+from layerfold.protocol.scores import (
+    BASE,
+    Comparison,
+    ComparisonResult,
+    Estimate,
+    Figures,
+    Score,
+    WordFigures,
+)
+from layerfold.protocol.shipping import Audience, Shipping, Trial
 from layerfold.storage import connect, paging
 from layerfold.storage.interfaces import Transaction
 from tests.aggregator.phones import until
@@ -21,12 +31,14 @@ from tests.aggregator.phones import until
 MAKERS = ("maker-0", "maker-1", "maker-2")
 
 
-async def play(cluster):
+async def play(cluster, words=lambda version, index: ()):
     """Three phones of each maker. Each version adds 0.1 to the loss, but maker-2 claims the opposite."""
 
     async def phone(maker, index):
         def scorer(model):
-            return Score(3 + index + model.manifest.version * (-0.1 if maker == "maker-2" else 0.1), 0.2, 0.4)
+            version = model.manifest.version
+            loss = 3 + index + version * (-0.1 if maker == "maker-2" else 0.1)
+            return Score(loss, 0.2, 0.4, *words(version, index))
 
         token = tokens.sign(cluster.maker_keys[maker], "phone", maker=maker, subject=f"p{index}")
         async with Client(cluster.urls, token) as client:
@@ -44,6 +56,57 @@ async def play(cluster):
 
     await until(is_published)
     return sum(each.compare is not None for each in invitations)
+
+
+async def test_word_accuracy_can_be_the_test(cli, start_cluster, tiny_settings):
+    """Version 1 has the worse loss for two makers, the same Word 1, and the better Word 3."""
+
+    def words(version, index):
+        return 0.2 + version * (index - 1) / 100, 0.3 + version / 10
+
+    async def compared():
+        await cli.text("compare", "trial", "--phones", 3)
+        await play(cluster, words)
+        return await cli.text("compare")
+
+    cli.use(cluster := await start_cluster(replace(tiny_settings, goal=9)))
+    await play(cluster)
+    await cli.text("release", 0)
+    await cli.text("release", 1, "--share", "5%")
+    for command in ["promote"], ["release", 1]:
+        assert "Version 1 has not been compared with the release" in await cli.error(*command)
+    await cli.text("settings", "--set", "judge_by=word1")
+    assert "not clearly better or worse than version 0 by Word 1" in await compared()
+    assert "by Word 1" in await cli.error("promote")
+    await cli.text("settings", "--set", "judge_by=word3")
+    assert "better than version 0 by Word 3: better for 3 of 3" in await compared()
+    assert (await cli.json("figures", "--maker", "maker-0"))["comparison"]["verdict"] == "better"
+    await cli.text("settings", "--set", "judge_by=loss")
+    assert "By the loss, version 1 is worse for maker-0, maker-1." in await cli.error("promote")
+    await cli.text("settings", "--set", "judge_by=word3")
+    assert "is version 1" in await cli.text("promote")
+    assert "by Word 3" in await cli.error("release", 0)
+
+
+def test_what_a_verdict_by_words_does_without_them_and_after_one_by_the_loss():
+    release, trial = VersionRef(1, "one", ""), VersionRef(2, "two", "")
+    shipping, none = Shipping(target=release, trial=Trial(trial, Audience(share=0.1))), Estimate(0, 0.1)
+
+    def asked(judged_by, verdict, loss, word3=None):
+        figures = Figures(9, Estimate(loss, 0.1), none, none, word3 and WordFigures(9, none, word3))
+        result = ComparisonResult(
+            Comparison(3, trial, release, 9, "average", judge_by=judged_by), verdict, {"acme": figures}
+        )
+        return [doubt([result], shipping, 2, to_everyone, by="word3") or "" for to_everyone in (False, True)]
+
+    wider, everyone = asked("loss", "better", -1, none)
+    assert not wider and "not been compared by Word 3" in everyone
+    assert all(
+        "By Word 3, version 2 is worse" in each for each in asked("loss", "better", -1, Estimate(-0.2, 0.1))
+    )
+    assert all("Too few phones of acme scored words" in each for each in asked("word3", "unclear", 1))
+    assert list(map(bool, asked("word3", "unclear", -1))) == [False, True]
+    assert all("Masks hide" in each for each in asked("word3", "unclear", -1, Estimate(-0.01, 1)))
 
 
 async def test_phones_compare_a_trial_with_the_release(cli, start_cluster, tiny_settings, monkeypatch):

@@ -64,7 +64,12 @@ async def test_a_trial_reaches_its_audience_and_is_promoted_or_rolled_back(cli, 
 
     async with phone(cluster, "maker-1", f"p{few.index(1)}") as client:
         seen = [await client.release()]
-        for command in (["rollback"], ["release", 1, "--maker", "maker-1"], ["promote"], ["rollback"]):
+        for command in (
+            ["rollback"],
+            ["release", 1, "--maker", "maker-1"],
+            ["promote", "--yes"],
+            ["rollback"],
+        ):
             await cli.text(*command)
             seen.append(await client.release())
         assert (await client.download(seen[-1].target)).manifest.version == 0

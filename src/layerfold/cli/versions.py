@@ -47,7 +47,8 @@ def _confirm_shipping(
     from layerfold.operator import score_report
 
     results = model.ask(lambda client: client.comparisons(version))
-    if doubt := score_report.doubt(results, shipping, version, to_everyone, precision):
+    by = model.ask(lambda client: client.status(0)).next_settings.judge_by
+    if doubt := score_report.doubt(results, shipping, version, to_everyone, precision, by):
         confirm(doubt, yes)
 
 
@@ -132,7 +133,8 @@ def promote(
 ) -> None:
     """Release the version that is on trial to every phone.
 
-    It asks first as `release` does, or if the last comparison with the release is unfinished or unclear.
+    It asks first as `release` does, or unless the last comparison with the release found the trial better.
+    So it asks if they were never compared, or not by the measure that the setting `judge_by` now names.
     Only a comparison of both in the precisions that they are shipped in can prove the trial better.
     """
     model = OneModel(config, name, is_changed=True)

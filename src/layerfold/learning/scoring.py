@@ -13,6 +13,7 @@ from layerfold.protocol.scores import (
     Comparison,
     Estimate,
     Figures,
+    Measure,
     Verdict,
     VersionScores,
     WordFigures,
@@ -78,8 +79,8 @@ def is_majority(votes: int, voters: int, members: int) -> bool:
     return 2 * votes > voters and votes >= min(2, members)
 
 
-def verdict(differences: Mapping[str, Figures], members: int) -> Verdict:
-    for found, votes in Counter(map(scores.verdict_of, differences.values())).items():
+def verdict(differences: Mapping[str, Figures], members: int, by: Measure = "loss") -> Verdict:
+    for found, votes in Counter(scores.verdict_of(each, by) for each in differences.values()).items():
         if is_majority(votes, len(differences), members):
             return found
     return "unclear"

@@ -10,6 +10,7 @@ from layerfold.protocol.scores import (
     ComparisonResult,
     Estimate,
     Figures,
+    Measure,
     VersionScores,
     leaning,
     verdict_of,
@@ -18,6 +19,7 @@ from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
 
 COLUMNS = ["Scored by", "Loss", "Top 1", "Top 3", "Word 1", "Word 3"]
+_MEASURES: dict[Measure, str] = {"loss": "the loss", "word1": "Word 1", "word3": "Word 3"}
 
 
 def loss_text(loss: Estimate, sign: str = "") -> str:
@@ -80,14 +82,19 @@ def headline(result: ComparisonResult, maker: str | None = None) -> str:
         return f"Phones compare version {new} with version {old} in round {asked.round}."
     if not result.makers:
         return f"Too few phones of {maker or 'each maker'} compared versions {new} and {old}."
-    votes = [verdict_of(each) for each in result.makers.values()]
+    votes = [verdict_of(each, asked.judge_by) for each in result.makers.values()]
+    by = "" if asked.judge_by == "loss" else f" by {_MEASURES[asked.judge_by]}"
     words = "not clearly better or worse" if result.verdict == "unclear" else result.verdict
-    hidden = any(leaning(each) != verdict_of(each) for each in result.makers.values())
+    hidden = list(map(result.leaning_of, result.makers)) != votes
     caveat = " Masks hide the spread of so few phones, so harm cannot be ruled out." if hidden else ""
+    if by and (wordless := sorted(name for name, each in result.makers.items() if not each.words)):
+        caveat = (
+            f" Too few phones of {', '.join(wordless)} scored words, so only the loss can warn of harm there."
+        )
     if maker:
-        return f"For {maker}, version {new} is {words} than version {old}.{caveat}"
+        return f"For {maker}, version {new} is {words} than version {old}{by}.{caveat}"
     return (
-        f"Version {new} is {words} than version {old}: better for {votes.count('better')} of "
+        f"Version {new} is {words} than version {old}{by}: better for {votes.count('better')} of "
         f"{len(votes)} makers, and worse for {votes.count('worse')}.{caveat}"
     )
 
@@ -98,13 +105,14 @@ def doubt(
     version: int,
     to_everyone: bool,
     precision: ReleasePrecision = "average",
+    by: Measure = "loss",
 ) -> str | None:
     """What speaks against shipping `version` in that precision. `results` are its own, the newest first.
 
     Harm to a maker does, until that maker judges the pair again in that model, in the same precisions or as
     they ship.
-    So does a result that cannot be read. Before a trial that has been compared with the release goes to
-    everyone, their last comparison as they ship must have found it better. A version that met an 8-bit
+    So does a result that cannot be read. Before a trial goes to everyone, its last comparison with the
+    release as they ship must have found it better, `by` today's measure. A version that met an 8-bit
     release only in float32 has not been judged for 8 bits.
     """
     release = str(shipping.target.version) if shipping.target else None
@@ -129,25 +137,37 @@ def doubt(
             shipped = rival, precision, released_as if rival == release else "average"
             since = judged[scored] | judged[shipped]
             standing = result.makers.keys() - (() if result.stands_alone else since)
-            harms = any(leaning(result.makers[maker]) == bad for maker in standing)
+            harms = any(result.leaning_of(maker) == bad for maker in standing)
             # The lost result of a challenger that was not shipped says nothing against going back.
             is_lost = (
                 result.unreadable and not since and asked.label(asked.candidate) in (str(version), release)
             )
             if harms or is_lost or result.is_withheld:
                 return headline(result)
+            if harmed := sorted(maker for maker in standing if leaning(result.makers[maker], by) == bad):
+                whom = ", ".join(harmed)
+                return f"{headline(result)} By {_MEASURES[by]}, version {version} is worse for {whom}."
             is_flattered = own.precision != other.precision == precision == "int8"
             if rival == release and not is_settled and scored == shipped:
                 is_settled, unproven = (
                     True,
                     headline(result) if needs_proof and result.verdict != good else None,
                 )
+                if needs_proof and not unproven and asked.judge_by != by:
+                    unproven = f"{headline(result)} They have not been compared by {_MEASURES[by]}."
             elif rival == release and not is_settled and (needs_proof or is_flattered):
                 unproven = unproven or f"{headline(result)} They have not been compared as they would ship."
             judged[scored].update(result.makers)
+    if needs_proof and not (is_settled or unproven):
+        return (
+            f"Version {version} has not been compared with the release: `layerfold compare trial` does that."
+        )
     return unproven
 
 
 def comparison_lines(result: ComparisonResult, maker: str | None = None) -> list[str]:
-    rows = [[name, *cells(each, "+"), verdict_of(each)] for name, each in sorted(result.makers.items())]
+    rows = [
+        [name, *cells(each, "+"), verdict_of(each, result.comparison.judge_by)]
+        for name, each in sorted(result.makers.items())
+    ]
     return [headline(result, maker), *(table(["Maker", *COLUMNS, ""], rows) if rows else [])]

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from layerfold.protocol.messages import Origin, VersionRef
-from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Judged, leaning
+from layerfold.protocol.scores import GUEST, Comparison, ComparisonResult, Judged
 
 MOST_KEPT = 8
 """Of one model's results against the same weights. One is enough for a question."""
@@ -22,7 +22,7 @@ class Weights(NamedTuple):
 
 
 def _harmed_sides(one: Judged, weights: str) -> list[int]:
-    votes = set(map(leaning, one.result.makers.values()))
+    votes = set(map(one.result.leaning_of, one.result.makers))
     harmed = (at for at, bad in enumerate(("worse", "better")) if bad in votes or one.result.unreadable)
     return [at for at in harmed if weights in one.identities(at)]
 
@@ -47,8 +47,8 @@ def with_result(kept: Iterable[Judged], new: Judged, weights: str) -> list[Judge
     def overruled(one: Judged, later: Judged) -> Iterator[str]:
         """Other models may pass over `later`, so it cannot stand for a harm that it confirms."""
         is_weaker = weights in later.identities(1) and _is_first_progress(later.result.comparison, 1)
-        for maker, own in later.result.makers.items() if _is_same_pair(later, one) else ():
-            if not (is_weaker and leaning(own) == "better") or is_only_progress(one):
+        for maker in later.result.makers if _is_same_pair(later, one) else ():
+            if not (is_weaker and later.result.leaning_of(maker) == "better") or is_only_progress(one):
                 yield maker
 
     by_round, found = {one.result.comparison.round: one for one in (new, *kept)}, list[Judged]()

@@ -52,6 +52,9 @@ def combined(scores: Sequence[Score], middle: Callable[[Sequence[float]], float]
     return Score(*map(middle, zip(*rows, strict=False)))
 
 
+Measure = Literal["loss", "word1", "word3"]
+"""What a verdict goes by: the loss, or how often the next word is the first suggested, or among three."""
+
 Report = Mapping[int, Score]
 """One phone's scores on one text: for `BASE`, and for each version that its invitation has it compare."""
 
@@ -206,6 +209,8 @@ class Comparison(Struct, frozen=True, omit_defaults=True):
     """What phones then get for that other side: its manifest without the 8-bit files, as a guest's."""
     guest_aliases: tuple[str, ...] = ()
     """The guest's other `weights.identities`."""
+    judge_by: Measure = "loss"
+    """The setting, when the comparison was asked for."""
 
     @property
     def sides(self) -> tuple[Side, Side]:
@@ -260,10 +265,13 @@ class ComparisonResult(Struct, frozen=True):
         """It is of a model that the caller's token is not for, so it says only that there was harm."""
         return self.comparison.round == 0
 
+    def leaning_of(self, maker: str) -> Verdict:
+        return leaning(self.makers[maker], self.comparison.judge_by)
+
     def of(self, maker: str) -> "ComparisonResult":
         """What one maker may see."""
         if own := self.makers.get(maker):
-            return ComparisonResult(self.comparison, verdict_of(own), {maker: own})
+            return ComparisonResult(self.comparison, verdict_of(own, self.comparison.judge_by), {maker: own})
         return ComparisonResult(
             self.comparison, self.verdict and "unclear", {}, self.unreadable, self.is_void
         )
@@ -283,17 +291,27 @@ class Judged(Struct, frozen=True):
         return {self.weights[side], *self.aliases[side]} - {""}
 
 
-def verdict_of(difference: Figures) -> Verdict:
-    loss = difference.loss
-    return "unclear" if abs(loss.mean) <= loss.margin else "better" if loss.mean < 0 else "worse"
+def _gain(difference: Figures, by: Measure) -> Estimate | None:
+    """None if too few phones scored words."""
+    if by == "loss":
+        return Estimate(-difference.loss.mean, difference.loss.margin)
+    if (words := difference.words) is None:
+        return None
+    return words.top1 if by == "word1" else words.top3
 
 
-def leaning(difference: Figures) -> Verdict:
-    """What `release` heeds. Where masks hide the spread there is no vote, but harm cannot be ruled out."""
-    loss = difference.loss
-    if loss.margin == MAX_LOSS and loss.mean:
-        return "better" if loss.mean < 0 else "worse"
-    return verdict_of(difference)
+def verdict_of(difference: Figures, by: Measure = "loss") -> Verdict:
+    gain = _gain(difference, by)
+    return "unclear" if not gain or abs(gain.mean) <= gain.margin else "better" if gain.mean > 0 else "worse"
+
+
+def leaning(difference: Figures, by: Measure = "loss") -> Verdict:
+    """What `release` heeds. Where masks hide the spread, or no words came, harm cannot be ruled out."""
+    if (gain := _gain(difference, by)) is None:
+        return leaning(difference)
+    if gain.margin == (MAX_LOSS if by == "loss" else 1) and gain.mean:
+        return "better" if gain.mean > 0 else "worse"
+    return verdict_of(difference, by)
 
 
 class Point(Struct, frozen=True):

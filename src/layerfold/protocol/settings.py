@@ -9,6 +9,7 @@ from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.masking import LEAST_RATE, MOST_PHONES, MaskSettings
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.recipe import RecipeSettings
+from layerfold.protocol.scores import Measure
 
 Count = Annotated[int, Meta(ge=1, le=10_000_000)]
 Seconds = Annotated[float, Meta(ge=0, le=30 * 86_400)]
@@ -47,6 +48,10 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     simulated_phones: bool = False
     """Lets a test cluster off loopback take a budget that is useless. Off, because real phones would spend
     theirs for nothing: journal/useless-budgets.md."""
+    judge_by: Measure = "loss"
+    """The test of [a comparison](docs/scores.md#the-verdict), and so of `promote` and `release`: the loss, or
+    how often the next word is the first suggested (`word1`), or among three (`word3`). Words are what people
+    see, but need many more phones for a clear verdict. A change applies from the next `compare`."""
     learning: LearningSettings = field(default_factory=LearningSettings)
     """How the servers [weigh updates and step](docs/learning.md)."""
     recipe: RecipeSettings = field(default_factory=RecipeSettings)

@@ -59,7 +59,9 @@ def summarise(state: Booked, key: SealKey, before: RoundScores) -> RoundScores |
     for maker, found in by_maker.items():
         for into, figures in zip((makers, differences), found, strict=False):
             into.update({maker: figures} if figures else {})
-    verdict = scoring.verdict(differences, len(view.config.makers))
+    verdict = scoring.verdict(
+        differences, len(view.config.makers), comparison.judge_by if comparison else "loss"
+    )
     compared = ComparisonResult(comparison, verdict, differences) if comparison else None
     if not differences and (book.is_withheld or not book.scheme.has_read_reports(view)):
         compared = (

@@ -271,6 +271,7 @@ class VersionRoutes:
         for side, precision in zip(sides, precisions, strict=True):
             refs[side] = refs.get(side) or await keep(side, precision == "int8")
         made = Comparison(number, refs[sides[0]], refs[sides[1]], _phones(asked, settings), precisions[0])
+        made = replace(made, judge_by=state.view.config.settings.judge_by)
         if copy:
             own, *aliases = identities(copy)
             made = replace(

@@ -4,6 +4,7 @@ import { date, fill, html, pill, row } from "./dom.js";
 
 const MOST_ROWS = 6;
 const VERDICTS = { better: "good", worse: "bad", unclear: "warn" };
+const MEASURES = { word1: ", by Word 1", word3: ", by Word 3" };
 const GUEST = "guest.0000000000000000";
 
 const origin = ({ model, version }) => `${model.split(".")[0] || "default"}:${version}`;
@@ -26,10 +27,10 @@ export function drawShipping({ shipping, shipping_lines, history, comparison, re
   fill("changes", newest.map(([at, action, what]) => row(html("b", {}, action), what, date(at))));
 }
 
-function compared({ comparison: { candidate, against, guest, precision, against_precision }, verdict, makers, unreadable, is_void }, paused) {
+function compared({ comparison: { candidate, against, guest, precision, against_precision, judge_by }, verdict, makers, unreadable, is_void }, paused) {
   const without = unreadable ? pill("warn", is_void ? "its round left no result" : "the result cannot be read") : pill("", paused ? "waits for the rounds to resume" : "phones are scoring");
   const isEmpty = verdict && !Object.keys(makers).length;
   const result = isEmpty ? pill("warn", "too few phones compared them") : verdict ? pill(VERDICTS[verdict], verdict) : without;
   const label = (side) => (side.model === GUEST ? origin(guest) : side.version);
-  return [`Version ${label(candidate)}${bits(precision === "int8")} against ${label(against)}${bits((against_precision ?? precision) === "int8")}: `, result];
+  return [`Version ${label(candidate)}${bits(precision === "int8")} against ${label(against)}${bits((against_precision ?? precision) === "int8")}${MEASURES[judge_by] ?? ""}: `, result];
 }
