@@ -36,8 +36,15 @@ class Placed:
         return sorted(one.name for one in seen.decoded_under(records.MEMBER, records.Member).values())
 
     async def settle(self):
+        """Every server has read the table once its invitations name the servers that the table does."""
+        urls = {node.name: node.url for node in self.cluster.aggregators}
+
         async def is_as_placed():
             place = (await self.table()).get(self.scope)
+            for server in range(3):
+                told = (await self.phones.invitation(self.phones.token("scout"), server)).get("servers")
+                if not place or told != [urls[name] for name in place.servers]:
+                    return None
             return (
                 place
                 and len(place.homes) == 1

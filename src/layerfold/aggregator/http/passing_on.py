@@ -254,7 +254,9 @@ class PassingOn:
             await line.require_up()
             hello = Hello(self._steward.name, line.server.name, head)
             try:
-                tunnel = await self._tunnels.open(line.server, hello, self.silence_s)
+                tunnel = self._tunnels.connection(
+                    await self._tunnels.open(line.server, hello, self.silence_s)
+                )
                 unless_taken.callback(tunnel.close)
                 if await passage.is_accepted(tunnel, self.silence_s):
                     unless_taken.pop_all()

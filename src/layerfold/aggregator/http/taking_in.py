@@ -23,7 +23,6 @@ from layerfold.protocol.reasons import Reason
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
 from layerfold.support.wire._wire import Link
-from layerfold.support.wire.connection import Connection
 
 _UNFIT = Reply(is_unfit=True)
 _PASSER_S = 600.0
@@ -35,19 +34,18 @@ class TakingIn:
     def __init__(
         self, host: Host, models: Mapping[str, PhoneRoutes], door: Door, tunnels: Tunnels, out: PassingOn
     ) -> None:
-        self._host, self._models, self._door, self._tunnels, self._out = host, models, door, tunnels, out
+        self._host, self._models, self._door, self._out = host, models, door, out
         self._passers_s = defaultdict[str, dict[str, float]](dict)
         """Scope -> server -> when it last passed an upload on."""
         self._handing_over = Counter[str]()
         self._tasks = set[asyncio.Task[None]]()
-        self._lines = set[Connection]()
+        self._lines = set[Answering]()
         tunnels.on_hello = self._on_hello
 
     def _on_hello(self, hello: Hello, link: Link) -> None:
         if (head := hello.upload) is None:
-            self._lines = {one for one in self._lines if not one.is_closing()}
-            self._lines.add(line := self._tunnels.connection(link))
-            return line.attach(Answering(line, self._answer, self._out.silence_s))
+            self._lines = {one for one in self._lines if not one.has_ended.is_set()}
+            return self._lines.add(Answering(link, self._answer, self._out.silence_s))
         tunnel = Inbound(link, self._door, lambda: bool(self._handing_over[head.scope]))
         self._tasks.add(task := spawn(self._take(hello.sender, head, tunnel)))
         task.add_done_callback(self._tasks.discard)

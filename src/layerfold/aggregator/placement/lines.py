@@ -4,18 +4,21 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import os
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 
 from layerfold.aggregator.peers.exchange import OutOfReach
-from layerfold.aggregator.placement.messages import Ask, Hello, Reply
+from layerfold.aggregator.placement.messages import Ask, HandOver, Hello, Reply
 from layerfold.aggregator.placement.tunnels import Tunnels, framed, split_frames
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Member
 from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn, wait_for_event
-from layerfold.support.wire.connection import Connection
+from layerfold.support.wire._wire import Link
 
 logger = logging.getLogger(__name__)
 
@@ -23,38 +26,72 @@ Answerer = Callable[[Ask], Reply | Awaitable[Reply]]
 _asks = msgspec.msgpack.Decoder(tuple[int, Ask])
 _replies = msgspec.msgpack.Decoder(tuple[int, Reply])
 _STILL_HERE = 0, Reply()
+MOST_ASKS = 512
+"""Of one model, on one line."""
+_INBOX = memoryview(bytearray(32 << 10))
+"""Larger than a TLS record, so that no byte stays in the link, where the loop would not hear of it."""
 _SIGNS_A_SILENCE = 3
 _RETRIES_A_SILENCE = 3
 
 
-class _End(asyncio.Protocol):
-    def __init__(self, connection: Connection) -> None:
-        self.connection, self._rest, self._outbox = connection, b"", list[bytes]()
+class _End:
+    """It reads even while its writes are stuck. Two ends that each waited to write would wait for ever."""
+
+    def __init__(self, link: Link) -> None:
+        self._link, self._fd = link, link.fd
+        self._rest, self._outbox, self._unsent = b"", list[bytes](), memoryview(b"")
         self.loop = asyncio.get_running_loop()
+        self.has_ended = asyncio.Event()
+        self.loop.add_reader(self._fd, self.read)
 
     def send(self, message: object) -> None:
-        if not self._outbox:
-            self.loop.call_soon(self._flush)
+        if self.has_ended.is_set():
+            return
+        if not (self._outbox or self._unsent):
+            self.loop.call_soon(self._write)
         self._outbox.append(framed(message))
 
-    def _flush(self) -> None:
-        outbox, self._outbox = self._outbox, []
-        self.connection.write(b"".join(outbox))
+    def _write(self) -> None:
+        if self.has_ended.is_set():
+            return
+        if not self._unsent:
+            self._unsent, self._outbox = memoryview(b"".join(self._outbox)), []
+        self._unsent = self._unsent[self._link.send([self._unsent], 0) :]
+        if self._link.error:
+            self.close()
+        elif self._unsent or self._outbox:
+            self.loop.add_writer(self._fd, self._write)
+        else:
+            self.loop.remove_writer(self._fd)
 
-    def data_received(self, data: bytes) -> None:
-        frames, self._rest = split_frames(self._rest + data)
-        for frame in frames:
-            self.take(frame)
+    def read(self) -> None:
+        if count := self._link.receive([_INBOX], 1, 0):
+            try:
+                frames, self._rest = split_frames(self._rest + _INBOX[:count])
+                for frame in frames:
+                    self.take(frame)
+            except ValueError:
+                logger.exception("line_failed")
+                self.close()
+        elif self._link.has_ended:
+            self.close()
 
     def take(self, frame: bytes) -> None:
         raise NotImplementedError
+
+    def close(self) -> None:
+        if not self.has_ended.is_set():
+            self.has_ended.set()
+            self.loop.remove_reader(self._fd)
+            self.loop.remove_writer(self._fd)
+            os.close(self._fd)
 
 
 class Answering(_End):
     """While it owes an answer it keeps saying so. Silence then means a broken way, and never a long task."""
 
-    def __init__(self, connection: Connection, answer: Answerer, silence_s: float) -> None:
-        super().__init__(connection)
+    def __init__(self, link: Link, answer: Answerer, silence_s: float) -> None:
+        super().__init__(link)
         self._answer, self._every_s = answer, silence_s / _SIGNS_A_SILENCE
         self._owed = set[asyncio.Task[None]]()
         self._sign: asyncio.TimerHandle | None = None
@@ -73,25 +110,31 @@ class Answering(_End):
 
     def _give_a_sign(self) -> None:
         self._sign = None
-        if self._owed and not self.connection.is_closing():
+        if self._owed and not self.has_ended.is_set():
             self.send(_STILL_HERE)
             self._sign = self.loop.call_later(self._every_s, self._give_a_sign)
 
 
-class _Asking(_End):
-    def __init__(self, connection: Connection, silence_s: float) -> None:
-        super().__init__(connection)
+class Asking(_End):
+    """An ask holds its place until it is answered, even if its caller has gone. That bounds both ends."""
+
+    def __init__(self, link: Link, silence_s: float) -> None:
+        super().__init__(link)
         self._silence_s, self._numbers = silence_s, itertools.count(1)
-        self._waiting: dict[int, asyncio.Future[Reply]] = {}
+        self._waiting: dict[int, tuple[str, asyncio.Future[Reply]]] = {}
+        self._by_scope = Counter[str]()
         self._watch: asyncio.TimerHandle | None = None
         self._heard_s = now_s()
-        self.has_answered, self.has_ended = asyncio.Event(), asyncio.Event()
+        self.has_answered = asyncio.Event()
 
     async def ask(self, ask: Ask) -> Reply:
+        if self._by_scope[ask.scope] >= MOST_ASKS and not isinstance(ask, HandOver):
+            raise Refusal(Reason.OVERLOADED, "the server of this model has too many requests", 2)
         if not self._waiting:
             self._heard_s = now_s()
         reply: asyncio.Future[Reply] = self.loop.create_future()
-        self._waiting[number := next(self._numbers)] = reply
+        self._waiting[number := next(self._numbers)] = ask.scope, reply
+        self._by_scope[ask.scope] += 1
         self._watch = self._watch or self.loop.call_later(self._silence_s, self._look)
         self.send((number, ask))
         return await reply
@@ -100,22 +143,25 @@ class _Asking(_End):
         number, reply = _replies.decode(frame)
         self._heard_s = now_s()
         self.has_answered.set()
-        if (waiting := self._waiting.pop(number, None)) and not waiting.done():
-            waiting.set_result(reply)
+        if number in self._waiting:
+            scope, waiting = self._waiting.pop(number)
+            self._by_scope[scope] -= 1
+            if not waiting.done():
+                waiting.set_result(reply)
 
     def _look(self) -> None:
         """It reads first, since the silence may have been this server's own stall."""
         self._watch = None
-        if self._waiting and not self.connection.is_closing():
-            self.connection.read()
-            self.connection.deliver()
+        if self._waiting:
+            self.read()
+        if self._waiting:
             if (left_s := self._heard_s + self._silence_s - now_s()) <= 0:
-                return self.connection.abort()
+                return self.close()
             self._watch = self.loop.call_later(left_s, self._look)
 
-    def connection_lost(self, error: Exception | None) -> None:
-        self.has_ended.set()
-        for waiting in self._waiting.values():
+    def close(self) -> None:
+        super().close()
+        for _, waiting in self._waiting.values():
             if not waiting.done():
                 waiting.set_exception(OutOfReach("the line has ended"))
         self._waiting.clear()
@@ -127,7 +173,7 @@ class Line:
     def __init__(self, tunnels: Tunnels, me: str, server: Member, silence_s: float) -> None:
         self.server, self.silence_s = server, silence_s
         self._tunnels, self._hello = tunnels, Hello(me, server.name)
-        self._end: _Asking | None = None
+        self._end: Asking | None = None
         self._was_tried = asyncio.Event()
         self.down_since_s = now_s()
         self._limits = set[asyncio.Timeout]()
@@ -135,7 +181,7 @@ class Line:
 
     @property
     def is_up(self) -> bool:
-        return self._end is not None and not self._end.connection.is_closing()
+        return self._end is not None and not self._end.has_ended.is_set()
 
     async def require_up(self) -> None:
         if not self._was_tried.is_set():
@@ -151,7 +197,7 @@ class Line:
     def suspect(self) -> None:
         """A new tunnel got no answer."""
         if self._end:
-            self._end.connection.abort()
+            self._end.close()
 
     def close(self) -> None:
         self._keeping.cancel()
@@ -181,8 +227,8 @@ class Line:
             is_recent = now_s() - self.down_since_s < 10 * self.silence_s
             await asyncio.sleep(self.silence_s / _RETRIES_A_SILENCE if is_recent else 3 * self.silence_s)
 
-    async def _hold(self, connection: Connection) -> None:
-        connection.attach(end := _Asking(connection, self.silence_s))
+    async def _hold(self, link: Link) -> None:
+        end = Asking(link, self.silence_s)
         try:
             await wait_for_event(end.has_answered, self.silence_s)
             if end.has_answered.is_set():
@@ -193,4 +239,4 @@ class Line:
                 logs.event(logger, "line_lost", logging.WARNING, name=self.server.name)
         finally:
             self._end = None
-            connection.abort()
+            end.close()

@@ -69,13 +69,13 @@ class Tunnels:
     def connection(self, link: Link) -> Connection:
         return Connection(link, b"", self)
 
-    async def open(self, server: Member, hello: Hello, patience_s: float) -> Connection:
+    async def open(self, server: Member, hello: Hello, patience_s: float) -> Link:
         """Only the other end's first frame shows that it has taken the hello."""
         plain = msgspec.msgpack.encode(hello)
         self._seal.close(plain, sealed := memoryview(bytearray(sealed_bytes(len(plain)))))
         try:
             async with asyncio.timeout(patience_s):
-                return self.connection(await self._sockets.open_tunnel(server, sealed))
+                return await self._sockets.open_tunnel(server, sealed)
         except OSError as error:
             raise OutOfReach(str(error) or type(error).__name__) from None
 
