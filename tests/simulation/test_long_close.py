@@ -48,17 +48,13 @@ async def test_a_reducer_that_finishes_some_layers_in_each_try_does_not_give_up(
 async def test_a_due_round_stays_open_for_its_turn_and_says_so(world):
     leader, other = await world.start(goal=1)
     beside = [Turns(leader.core._turns) for _ in range(2)]
-
-    async def while_two_others_close(work):
-        for turns in beside:
-            turns.note(1, "closing", 10**8, now_s())
-        await work
+    for turns in beside:
+        turns.note(1, "closing", 10**8, now_s())
+    for server, phone in (leader, "reaches the goal"), (other, "comes meanwhile"):
+        await counted(server, world.update(phone))
         await asyncio.sleep(2)
-
-    await while_two_others_close(counted(leader, world.update("reaches the goal")))
-    await while_two_others_close(counted(other, world.update("comes meanwhile")))
     assert "other models' closes" in await why_late(other)
-    beside[0].note(2, None, 10**8, now_s())
+    beside[0].leave()
     assert (await world.published(1, within_s=2)).round.phones == 2
 
 

@@ -314,6 +314,7 @@ class Aggregator:
             self._reported = "joining the cluster again"
             self.fitness.note(Ailment.OUT_OF_TOUCH, self._reported)
             self._closing = None
+            self._turns.leave()
             self._end_tally()
 
     async def _answer_peer(self, request: Bytes) -> list[Bytes]:

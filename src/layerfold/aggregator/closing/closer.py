@@ -269,19 +269,30 @@ class Closer:
             self._reducer = await compute(me, 0, Reducer, self._tracker, source, self._fetch_bases(state))
         if leading := state.booked() if view.leader == me.id else None:
             self._lister.begin(leading)
-        if isinstance(to_do, actions.Reduce):
-            await self._reduce(state, self._reducer, source, to_do.layers)
+        mine = to_do.layers if isinstance(to_do, actions.Reduce) else ()
+        self._note_left(state, mine)
+        if mine:
+            await self._reduce(state, self._reducer, source, mine)
         elif to_do and leading and await self._reducer.keep_copies(view, work, results):
             listing = await self._lister.begin(leading)
             ledger, blobs = self._tracker.ledger, self._tracker.blobs
             await publish(ledger, blobs, me, leading, results, self._sealed.since_s, listing)
         return bool(to_do)
 
+    def _note_left(self, state: State, layers: Collection[int]) -> None:
+        sizes = (state.book.base.layout.layers[layer].size for layer in layers)
+        self._turns.note(state.book.number, "closing", sum(sizes), now_s())
+
     async def _reduce(self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]) -> None:
-        began_s = now_s()
+        began_s, left = now_s(), set(layers)
+
+        def note_done(layer: int) -> None:
+            left.discard(layer)
+            self._note_left(state, left)
+
         self.is_reducing = True
         try:
-            await reducer.reduce(state.view, layers)
+            await reducer.reduce(state.view, layers, note_done)
         finally:
             self.is_reducing = False
         reached_s = reducer.reached_s | {"took": now_s()}

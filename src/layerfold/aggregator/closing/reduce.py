@@ -50,10 +50,14 @@ class Reducer:
         self._own_slots = asyncio.Semaphore(memory.parts.layers_at_once)
         self._slots = asyncio.Semaphore(memory.parts.layers_at_once + memory.borrowed_layers)
 
-    async def reduce(self, view: View, layers: Iterable[int]) -> None:
+    async def reduce(self, view: View, layers: Iterable[int], on_done: Callable[[int], None]) -> None:
         """Storage's failures count only if no layer got done: a long close that moves must not give up."""
-        work = (self._reduce(view, layer) for layer in layers)
-        outcomes = await asyncio.gather(*work, return_exceptions=True)
+
+        async def work(layer: int) -> None:
+            await self._reduce(view, layer)
+            on_done(layer)
+
+        outcomes = await asyncio.gather(*map(work, layers), return_exceptions=True)
         for failure in filter(None, outcomes):
             self._shares.start_afresh()
             if not (isinstance(failure, Unavailable) and None in outcomes):

@@ -1,6 +1,6 @@
-"""Has one server's models close a few at a time. It reads no clock, and affects only when a close begins.
+"""Has one server's models close in turn. It reads no clock, and affects only when a close begins.
 
-A close takes cores, memory and the storage nodes' links in proportion to its model. Many at once all end
+A close takes cores, memory and the storage nodes' disks in proportion to its model. Many at once all end
 late, and hold up commits and beats meanwhile. A round that waits for its turn is still open, and still counts
 updates. Each round opens when the last is published, so models that were spread out once stay so.
 journal/closes-in-turn.md has the figures.
@@ -10,12 +10,12 @@ import math
 from typing import Literal, NamedTuple
 
 _FULL_SIZE_VALUES = 40_000_000
-_MOST_SHARE, _LEAST_SHARE = 1 / 2, 1 / 8
-"""Of the room. One close never fills it, and the smallest still has its calls to the ledger."""
-_LONGEST_S = 10.0
-"""A close that takes longer is stuck or waiting, and no longer keeps another model out."""
+_MOST_SHARE, _LEAST_SHARE = 3 / 4, 1 / 8
+"""Of the room. Small closes fit beside the largest, and the smallest still has its calls to the ledger."""
+_STUCK_S, _LONGEST_S = 10.0, 60.0
+"""A close takes no room once it has finished no layer for the first of these, or has lasted the second."""
 _FORGOTTEN_S = 5.0
-"""A model that has said nothing for so long is no longer served here."""
+"""A model that waits and has said nothing for so long is no longer served here."""
 
 Stage = Literal["near", "ready", "closing"]
 """Only a round's leader is ever at the first two."""
@@ -24,9 +24,10 @@ Stage = Literal["near", "ready", "closing"]
 class _Place(NamedTuple):
     round: int
     stage: Stage
-    share: float
+    values: int
     since_s: float
-    seen_s: float
+    until_s: float
+    """It counts until then, unless there is news of it."""
 
 
 def _share(values: int) -> float:
@@ -38,50 +39,57 @@ class Turns:
 
     def __init__(self, beside: "Turns | None" = None) -> None:
         self._places: dict[Turns, _Place] = beside._places if beside else {}
+        """In the order in which they came to their stages."""
         self._first_since_s = math.inf
         self.is_waiting = False
         """Only its turn keeps the round open."""
 
     def note(self, number: int, stage: Stage | None, values: int, now_s: float) -> None:
-        """Call this at every look at the round. `values` is the model's size."""
-        before, self.is_waiting = self._places.get(self), stage == "ready"
-        if not (stage and before and (before.round, before.stage) == (number, stage)):
+        """Call this at every look at the round. `values` is the most that this server has left to step."""
+        before = self._places.get(self)
+        self.is_waiting = stage == "ready"
+        if not (before and (before.round, before.stage) == (number, stage)):
             self._places.pop(self, None)
-            before, self._first_since_s = None, math.inf
-        if stage:
-            self._places[self] = _Place(
-                number, stage, _share(values), before.since_s if before else now_s, now_s
-            )
+            self._first_since_s, before = math.inf, None
+        since_s = before.since_s if before else now_s
+        if stage == "closing" and not (before and values >= before.values):
+            until_s = min(now_s + _STUCK_S, since_s + _LONGEST_S)
+            self._places[self] = _Place(number, stage, values, since_s, until_s)
+        elif stage and stage != "closing":
+            self._places[self] = _Place(number, stage, values, since_s, now_s + _FORGOTTEN_S)
         if self.is_waiting and not self._ahead("ready", now_s):
             self._first_since_s = min(self._first_since_s, now_s)
 
+    def leave(self) -> None:
+        self._places.pop(self, None)
+        self.is_waiting = False
+
     def may_close(self, values: int, now_s: float) -> bool:
-        """Closes that other servers lead cannot keep the first in line out for long."""
-        closing = (one for one in self._others(now_s) if one.stage == "closing")
-        taken = sum(one.share for one in closing if now_s < one.since_s + _LONGEST_S)
-        has_room = taken + self._ahead("ready", now_s) + _share(values) <= 1
-        return has_room or now_s >= self._first_since_s + _LONGEST_S
+        """A smaller model may pass. Closes that keep passing the first in line soon stop counting for it."""
+        own, passed_s = _share(values), self._first_since_s + _STUCK_S
+        closing = [
+            _share(place.values)
+            for model, place in self._places.items()
+            if model is not self
+            and place.stage == "closing"
+            and now_s < place.until_s
+            and place.since_s < passed_s
+        ]
+        return own + sum(closing) + sum(share for share in self._ahead("ready", now_s) if share <= own) <= 1
 
     def may_fetch_ahead(self, values: int, now_s: float) -> bool:
         """Whether it is among the next to close, whose reducers should fetch their old weights now."""
-        place = self._places.get(self)
-        if place and place.stage == "closing":
+        if (place := self._places.get(self)) and place.stage == "closing":
             return True
-        ahead = self._ahead("ready", now_s) + (0 if self.is_waiting else self._ahead("near", now_s))
-        return ahead + _share(values) <= 1
+        ahead = self._ahead("ready", now_s) + ([] if self.is_waiting else self._ahead("near", now_s))
+        return sum(ahead) + _share(values) <= 1
 
-    def _others(self, now_s: float) -> list[_Place]:
-        for gone in [model for model, place in self._places.items() if now_s > place.seen_s + _FORGOTTEN_S]:
-            del self._places[gone]
-        return [place for model, place in self._places.items() if model is not self]
-
-    def _ahead(self, stage: Stage, now_s: float) -> float:
-        """The room that those will take which came to that stage before this one."""
-        self._others(now_s)
-        taken = 0.0
+    def _ahead(self, stage: Stage, now_s: float) -> list[float]:
+        """The shares of those that came to that stage before this one."""
+        shares = []
         for model, place in self._places.items():
-            if place.stage == stage:
-                if model is self:
-                    break
-                taken += place.share
-        return taken
+            if place.stage == stage and model is self:
+                break
+            if place.stage == stage and now_s < place.until_s:
+                shares.append(_share(place.values))
+        return shares
