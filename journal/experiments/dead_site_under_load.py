@@ -19,7 +19,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from layerfold.sim.chaos import model, network, run, stage
+from layerfold.sim.chaos import crowd, model, network, run, stage
 from layerfold.sim.chaos.faults import partitions, sites
 from layerfold.sim.chaos.faults.disks import back_up
 from layerfold.sim.chaos.plan import Plan
@@ -83,6 +83,7 @@ def main(nodes, seed, how, round_s=0):
         os.execvpe(command[0], command, os.environ | {"IS_INSIDE": "1", "OMP_NUM_THREADS": "1"})
     stage.AGGREGATOR_SETTINGS, stage.STORAGE_SETTINGS, times_s = {}, {}, {}
     if round_s := int(round_s):
+        crowd._POPULATION = 300_000  # A phone has one receipt a round.
         quick = model.settings
         model.settings = lambda *given: replace(quick(*given), goal=10**5, deadline_s=round_s, phone_s=30)
     run.FAULTS = [stage.Fault("story", "all", partial(story, how, int(seed) % 3, times_s))]
@@ -91,7 +92,9 @@ def main(nodes, seed, how, round_s=0):
     report = asyncio.run(run.run_local(True, plan, folder))
     print(f"{nodes} nodes, {how}, seed {seed}, TLS {plan.tls}:", {k: round(s, 1) for k, s in times_s.items()})
     print(f"  {report.acknowledged} receipts, {report.violations} violations, stall: {report.stall}")
-    shutil.rmtree(folder, ignore_errors=True) if report.passed else print(f"  kept in {folder}")
+    shutil.rmtree(folder, ignore_errors=True) if report.passed and not os.environ.get("KEEP") else print(
+        f"  kept in {folder}"
+    )
 
 
 main(*sys.argv[1:])

@@ -1,8 +1,8 @@
-"""Each guard of `suspension.py` and `cuts.py`, taken away, for `model_suspending.py` to show its need."""
+"""Each guard of the rules for silent nodes, taken away, for `model_suspending.py` to show its need."""
 
 from unittest.mock import patch
 
-from layerfold.storage.node.etcd import cuts, suspension
+from layerfold.storage.node.etcd import cuts, overlap, suspension
 from tests.storage import model_raft
 
 
@@ -30,5 +30,6 @@ WEAKENED = {
     "a removed member's log is ignored": [patch.object(suspension, "_unfit", only_unaware_voters)],
     "the best log is not told": [patch.object(suspension, "_must_be_told", lambda *_: False)],
     "clients confirm by the voters": [patch.object(model_raft, "is_believed", lambda *_: True)],
+    "any three of four may start": [patch.object(overlap, "_agrees", lambda report, _: bool(report.roll))],
     "any log may stand in": [patch.object(cuts, "_count_alike", lambda _: True)],
 }

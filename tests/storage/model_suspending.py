@@ -19,7 +19,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from layerfold.storage.messages import Report, Roll, majority
-from layerfold.storage.node.etcd import startup, suspension, votes
+from layerfold.storage.node.etcd import overlap, startup, suspension, votes
 from tests.storage import model_raft as raft
 from tests.storage import model_search
 from tests.storage.model_guards import WEAKENED
@@ -169,6 +169,7 @@ class Model(NamedTuple):
             declared = frozenset(
                 str(j) for j in unheard if state.nodes[j].is_lost and self.operator == "declare lost"
             )
+            yield from self.by_overlap(state, i, reports, words)
             for word in {frozenset(), gone, declared}:
                 action, source, heard = self.decide(i, state.listed, reports, word)
                 running = [j for j in heard if state.nodes[j].runs]
@@ -195,6 +196,15 @@ class Model(NamedTuple):
                     yield f"{i} says starting {words}", changed(state, i, phase="starting")
                 else:
                     yield from ((f"{i} starts {words}", one) for one in self.starts(state, i, running))
+
+    def by_overlap(self, state, i, reports, words):
+        node, by_name = state.nodes[i], {one.peer_url: one for one in reports}
+        if fence := overlap.fence(str(i), state.listed, by_name):
+            term = max(node.term + 1, fence.term + raft.FENCE * fence.entry)
+            jump = {} if self.rule == "no jump before an overlap" else {"term": term, "voted": False}
+            phase = "running" if node.phase == "starting" else "starting"
+            after = changed(state, i, phase=phase, **(jump if phase == "running" else {}))
+            yield f"{i} is {phase} by the overlap {words}", after
 
     def is_growing_again(self, state):
         """From one voter, among five nodes or more. A further stop may then need a rescue, which says so."""
@@ -271,6 +281,7 @@ class Model(NamedTuple):
         is_suspension = state.proven and suspension.outlasts_losses(size + 1, len(known.voters))
         if self.operator == "add" and size == self.size and (size == len(known.voters) or is_suspension):
             longer = state._replace(listed=(*state.listed, size))
+            longer = changed(longer, size, is_lost=size % 2 == 0)  # It adds no loss until it is ready.
             yield from (("the operator adds a node", after) for after in raft.commits(longer, lead))
         for j in state.listed if self.operator == "retire" and size == self.size else ():
             rest = state._replace(listed=tuple(other for other in state.listed if other != j))
@@ -379,10 +390,21 @@ class Model(NamedTuple):
 
     # The checks.
 
+    def is_four_at_rest(self, state):
+        """Each has a log with a vote, and knows of the same last change."""
+        nodes = [state.nodes[j] for j in state.listed]
+        knowing = {(one.log[: one.applied], one.learner, bool(one.log)) for one in nodes}
+        knowing |= {(one.log[: raft.last_change(one.log)], False, True) for one in nodes}
+        return len(nodes) == len(known_to(state, state.listed[0]).voters) == 4 and len(knowing) == 1
+
     def require_progress(self, state):
         if not self.can_go_on(outline(state), ()):
             raise Violation("the nodes wait for each other")
         known = raft.members(state.founders, state.committed)
+        if self.is_four_at_rest(state):
+            dark = outline(functools.reduce(stopped, state.listed, state))
+            if not all(self.can_go_on(dark, (j,)) for j in state.listed):
+                raise Violation("the nodes wait for one of four")
         suspended = tuple(j for j in state.listed if str(j) not in urls(known.voters))
         newest = raft.last_change(state.committed)
         is_known = state.proven == len(known.removed) and all(
@@ -472,6 +494,10 @@ LARGER = [
     lambda: Model(3, Budget(1, 0, 2, 1, 1), SUSPENDED, operator="declare lost").check(),
     lambda: Model(3, Budget(1, 0, 0, 1, 1), has_cut_link=True).check(),
     lambda: Model(4, Budget(1, 0, 0, 1, 1), (("remove", 3),)).check(),
+    lambda: Model(4, Budget(1, 1, 0, 1, 1), movable=0).check(),
+    lambda: Model(4, Budget(2, 0, 0, 2, 2), movable=0).check(False),
+    lambda: Model(4, operator="add").wander(range(200)),
+    lambda: Model(4, movable=4, was_reshaped=True).wander(range(200)),
     lambda: Model(3, movable=3, has_cut_link=True).wander(range(1000)),
     lambda: Model(4, movable=4, has_cut_link=True).wander(range(300)),
     lambda: Model(5, movable=2).wander(range(300)),

@@ -94,6 +94,26 @@ CASES = {
         ),
         OVERWRITES,
     ),
+    "any three of four may start": (
+        Model(
+            4,
+            Budget(elections=1, losses=1),
+            (("remove", 3), ("add", 3)),
+            steps(
+                "0 promotes 3; 0 replicates to 1; 0 takes a write; 0 replicates to 1; 0 replicates to 3; 1 stop"
+            ),
+        ),
+        OVERWRITES,
+    ),
+    "no jump before an overlap": (
+        Model(
+            4,
+            Budget(stops=2, losses=2),
+            opening=steps("1 stands in term 2 with 0's vote; 2 stands in term 2 with 3's vote"),
+            movable=0,
+        ),
+        "a vote makes a second leader in one term",
+    ),
     "a removed member drops its log": (
         Model(3, Budget(changes=1, stops=1, losses=1)),
         "an allowed loss needs a rescue",

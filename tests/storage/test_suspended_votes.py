@@ -332,3 +332,24 @@ async def test_a_node_gives_out_only_the_files_of_a_ledger_at_rest(tmp_path):
             await rig.peers.call(url + messages.LEDGER_FILES, None, list, 10)
         with pytest.raises(Rejected, match="its ledger has no"):
             await rig.peers.call(url + messages.LEDGER_BYTES, ("../node.json", 0), bytes, 10)
+
+
+@pytest.mark.parametrize("stopped", [1, 3], ids=["one crashes", "all lose power"])
+async def test_three_of_four_start_beside_a_silent_voter_with_an_old_disk(tmp_path, stopped):
+    async with Rig(tmp_path, 4, suspend_vote_after_s=3600) as rig:
+        old, sound, behind, silent = rig.nodes
+        await rig.set({"x": b"1"})
+        put_back = old.copy_disk()
+        behind.signal(signal.SIGSTOP)
+        await rig.set({"x": b"2"})
+        silent.kill()
+        for node in rig.nodes[:stopped]:
+            node.kill()
+        put_back()
+        if stopped == 1:
+            behind.signal(signal.SIGCONT)
+        await rig.start(*rig.nodes[:stopped])
+        await rig.ready(old, sound, behind)
+        assert [await value_at(node, "x") for node in (old, sound, behind)] == [b"2"] * 3
+        await rig.start(silent)
+        assert (await value_at(silent, "x"), await rig.get(records.RESCUE)) == (b"2", None)

@@ -15,6 +15,7 @@ from layerfold.storage.node.etcd import (
     hearing,
     history,
     outgrown,
+    overlap,
     silence,
     startup,
     suspension,
@@ -353,6 +354,8 @@ class _Start:
             return self._begin_rescue()
         if action == "go on alone":
             return self._go_on_alone()
+        if action == "overlap":
+            return self._start_by_overlap(others)
         if left := suspension.voters_left(self._me.voters, self._reports(others), self._excused):
             others = {name: info for name, info in others.items() if name in left}
         if silent := self._me.voters.keys() - {self._name, *others}:
@@ -389,6 +392,13 @@ class _Start:
         self._turn.remember(in_rescue=True, rescued_from=began_from)
         self._turn.disk(folder.commit_all, began_from)
         return self._launch(self._on_its_log()._replace(begins_rescue=True))
+
+    def _start_by_overlap(self, others: Survey) -> Next:
+        fence = overlap.fence(self._name, self._me.voters, self._reports(others))
+        if not (fence and self._turn.disk(folder.can_stand_alone)):
+            raise Blocked(hearing.no_majority(self._me, [self._name, *others]))
+        self._turn.say(f"starting without {listed(self._awaited(others))}")
+        return self._launch(self._on_its_log()._replace(fence=fence))
 
     def _go_on_alone(self) -> Next:
         """Clients believe no member alone, so nothing is acknowledged before enough nodes have joined."""
@@ -482,6 +492,8 @@ class _Start:
         decision = suspension.decide(me.name, me.voters, reports, self._excused)
         if suspension.voters_left(me.voters, reports, self._excused):
             return decision
+        if self._may_overlap(others) and overlap.fence(me.name, me.voters, reports):
+            return startup.Decision("overlap")
         is_due = limit_s and me.memory.formed and me.now_s - self._wait.since_s >= limit_s
         if not (is_due and me.voters.keys() - reports.keys() - self._excused):
             return decision
@@ -542,7 +554,15 @@ class _Start:
 
     def _may_pass_over(self, others: Survey) -> bool:
         """Whether the rolls could show that some silent node need not be heard."""
-        return any(one.proven_removals for one in self._reports(others).values())
+        return self._may_overlap(others) or any(one.proven_removals for one in self._reports(others).values())
+
+    def _may_overlap(self, others: Survey) -> bool:
+        me = self._me
+        is_one_of_four = (
+            len(me.voters) == overlap.VOTERS == len(self._reports(others)) + 1 and not self._excused
+        )
+        is_due = me.now_s - self._wait.since_s >= overlap.PATIENCE_S
+        return is_one_of_four and is_due and self._is_trusted and not roles.is_half_moved(me.listing.map)
 
     def _ask_rolls(self, others: Survey) -> Survey:
         found = dict(others)

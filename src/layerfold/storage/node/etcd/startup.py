@@ -38,7 +38,16 @@ NO_LEDGER = "no node has a readable ledger: restore a disk, or a backup into new
 
 class Decision(NamedTuple):
     action: Literal[
-        "found", "start", "wait", "stop others", "rescue", "join", "copy", "note a change", "go on alone"
+        "found",
+        "start",
+        "wait",
+        "stop others",
+        "rescue",
+        "join",
+        "copy",
+        "note a change",
+        "go on alone",
+        "overlap",
     ]
     reason: str = ""
     cause: Cause | None = None

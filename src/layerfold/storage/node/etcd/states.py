@@ -59,7 +59,7 @@ class Launch(NamedTuple):
     empty_as: Identity | None = None
     """For a member that joins with no folder."""
     fence: Position | None = None
-    """For such a member. See `wal.fence`."""
+    """See `wal.fence`."""
     as_the_only_voter: bool = False
     """As in a rescue, but on a log that has every write."""
 
