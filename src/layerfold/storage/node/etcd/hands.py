@@ -14,6 +14,7 @@ from layerfold.storage.client.peers import INFO_S, Down, Peers
 from layerfold.storage.messages import NodeInfo, Roll
 from layerfold.storage.node.etcd import certificates, child, copying, database, folder, space, upkeep, wal
 from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
+from layerfold.storage.node.etcd.asker import Asker
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
 from layerfold.storage.node.lull import LONG_PAUSE_S
@@ -43,6 +44,7 @@ class Hands:
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._peers, self._data = state, peers, state.data
         self._own = EtcdAdmin(peers, state.settings.etcd_client_url)
+        self._asker = Asker(peers)
         self._inspection = Inspection(state, peers)
         self._tls = certificates.follow(state.settings.cluster_tls)
         self._running = contextlib.AsyncExitStack()
@@ -52,8 +54,7 @@ class Hands:
 
     async def ask(self, urls: Collection[str]) -> dict[str, NodeInfo]:
         """Whoever answers, by URL. One that hangs is as good as frozen, so it counts as silent."""
-        answers = zip(urls, await self._peers.ask(urls, strangers=True), strict=True)
-        return {url: info for url, info in answers if info and not info.is_hung}
+        return {url: info for url, info in (await self._asker.ask(urls)).items() if not info.is_hung}
 
     async def call(self, url: str, route: str, body: Any, reply: type[T], timeout_s: float = TIMEOUT_S) -> T:
         return await self._peers.call(url + route, body, reply, timeout_s)
@@ -223,6 +224,7 @@ class Hands:
 
     async def halt(self, same_life: bool = False) -> None:
         state = self._state
+        self._asker.close()
         await self.pause()
         state.report, state.life = None, state.life if same_life else secrets.token_hex(8)
 
