@@ -100,7 +100,8 @@ CASES = {
             Budget(elections=1, losses=1),
             (("remove", 3), ("add", 3)),
             steps(
-                "0 promotes 3; 0 replicates to 1; 0 takes a write; 0 replicates to 1; 0 replicates to 3; 1 stop"
+                "0 promotes 3; 0 replicates to 1; 0 takes a write; 0 replicates to 1; 0 replicates to 3; "
+                "1 stop"
             ),
         ),
         OVERWRITES,

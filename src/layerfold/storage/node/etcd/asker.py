@@ -12,7 +12,7 @@ MUTE_FOR_S = 10.0
 
 
 class Asker:
-    """A start takes six looks or more. Every rule allows for silence, so haste costs at most one more look."""
+    """A start takes six looks or more. Every rule allows for silence, so haste costs one more look."""
 
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
