@@ -23,7 +23,7 @@ The same holds at any size, wherever the silent nodes and a minority of the rest
 
 ## A restart beside a dead node of four
 
-Here there are no such histories: every write is on one of the two that ran on. The wait is not necessary in principle, and it stays an open bug. [Two rules](one-of-four.md) and the farewell lost writes. `experiments/beside_one_dead_of_four.py` has two more.
+Here there are no such histories: every write is on one of the two that ran on. The wait is not necessary, and [a later rule](a-fourth-voter.md) ended it. [Two rules](one-of-four.md) and the farewell lost writes. `experiments/beside_one_dead_of_four.py` has two more.
 
 | Way | In the model | Verdict |
 |---|---|---|

@@ -192,6 +192,24 @@ def test_the_nodes_that_were_passed_over_are_all_tried_at_once_when_one_is_neede
     run(main, 55)
 
 
+@pytest.mark.parametrize("count", [3, 6])
+@pytest.mark.parametrize("is_known", [False, True], ids=["newly silent", "long silent"])
+def test_beside_a_silent_site_a_write_ends_once_a_restarting_node_is_back(run, count, is_known):
+    async def main(cluster):
+        restarts = cluster.nodes[0]
+        for node in cluster.nodes[-(count // 3) :]:
+            node.fault = "silent"
+        for _ in range(3 * is_known):
+            await cluster.put()
+        restarts.fault = "refuses"
+        asyncio.get_running_loop().call_later(3, setattr, restarts, "fault", None)
+        name, data, took_s = await cluster.put()
+        cluster.check_outlasts_any_minority(name, data)
+        assert 3 < took_s < 6
+
+    run(main, count)
+
+
 def test_links_that_are_all_slow_cause_no_more_pieces(run):
     async def main(cluster):
         for _ in range(10):

@@ -1,6 +1,7 @@
 """Real nodes go on, with no command, beside a node whose vote they have taken."""
 
 import asyncio
+import os
 import signal
 import time
 from unittest.mock import AsyncMock
@@ -18,6 +19,7 @@ from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.settings import StorageSettings
 from tests.kit.node_faults import one_node_in_this_process, value_at
 from tests.storage.rig import Node, Rig, until
+from tests.storage.versions import History
 
 
 def rig_of(folder, size):
@@ -257,6 +259,16 @@ async def test_old_disks_from_a_suspension_wait_for_the_later_nodes_in_their_set
             node.start([*rig.nodes, *later])
         for node in voters:
             await node.says("waiting for s3, s4, which its disk has never known")
+
+
+async def test_two_of_three_come_to_hold_the_open_round_without_the_suspended_nodes_pieces(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        await (history := History(rig)).publish()
+        live = await history.commit(data := os.urandom(100_000), on_every_node=True)
+        emptied, sound = await suspend(rig, 1)
+        await until(lambda: live in sound.blobs())
+        await cut_the_power(rig, [emptied, sound], emptied.wipe)
+        assert bytes(await rig.blobs.get(live)) == data
 
 
 async def test_five_nodes_keep_four_votes(tmp_path):

@@ -167,7 +167,14 @@ class _Spread:
         if late and len(good) < needed:
             # Each wrong guess among the doubtful costs a wait, so one piece each shows which are well.
             plan += [peer for peer in rest if not (coming[peer] or self._held[peer] or peer in plan)]
-        return plan
+        return plan + [peer for peer in self._worth_another_try() if not coming[peer]]
+
+    def _worth_another_try(self) -> list[Peer]:
+        """Beside hosts that drop packets, a node that was restarting is back long before those time out."""
+        has_too_few = 0 < sum(map(bool, self._held.values())) < messages.majority(len(self._peers))
+        if not (has_too_few and self._writes and all(self._time_left_s(write) < 0 for write in self._writes)):
+            return []
+        return [peer for peer in self._failures if not peer.avoided]
 
     async def _send(self, plan: Sequence[Peer]) -> None:
         if not plan:
@@ -207,6 +214,7 @@ class _Spread:
             peer.lagged_writes = peer.lagged_writes + 1 if has_lagged or transfer.late else 0
         peer.end(transfer, finished=is_stored)
         if is_stored:
+            self._failures.pop(peer, None)
             self._held[peer] += write.pieces
             self._took_s.append((time.monotonic() - transfer.began_s) / write.pieces)
         elif error:

@@ -2,6 +2,9 @@
 
 Only three things can leave a blob short without this node: its own start, damage on its disk, and a change of
 the list of nodes. Another node's start is that node's business. A restart with a sound disk copies nothing.
+
+Among three nodes, a suspended vote is treated alike. Nothing would be lost without that, but a start with an
+old disk could not close the open round until the silent node gave its pieces.
 """
 
 from collections.abc import Collection, Iterable
@@ -29,9 +32,13 @@ class Renewal:
     def follow(self, live: set[str], reshaped: int, damaged: set[str], now_s: float) -> None:
         """`reshaped` is the revision at which the list of nodes last changed."""
         if reshaped != self._reshaped:
-            self._reshaped, self.doubted, self._shrank_s = reshaped, set(live), now_s
+            self._reshaped = reshaped
+            self.doubt(live, now_s)
         self._keep(self.doubted & live, now_s)
         self.damaged = damaged & live
+
+    def doubt(self, live: set[str], now_s: float) -> None:
+        self.doubted, self._shrank_s = set(live), now_s
 
     def count(self, census: Census[str], now_s: float) -> None:
         self._keep({blob for blob in self.doubted if not census.does_its_part(self._node, blob)}, now_s)

@@ -65,6 +65,7 @@ class Shelf:
         """The latest version as the last read of every entry began. That saw any runnable model so old."""
         self._must_reread = False
         self._sums_at, self._sums_seen = 0.0, (0, -1)
+        self._removals = 0
         self._epoch, self._reshaped, self._latest_at_epoch = 0, -1, -1
         self.synced_epoch = self.missing = self.owed = self.mending = 0
 
@@ -160,6 +161,9 @@ class Shelf:
     async def _renew(self, live: set[str], vanished: set[str], snapshot: Snapshot) -> set[str]:
         state, renewal = self._state, self._renewal
         damaged = vanished.union(map(pieces.blob_of, set(self._disk.set_aside)))
+        if len(state.nodes) == 3 and self._removals != (removals := state.data.memory.proven_removals):
+            self._removals = removals
+            renewal.doubt(live, time.monotonic())
         renewal.follow(live, snapshot.revision_of(records.RESHAPED), damaged, time.monotonic())
         if renewal.doubted:
             renewal.count(await self._blobs.census(renewal.doubted, state.map, CENSUS_S), time.monotonic())

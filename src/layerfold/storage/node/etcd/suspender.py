@@ -213,7 +213,9 @@ class Suspender:
                 raise Unavailable("a voter has yet to start")
             await EtcdAdmin(self._peers, member.client_urls[0]).ping()
         await self._own.barrier()
+        is_news = roll.removals != state.data.memory.proven_removals
         state.data.remember(proof=Proof(follows, roll.removals))
+        state.doubts_folders |= is_news and len(state.nodes) == 3  # See `renewal.py`.
         state.amend_report(proven_removals=state.data.memory.proven_removals)
 
 
