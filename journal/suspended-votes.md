@@ -128,7 +128,7 @@ The first build waited as a patch, with two failures that nobody had traced.
 
 **An unsteady assertion.** A test retired a running node, and expected one removal in the log. Between leaving etcd and leaving the list, such a node may begin to join anew, which removes the test's idle learner too. The product allows that, since the learner must claim its place. The test now stops the node first, and still expects exactly one.
 
-Reading the rule against the rest of the product then found six more things, all outside the model:
+Reading the rule against the rest of the product then found seven more things, all outside the model:
 
 | Found | Now |
 |---|---|
@@ -137,6 +137,7 @@ Reading the rule against the rest of the product then found six more things, all
 | While the ledger moves, a minority of each kind of node may be lost, which is two of four voters. Three voters would not outlast that. | No vote is suspended in a move. |
 | Two disks from a time of suspension make a whole ledger. Once the cluster has grown to five, both may be put back. | A node passes over nobody while its settings list a silent node that its disk never knew. `nodes add` returns from four to five only once all five know. With old settings too, and no later node in reach, it is [the old limit](telling-an-old-disk.md). |
 | `nodes add` and `nodes replace` waited for a suspended node, where 0.6.0 went on beside a dead one. We saw it by running the storage tests with votes suspended after 2 s. | They go on unless one more disk may then be lost, as from four nodes to five. |
+| The first build changed how a log's voters are sent, so a waiting node of 0.6.0 and one of ours took each other for silent. | They can read each other, and no vote goes while a node of 0.6.0 answers. |
 | The watch cost every node two calls to etcd every 4 s, and the leader a call to each node. A new leader began each silence anew. | Each node calls the next by name every 10 s, and tells the others of a silence. All of them time it. |
 
 One cost stays. A returning node drops its database, so it can no longer decide between two voters that differ on a record with no checksum, which only old releases wrote. `status` then asks the operator which disk to distrust.

@@ -15,9 +15,11 @@ from layerfold.protocol import tokens
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect
+from layerfold.storage.node.datadir import read_memory
 from layerfold.support.tasks import each
 from tests.aggregator.phones import until
 from tests.kit.operating import manifest_of
+from tests.storage.rig import until as eventually
 from tests.trust.callers import call
 
 
@@ -223,3 +225,28 @@ async def test_a_restore_keeps_the_list_of_reverts(cli, start_cluster):
     await cli.text("restore", "safe")
     await cluster.ready()
     assert (await cluster.status()).reverts == before and len(before) == 2
+
+
+async def test_a_backup_is_taken_and_restored_beside_suspended_votes(cli, start_cluster, train_round):
+    async def with_a_dead_node(**options):
+        cluster = await start_cluster(
+            storage_nodes=3, storage_settings={"suspend_vote_after_s": 2}, **options
+        )
+        *alive, dead = cluster.storage
+        await dead.kill()
+        await eventually(lambda: all(read_memory(node.data_dir).proven_removals for node in alive))
+        cli.use(cluster)
+        return cluster
+
+    await train_round(source := await with_a_dead_node())
+    await cli.text("backup", "safe")
+    saved, new = await manifest_of(source), await with_a_dead_node(checkpoint=None)
+    await asyncio.gather(*(node.kill() for node in source.nodes))
+    await cli.text("restore", "safe")
+    for node in new.storage[:2]:
+        await node.kill()
+    await asyncio.gather(*(node.start() for node in new.storage[:2]))
+    await asyncio.gather(*(node.ready() for node in (*new.storage[:2], *new.aggregators)))
+    assert (await manifest_of(new)).version > saved.version
+    await new.storage[2].start()
+    await new.ready()

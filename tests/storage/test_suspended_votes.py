@@ -6,6 +6,7 @@ import signal
 import time
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from layerfold.errors import Unavailable
@@ -365,3 +366,15 @@ async def test_three_of_four_start_beside_a_silent_voter_with_an_old_disk(tmp_pa
         assert [await value_at(node, "x") for node in (old, sound, behind)] == [b"2"] * 3
         await rig.start(silent)
         assert (await value_at(silent, "x"), await rig.get(records.RESCUE)) == (b"2", None)
+
+
+def test_waiting_nodes_of_this_release_and_of_the_last_can_read_each_others_reports():
+    class OldReport(msgspec.Struct):
+        formed: bool
+        roll: tuple[tuple[int, int], list, list, list] | None = None
+
+    theirs = msgspec.json.encode(OldReport(True, old_roll := ((2, 9), ["a"], ["a"], ["a"])))
+    roll = msgspec.json.decode(msgspec.json.encode(old_roll), type=messages.Roll)
+    ours = msgspec.json.encode(messages.Report(formed=True, roll=roll))
+    assert msgspec.json.decode(theirs, type=messages.Report).formed
+    assert msgspec.json.decode(ours, type=OldReport).formed

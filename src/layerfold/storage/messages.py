@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from layerfold.protocol.operator import Cause, Expiry, Fault
 from layerfold.protocol.records import StorageMap
@@ -100,8 +100,8 @@ class Position(NamedTuple):
     entry: int
 
 
-class Roll(Struct, frozen=True):
-    """Who has a vote by one member's log, as peer URLs."""
+class Roll(Struct, frozen=True, array_like=True):
+    """Who has a vote by one member's log, as peer URLs. Release 0.6.0 sends the first four, as an array."""
 
     end: Position
     voters: frozenset[str]
@@ -141,8 +141,11 @@ class Report(Struct, frozen=True):
     proven_removals: int = 0
     """See `Memory.proof`."""
     peer_url: str = ""
-    roll: Roll | None = None
-    """A member that runs gives its own only at ROLL, since its log grows."""
+    roll: Roll | None = field(default=None, name="roll_with_removals")
+    """A member that runs gives its own only at ROLL, since its log grows.
+
+    Under the name that release 0.6.0 knows, that would take this node for a silent one.
+    """
 
 
 class Word(Struct, frozen=True):
@@ -251,6 +254,11 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     @property
     def listing(self) -> Listing:
         return Listing(self.map, self.newness)
+
+    @property
+    def knows_of_suspension(self) -> bool:
+        """Up to 0.6.0, nodes kept none of the rules for starting without a silent one."""
+        return self.newest_format > 0
 
     @property
     def is_sound(self) -> bool:

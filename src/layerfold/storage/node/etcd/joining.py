@@ -562,6 +562,7 @@ class _Start:
             len(me.voters) == overlap.VOTERS == len(self._reports(others)) + 1 and not self._excused
         )
         is_due = me.now_s - self._wait.since_s >= overlap.PATIENCE_S
+        is_due = is_due and all(info.knows_of_suspension for info in others.values())
         return is_one_of_four and is_due and self._is_trusted and not roles.is_half_moved(me.listing.map)
 
     def _ask_rolls(self, others: Survey) -> Survey:

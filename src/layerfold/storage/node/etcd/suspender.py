@@ -178,6 +178,7 @@ class Suspender:
         staying = [found.get(one.name) for one in voters if one.name != name]
         serving = 1 + sum(bool(info and info.serving and not info.is_hung) for info in staying)
         is_allowed = suspension.may_suspend(len(self._state.map.voters), len(voters))
+        is_allowed = is_allowed and all(info.knows_of_suspension for info in found.values())
         return is_allowed and len(staying) < len(voters) and serving >= majority(len(staying))
 
     async def _suspend(self, name: str, found: Survey) -> None:
