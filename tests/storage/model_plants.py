@@ -51,7 +51,7 @@ PLANTS = {
     ],
     "the walk is forgotten": [patch.object(running._Watch, "_me", property(unaware_of_damage))],
     "any leader": [patch.object(joining._Start, "_require_sound_leader", lambda *_: None)],
-    "the disk's list wins": [patch.object(joining._Start, "_require_later_nodes", lambda _: None)],
+    "the disk's list wins": [patch.object(joining._Start, "_require_later_nodes", lambda *_: None)],
     "any guide": [patch.object(Listing, "outgrows", lambda *_: False)],
     "no listening": [patch.object(outgrown, "LISTEN_S", 0)],
     "terms alone rank": [patch.object(outgrown, "lacks_the_lists", lambda *_, **__: False)],
