@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import socket
 from contextlib import AsyncExitStack
 
 import pytest
@@ -167,6 +168,46 @@ async def test_a_close_counts_a_body_that_had_reached_a_visitor_which_had_not_re
         de.cluster.aggregators[de.visitor].resume()
         assert (await connection.answer()).receipt.round == 1
     assert (await phones.manifest(1)).round.phones == 5
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+async def test_a_close_waits_for_the_phones_of_a_visitor_that_was_lost_before_it_passed_any_on(start, fault):
+    de = await start(aggregator={"flush_s": 40})
+    phones, visitor = de.phones, de.cluster.aggregators[de.visitor]
+    *uploads, held = await phones.cohort(*LAYERS, (0, 1), server=de.home)
+    async with connect_to(phones, de.visitor) as connection:
+        visitor.pause()
+        await connection.head("PUT", held.path, held.ticket, {"Content-Length": len(held.body)})
+        await connection.send(held.body)
+        if fault == "kill":
+            await visitor.kill()
+        await phones.count(uploads, de.home)
+        await asyncio.sleep(6)  # Far longer than a close that did not wait would take.
+        assert (await phones.deliver(held, de.home)).receipt.round == 1
+
+
+async def test_servers_that_cannot_reach_each_other_all_join_before_any_phone_comes(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    with socket.socket() as shut:
+        shut.bind(("127.0.0.1", 0))
+        own = {"memory_gb": 2, "peer_address": f"127.0.0.1:{shut.getsockname()[1]}"}
+        cluster = await start_cluster(aggregators=3, aggregator_settings=own)
+        async with connect(cluster.storage_urls) as storage:
+            fleet = Fleet(cluster, storage, tiny_checkpoint, tiny_settings)
+            *_, de = [Placed(fleet, await fleet.add(name)) for name in ("a", "b", "c", "d", "e", "de")]
+
+            async def have_all_joined():
+                place = (await de.table()).get(de.scope)
+                return place and len(place.homes) < 3 == len(await de.members())
+
+            await asyncio.sleep(8)  # Longer than those that join a new model take to leave it.
+            await until(have_all_joined)
+            uploads = await de.phones.cohort(*LAYERS)
+            counted = [
+                one for at, upload in enumerate(uploads) for one in await de.phones.count([upload], at % 3)
+            ]
+            await de.phones.check_version(1, counted)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "stop"])

@@ -112,7 +112,7 @@ class Aggregator:
         self.desk = Desk(settings, self.tracker, self.notary, self.admission, *serving)
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
-        self._orphans = Orphans(settings.flush_s, self._invited)
+        self.orphans = Orphans(settings.flush_s, self._invited)
         self._turns: Turns = Turns(beside._turns if beside else None)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
@@ -440,7 +440,7 @@ class Aggregator:
             flushed=state.view.round.phase != "open" and is_flushed,
             commit_s=max(waited_s, tally.commit_s if tally else 0.0),
             unsaved=tuple(unsaved[-_UNSAVED_TOLD:]),
-            awaits_resends=bool(lost) or self._orphans.are_awaited(state, now_s()),
+            awaits_resends=bool(lost) or self.orphans.are_awaited(state, now_s()),
         )
 
     def _describe(self, state: State) -> records.Beat:
@@ -482,7 +482,7 @@ class Aggregator:
                 async for attempt in me.attempts("close"):
                     with contextlib.suppress(Unavailable):
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
-                        step = closer.step(state, self._orphans.are_awaited(state, now_s()))
+                        step = closer.step(state, self.orphans.are_awaited(state, now_s()))
                         if await self._impasses.noting(state.book.number, step):
                             self._react(me, await self.tracker.fresh())
                         break

@@ -77,6 +77,18 @@ class PassingOn:
             self.lines[name] = Line(self._tunnels, me, wanted[name], self.silence_s)
         self.lost_s = {name: lost_s for name, lost_s in self.lost_s.items() if at_s - lost_s < RECEIPT_WAIT_S}
 
+        if any(not line.is_up for line in self.lines.values()):
+            self._stand_in_if_cut_off()
+
+    def _stand_in_if_cut_off(self) -> None:
+        """Before any phone comes, since no close waits for a body at a visitor that is out of reach."""
+        for aggregator in self._host.served.values():
+            homes = place.homes if (place := aggregator.residence.place) else ()
+            if (lines := [self.lines[name] for name in homes if name in self.lines]) and not any(
+                line.is_up for line in lines
+            ):
+                aggregator.residence.note_cut_off(max(line.down_since_s for line in lines), now_s())
+
     def close(self) -> None:
         for line in self.lines.values():
             line.close()

@@ -26,8 +26,6 @@ from layerfold.support.wire._wire import Link
 
 _UNFIT = Reply(is_unfit=True)
 _PASSER_S = 600.0
-"""A server that has passed no upload on for so long is taken to have had none when it was lost."""
-_RESENDS_IN_FLUSHES = 2
 
 
 class TakingIn:
@@ -142,12 +140,16 @@ class TakingIn:
             self._handing_over[scope] -= 1
 
     async def _hear(self, scope: str, name: str) -> None:
-        """The phones of a server that has just been lost get the time to send their bodies again."""
+        """The phones of a server that has just been lost get the time to send their bodies again.
+
+        One that has long been out of reach has joined the model, unless its own way here is open.
+        """
         lost_s = self._out.lost_s.get(name, -math.inf)
         if line := self._out.lines.get(name):
             try:
                 await line.ask(messages.HandOver(scope))
             except OutOfReach:
-                lost_s = line.down_since_s
-        if lost_s - self._passers_s[scope].get(name, -math.inf) < _PASSER_S:
-            await asyncio.sleep(lost_s + _RESENDS_IN_FLUSHES * self._host.settings.flush_s - now_s())
+                has_passed = now_s() - self._passers_s[scope].get(name, -math.inf) < _PASSER_S
+                lost_s = now_s() if has_passed else line.down_since_s
+        if aggregator := self._host.served.get(scope):
+            aggregator.orphans.note_lost_visitor(lost_s)

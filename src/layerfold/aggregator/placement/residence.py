@@ -53,6 +53,11 @@ class Residence:
         if now_s - min(since_s, self._unserved_since_s) >= self._patience_s:
             self._stand_in(now_s)
 
+    def note_cut_off(self, since_s: float, now_s: float) -> None:
+        """From every home. One that has died leaves the cluster well within the patience."""
+        if now_s - since_s >= self._patience_s:
+            self._stand_in(now_s)
+
     def note_served(self) -> None:
         self._last_unserved_s = -math.inf
 

@@ -29,11 +29,16 @@ class Orphans:
         self._patience_s = _ORPHANED_IN_FLUSHES * flush_s
         self._closing_s = math.inf
         """When the round was first seen not to be open."""
+        self._visitors_until_s = -math.inf
         self._beats = dict[str, Beat]()
         self._last_beats: list[tuple[Beat, float]] = []
         """Each with the time at which to give up."""
         self._round, self._was_open, self._in_time = 0, True, set[str]()
         """The members and processes that this round had before it began to close."""
+
+    def note_lost_visitor(self, lost_s: float) -> None:
+        """A server that is no member, and has no beats, may have had bodies to pass on at that time."""
+        self._visitors_until_s = max(self._visitors_until_s, lost_s + self._patience_s)
 
     def _note_who_is_in_time(self, view: View) -> None:
         """A process that starts later has no body that must count, and may die again and again."""
@@ -66,4 +71,6 @@ class Orphans:
             if any(phone not in book.receipts for phone in beat.unsaved)
             or (not beat.flushed and (beat.invited or self._invited(state) > book.counted))
         ]
-        return bool(self._last_beats)
+        return bool(self._last_beats) or (
+            now_s < self._visitors_until_s and self._invited(state) > book.counted
+        )
