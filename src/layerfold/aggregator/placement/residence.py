@@ -10,7 +10,7 @@ from collections.abc import Callable
 from layerfold.aggregator.state.view import View
 from layerfold.protocol import records
 
-STANDING_IN_S = 60.0
+STANDING_IN_S = 15.0
 """After the last time that no placed server would take a request."""
 _DESERTED_S = 60.0
 """More than two of the deepest dozes."""
