@@ -308,7 +308,7 @@ static Py_ssize_t fold_twice(int32_t *sum, const Layer *layers, int updates, con
         if (start == layers->tensors[index].size) index++, start = 0;
         Py_ssize_t ready = index < layers->count ? held / RUN * RUN : held; /* Runs go across tensors. */
         if (second->before.len && !(before = add_squeezed(chunk, ready, before, end, second->before_shift))) return -1;
-        used += squeeze_runs((uint8_t *)chunk, ready, (uint8_t *)second->into.buf + used, second->least_bits);
+        used += squeeze_runs((uint8_t *)chunk, ready, (uint8_t *)second->into.buf + used, second->least_bits, sum);
         memmove(chunk, chunk + ready, 4 * (held -= ready));
     }
     return before == end ? used : -1;
@@ -325,10 +325,10 @@ static Py_ssize_t squeeze_growth(const int32_t *sum, Py_ssize_t size, const Seco
     Py_ssize_t used = 0;
     for (Py_ssize_t start = 0; start < size; start += 4 * RUN) {
         Py_ssize_t count = Py_MIN(4 * RUN, size - start);
-        for (int i = 0; i < 4 * RUN; i += 16) __builtin_prefetch(sum + start + 4 * RUN + i, 0, 2);
         if (!(before = unsqueeze_runs(before, end, (uint8_t *)chunk, count))) return -1;
         take_from(chunk, sum + start, count, second->shift);
-        used += squeeze_runs((uint8_t *)chunk, count, (uint8_t *)second->into.buf + used, second->least_bits);
+        used += squeeze_runs((uint8_t *)chunk, count, (uint8_t *)second->into.buf + used, second->least_bits,
+                             sum + start + 4 * RUN);
     }
     return before == end ? used : -1;
 }
@@ -542,7 +542,7 @@ static PyObject *squeeze(PyObject *module, PyObject *args) {
     int valid = has_room(&into, size);
     if (valid) {
         Py_BEGIN_ALLOW_THREADS
-        used = squeeze_runs(plain.buf, size, into.buf, 0);
+        used = squeeze_runs(plain.buf, size, into.buf, 0, (int32_t *)plain.buf + 4 * RUN);
         Py_END_ALLOW_THREADS
     }
     PyBuffer_Release(&plain);

@@ -4,7 +4,9 @@ enum { COLUMNS = 8, ROWS = 32, RUN = COLUMNS * ROWS };
 typedef uint32_t Row __attribute__((vector_size(4 * COLUMNS)));
 typedef int32_t SignedRow __attribute__((vector_size(4 * COLUMNS)));
 
-VECTORISED static Py_ssize_t squeeze_runs(const uint8_t *plain, Py_ssize_t size, uint8_t *into, int least_bits) {
+/* Meanwhile as many values are fetched from `ahead`, which need not be valid: this is the caller's time to spare. */
+VECTORISED static Py_ssize_t squeeze_runs(const uint8_t *plain, Py_ssize_t size, uint8_t *into, int least_bits,
+                                          const int32_t *ahead) {
     uint8_t *next = into;
     for (Py_ssize_t start = 0; start < size; start += RUN) {
         Row run[ROWS], seen = {0}, word = {0};
@@ -16,6 +18,7 @@ VECTORISED static Py_ssize_t squeeze_runs(const uint8_t *plain, Py_ssize_t size,
         int bits = *next++ = Py_MAX(least_bits, magnitudes ? 33 - __builtin_clz(magnitudes) : 1);
         for (int row = 0, held = 0; row < ROWS; row++) {
             Row values = run[row] & UINT32_MAX >> (32 - bits);
+            __builtin_prefetch(ahead + start + row * COLUMNS, 0, 2);
             word |= values << held;
             if ((held += bits) < 32) continue;
             memcpy(next, &word, sizeof word);
