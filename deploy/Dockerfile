@@ -1,6 +1,7 @@
 # One image for both servers and the operator's commands. From the repository's root:
 #   docker build -f deploy/Dockerfile -t layerfold .
-FROM python:3.11-bookworm AS build
+# 3.14 is the fastest build that is safe: a free-threaded one is not (journal/one-machine.md).
+FROM python:3.14-bookworm AS build
 COPY pyproject.toml README.md /source/
 COPY src /source/src
 COPY phone/shared /source/phone/shared
@@ -10,7 +11,7 @@ RUN python -m venv /opt/layerfold \
 COPY scripts/install-etcd.sh /source/
 RUN /source/install-etcd.sh /opt/layerfold --strict
 
-FROM python:3.11-slim-bookworm
+FROM python:3.14-slim-bookworm
 RUN apt-get update \
  && apt-get install --yes --no-install-recommends tini \
  && rm -rf /var/lib/apt/lists/* \
