@@ -8,6 +8,7 @@ from collections import Counter
 from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.operator import NodeHealth
+from layerfold.support.sharing import shielded
 from tests.simulation.loop import watched
 
 
@@ -100,7 +101,7 @@ class Link:
             if trap.label == label and trap.matches(subject):
                 self._traps.remove(trap)
                 # It goes on when its sender is cancelled, paused or dead.
-                applied = asyncio.shield(watched(trap._apply(effect), contextvars.Context()))
+                applied = shielded(watched(trap._apply(effect), contextvars.Context()))
                 if trap.how in ("before", "after"):
                     return await applied
                 return await self._fail(label)

@@ -6,6 +6,7 @@ import contextvars
 from layerfold.aggregator.peers import messages
 from layerfold.aggregator.peers.exchange import SILENCE_S, OutOfReach
 from layerfold.protocol.records import Member
+from layerfold.support.sharing import shielded
 from tests.simulation.link import Link
 
 QUESTIONS = ("live", "group", "logs")
@@ -43,5 +44,5 @@ class PeerLink(Link):
         if other.is_firewalled:
             await asyncio.sleep(SILENCE_S)
             raise OutOfReach("timed out")
-        frames = await asyncio.shield(contextvars.Context().run(other._process.start, other._answer(request)))
+        frames = await shielded(contextvars.Context().run(other._process.start, other._answer(request)))
         return await self._between(other, f"{label}_answer", asks, lambda: frames)

@@ -24,7 +24,7 @@ from layerfold.protocol.reasons import Problem, Reason, Refusal
 from layerfold.protocol.wording import shortened
 from layerfold.support import logs, tls
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import shielded, spawn
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -156,7 +156,7 @@ class Link:
         if self._greeting and not self._greeting.done():
             return await self.call("offer", None, messages.Greeting)
         self._greeting = spawn(timed())
-        return await asyncio.shield(self._greeting)
+        return await shielded(self._greeting)
 
     @property
     def lingering(self) -> list[asyncio.Task[Any]]:
@@ -211,7 +211,7 @@ class Link:
             ends = itertools.accumulate(len(parts[mark]) for mark in left[: messages.MOST_PARTS])
             count = max(1, sum(end <= self._batch_bytes for end in ends))
             self._sending = spawn(self._send(round, {mark: parts[mark] for mark in left[:count]}))
-            await asyncio.shield(self._sending)
+            await shielded(self._sending)
             parts = {mark: parts[mark] for mark in left[count:]}
 
     async def _send(self, round: Round, batch: Mapping[bytes, bytes]) -> None:

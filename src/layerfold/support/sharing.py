@@ -24,6 +24,25 @@ def spawn(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     return task
 
 
+def shielded(work: asyncio.Future[T]) -> asyncio.Future[T]:
+    """As `asyncio.shield`, which from Python 3.14 logs a failure for each waiter that has left."""
+    if work.done():
+        return work
+    own: asyncio.Future[T] = work.get_loop().create_future()
+
+    def pass_on(done: asyncio.Future[T]) -> None:
+        error = None if done.cancelled() else done.exception()
+        if own.done() or done.cancelled():
+            own.cancel()
+        elif error:
+            own.set_exception(error)
+        else:
+            own.set_result(done.result())
+
+    work.add_done_callback(pass_on)
+    return own
+
+
 @types.coroutine
 def _resume(steps: Generator[Any, None, T], awaited: object) -> Generator[Any, None, T]:
     """As `await` goes on with work that has begun to wait."""
@@ -128,7 +147,7 @@ class SharedRead(Generic[T]):
         self._shorten(callers, min(spacing_s, self._crowd_spacing_s) if callers.count >= crowd else spacing_s)
         if self._runner is None or self._runner.done():
             self._runner = spawn(self._run())
-        return await asyncio.shield(callers.result)
+        return await shielded(callers.result)
 
     def hasten(self) -> None:
         """Begin the read that callers are waiting for, if there is one."""
@@ -190,7 +209,7 @@ class Memo(Generic[K, T]):
             return self._results[key]
         if key not in self._loading:
             self._loading[key] = spawn(self._fill(key, load or self._load))
-        return await asyncio.shield(self._loading[key])
+        return await shielded(self._loading[key])
 
     async def _fill(self, key: K, load: Callable[[K], Coroutine[Any, Any, T]]) -> T:
         try:

@@ -22,7 +22,7 @@ from layerfold.protocol import records
 from layerfold.storage import paging, transactions
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import Gathering, spawn
+from layerfold.support.sharing import Gathering, shielded, spawn
 
 _MAX_BATCH = 50
 """Each claim is written and read in one call, which may have 128 operations."""
@@ -86,10 +86,10 @@ class Claims:
             self._batch = _Batch(phones, gathering, claimed, spawn(self._contest(phones, claimed)))
         (batch := self._batch).phones.append(phone)
         batch.gathering.join(0.0 if now or self.waiting >= _MAX_BATCH else self.patience_s)
-        if phone in await asyncio.shield(batch.claimed):
+        if phone in await shielded(batch.claimed):
             return True
         on_contested()
-        return phone in await asyncio.shield(batch.won)
+        return phone in await shielded(batch.won)
 
     async def is_free(self, phone: str) -> bool:
         fate = await self._finder.find(await self._tracker.recent(), phone)

@@ -22,7 +22,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.privacy import TurnFile
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage.interfaces import Blobs
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import shielded, spawn
 from layerfold.support.tasks import each
 
 T = TypeVar("T")
@@ -101,7 +101,7 @@ class TurnFiles:
     async def ask(self, question: Callable[[], T]) -> T:
         """For the event loop, which must not wait for a disk."""
         if self.disk and any(isinstance(one.place, _Pages) for one in self._held.values()):
-            return await asyncio.shield(spawn(self.disk.run(question)))  # A phone that leaves is no stall.
+            return await shielded(spawn(self.disk.run(question)))  # A phone that leaves is no stall.
         return question()
 
     async def _move_to_disk(self, entries: _Movable) -> None:

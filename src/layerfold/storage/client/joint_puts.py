@@ -8,7 +8,7 @@ from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import StorageMap
 from layerfold.storage.interfaces import Blobs
 from layerfold.storage.messages import MAX_BATCH_BLOBS
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import shielded, spawn
 
 _WAIT_S = 0.02
 _SMALL_BYTES = 1 << 20
@@ -34,7 +34,7 @@ class JointPuts:
             gathered: dict[str, Bytes] = {}
             joint = self._next = _Joint(storage, gathered, spawn(self._store(gathered, storage)))
         joint.blobs.update(blobs)
-        await asyncio.shield(joint.stored)
+        await shielded(joint.stored)
 
     async def _store(self, gathered: dict[str, Bytes], storage: StorageMap) -> None:
         await asyncio.sleep(_WAIT_S)

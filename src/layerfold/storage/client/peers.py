@@ -20,7 +20,7 @@ from layerfold.storage.client.peer import Peer
 from layerfold.storage.client.transfer import Link
 from layerfold.storage.settings import checked_url
 from layerfold.support import tls
-from layerfold.support.sharing import spawn
+from layerfold.support.sharing import shielded, spawn
 from layerfold.support.wire.credentials import Credentials
 
 P = ParamSpec("P")
@@ -198,7 +198,7 @@ class Peers:
             # One choice for all callers: each asks every node, and so does a sounding.
             if self._choosing is None or self._choosing.done():
                 self._choosing = spawn(self._choose_cluster())
-            await asyncio.shield(self._choosing)
+            await shielded(self._choosing)
         if self.cluster and is_stranger(info, self.cluster):
             if not strangers:
                 raise Stranger(messages.STRANGER)
