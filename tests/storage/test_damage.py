@@ -17,6 +17,7 @@ from layerfold.storage import checksums, gateway, transactions
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.interfaces import Transaction
+from layerfold.storage.node.datadir import read_memory
 from layerfold.storage.node.etcd import database, inspection, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
@@ -126,6 +127,25 @@ async def test_a_copy_of_a_database_without_checksums_does_not_outvote_the_origi
         for node in rig.nodes:
             await node.says("no other node's can decide")
         assert not any("ledger_set_aside" in node.log.read_text() for node in rig.nodes)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+async def test_one_of_two_voters_is_mended_once_the_suspended_node_is_back(tmp_path, has_checksum):
+    """That node drops its database as it joins, so without a checksum the operator must name the bad disk."""
+    async with Rig(tmp_path, 3, suspend_vote_after_s=2, scrub_interval_s=1) as rig:
+        rotten, sound, away = rig.nodes
+        await (rig.set({"x": KEPT}) if has_checksum else write_as_an_older_release(rig, "x", KEPT))
+        away.kill()
+        await until(lambda: all(read_memory(node.data).proven_removals for node in (rotten, sound)))
+        await damage_the_value(rotten)
+        await rotten.says("is damaged" if has_checksum else "no other node's can decide")
+        away.start()
+        if not has_checksum:
+            await away.says("no other node's can decide")
+            rotten.wipe()
+            rotten.start()
+        await rig.ready()
+        assert [await value_at(node, "x") for node in rig.nodes] == [KEPT] * 3
 
 
 def test_only_databases_of_their_own_origin_vote():
