@@ -17,6 +17,7 @@ from layerfold.storage.client.peers import Rejected
 from layerfold.storage.node.datadir import DataDir, read_memory
 from layerfold.storage.node.etcd import grace, roll, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
+from layerfold.storage.node.etcd.suspender import Suspender
 from layerfold.storage.settings import StorageSettings
 from tests.kit.node_faults import one_node_in_this_process, value_at
 from tests.storage.rig import Node, Rig, until
@@ -270,6 +271,19 @@ async def test_two_of_three_come_to_hold_the_open_round_without_the_suspended_no
         await until(lambda: live in sound.blobs())
         await cut_the_power(rig, [emptied, sound], emptied.wipe)
         assert bytes(await rig.blobs.get(live)) == data
+
+
+async def test_the_second_voters_disk_may_go_the_moment_that_the_first_is_ready_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(Suspender, "_look", AsyncMock(return_value=False))  # It has no time for a note.
+    async with rig_of(tmp_path, 3) as rig:
+        first, second = await suspend(rig, 1)
+        await rig.set({"x": b"1"})
+        first.wipe()
+        async with one_node_in_this_process(rig, first):
+            await rig.ready(first)
+            second.wipe()
+        await rig.start(first, second)
+        assert await value_at(second, "x") == b"1"
 
 
 async def test_five_nodes_keep_four_votes(tmp_path):

@@ -10,6 +10,7 @@ from layerfold.protocol.operator import Cause
 from layerfold.storage import listing, messages
 from layerfold.storage.client.identity import is_stranger
 from layerfold.storage.messages import Obstacle, majority
+from layerfold.storage.node.datadir import Proof
 from layerfold.storage.node.etcd import folder, hearing, outgrown, startup, votes
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.hands import Hands
@@ -283,11 +284,22 @@ class _Watch:
         elif not turn.node(NodeState.end_rescue, **served):
             return
         outgrown.inherit_former_voters(turn, others.values())
+        self._inherit_proof(others)
         turn.node(NodeState.amend_report, formed=True, learner=False)
         self.state = replace(state, record=Record())
         turn.node(NodeState.set_serving, True)
         turn.say(*(Obstacle(LAST_COPY, "damaged") if self._me.has_damaged_folder else Obstacle()))
         turn.disk(folder.delete_set_aside)
+
+    def _inherit_proof(self, others: Survey) -> None:
+        """Once this node is ready, the disk that has the only note of a suspension may be the next to go."""
+        memory = self._me.memory
+        reports = (info.report for info in others.values() if info.follows == memory.follows)
+        if (
+            removals := max((one.proven_removals for one in reports if one), default=0)
+        ) > memory.proven_removals:
+            self._turn.remember(proof=Proof(memory.follows, removals))
+            self._turn.node(NodeState.amend_report, proven_removals=removals)
 
     def _steps_back(self) -> bool:
         """Hand on the lead, which spreads damage. Return whether the others can spare this member."""
