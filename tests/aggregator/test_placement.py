@@ -235,6 +235,22 @@ async def test_the_standby_takes_over_and_the_visitor_becomes_the_new_standby(st
         assert any(f"{home.name} is not serving" in one for one in status["warnings"]) == (fault != "stop")
 
 
+async def test_a_home_that_restarts_keeps_its_model_and_counts_the_phones_that_it_had_invited(start):
+    de = await start(aggregator={"poll_s": 1})
+    phones, home = de.phones, de.cluster.aggregators[de.home]
+    uploads = await phones.cohort(*LAYERS, server=de.home)
+    await home.kill()
+    early = await phones.count(uploads[:2], de.visitor)
+
+    async def is_fenced():
+        return home.name not in await de.members()
+
+    await until(is_fenced)
+    await home.start()
+    await phones.check_version(1, early + await phones.count(uploads[2:], de.home))
+    assert (await de.table())[de.scope].homes == (home.name,)
+
+
 async def test_a_check_in_that_offers_models_on_different_servers_gets_the_one_that_wants_it(start):
     de = await start()
     await de.fleet.add("idle", paused=True)

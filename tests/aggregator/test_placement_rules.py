@@ -67,6 +67,17 @@ def test_a_dead_servers_models_go_to_their_standbys_and_few_others_move():
     assert len(pairs(before) - pairs(after) - lost) <= len(lost) // 2
 
 
+def test_a_lost_servers_load_is_spread_over_its_standbys():
+    loads = {f"m{number}": 1 + number % 3 for number in range(48)}
+    table = {}
+    for count in range(2, 49):  # The models are added one at a time.
+        table = plan.place(servers(4, sites=4), dict(list(loads.items())[:count]), table)
+    inherited = Counter()
+    for scope, place in table.items():
+        inherited[place.homes[0], place.standby] += loads[scope]
+    assert max(inherited.values()) <= 0.55 * sum(loads.values()) / 4
+
+
 def test_servers_that_start_one_by_one_end_up_sharing_the_work():
     table = {}
     for count in range(2, 13):

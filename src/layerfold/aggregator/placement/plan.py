@@ -5,7 +5,7 @@ over when they fail.
 """
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Mapping
 
 from layerfold.protocol.records import Place, Placement
@@ -18,7 +18,8 @@ _TOLERATED = 1.25
 """A server may have so many times its fair load before a model moves off it."""
 _LEAST_GAIN = 0.1
 """In fair loads. A move that relieves the busiest server by less is not worth its replay of memory."""
-_STANDBYS_APART = 2
+_STANDBYS_APART = 0.15
+"""In fair loads: how much more one server may inherit of another than it need, before a standby changes."""
 
 
 def _homes_wanted(load: float, fair: float, now: int, servers: int) -> int:
@@ -102,14 +103,21 @@ class _Draft:
         return elsewhere or [name for name in self._sites if name not in homes]
 
     def choose_standbys(self) -> None:
+        """A server's models have their standbys all over, so that its loss overloads no other."""
         allowed = {scope: self._may_stand_by(scope) for scope in self._homes}
         self._standbys = {scope: name for scope, name in self._standbys.items() if name in allowed[scope]}
-        counts = Counter(self._standbys.values())
+        heirs = defaultdict[str, dict[str, float]](lambda: dict.fromkeys(self._sites, 0.0))
+        for scope, name in self._standbys.items():
+            heirs[self._homes[scope][0]][name] += self._loads[scope]
         for scope, names in allowed.items():
-            now, least = self._standbys.get(scope), min(names, key=counts.__getitem__, default=None)
-            if least and (now is None or counts[now] > counts[least] + _STANDBYS_APART):
-                counts.subtract([now] if now else [])
-                counts[least] += 1
+            inherited, load = heirs[self._homes[scope][0]], self._loads[scope]
+            now, least = self._standbys.get(scope), min(names, key=inherited.__getitem__, default=None)
+            if now and least and inherited[now] - load <= inherited[least] + _STANDBYS_APART * self._fair:
+                continue
+            if now:
+                inherited[now] -= load
+            if least:
+                inherited[least] += load
                 self._standbys[scope] = least
 
     def table(self) -> Placement:

@@ -23,6 +23,9 @@ logger = logging.getLogger(__name__)
 
 _SETTLING_IN_POLLS = 20
 """Only a model that is short of servers moves sooner. Loads become known one by one, and troubles pass."""
+_AWAY_IN_POLLS = 40
+"""Standbys serve meanwhile. A server that came back to find its models gone would have to pass on the uploads
+of every phone that it had invited."""
 _SAMPLE_PHONES = 256
 _PLANS_APART_IN_POLLS, _GLANCES_APART_IN_POLLS = 5, 6
 
@@ -37,7 +40,8 @@ class Steward:
         self._table, self._table_revision = records.Placement(), 0
         self._servers: dict[str, records.Member] = {}
         self._roster_revision = -1
-        self._left_s: dict[str, float] = {}
+        self._gone: dict[str, tuple[str, float]] = {}
+        """By name: the site of each server that has lately left, and when it did."""
         self._sizes: dict[str, tuple[int, dict[str, int]]] = {}
         self._peaks = demand.Peaks()
         self._me: Incarnation | None = None
@@ -52,18 +56,22 @@ class Steward:
             view = state.view
             oldest_first = sorted(view.members, key=lambda one: view.revision_of(records.MEMBER + one))
             servers = contacts.vouched(map(view.members.__getitem__, oldest_first), self._key)
-            self._left_s = {name: at_s for name, at_s in self._left_s.items() if self._is_lost(name)}
-            self._left_s |= dict.fromkeys(self._servers.keys() - servers.keys(), now_s())
+            gone = self._away | {name: (one.site, now_s()) for name, one in self._servers.items()}
+            self._gone = {name: left for name, left in gone.items() if name not in servers}
             self._servers = servers
             self._roster_revision = revision
         return self._servers
 
     def has_just_lost(self, name: str) -> bool:
         """The first model has, so the others need not wait out the same silence."""
-        return name not in self.servers and self._is_lost(name)
+        is_gone = name not in self.servers and name in self._gone
+        return is_gone and now_s() - self._gone[name][1] < 2 * self._first.settings.fence_after_s
 
-    def _is_lost(self, name: str) -> bool:
-        return now_s() - self._left_s.get(name, -math.inf) < 2 * self._first.settings.fence_after_s
+    @property
+    def _away(self) -> dict[str, tuple[str, float]]:
+        """Those of them that keep their models, since they may only be restarting."""
+        since_s = now_s() - _AWAY_IN_POLLS * self._poll_s
+        return {name: left for name, left in self._gone.items() if left[1] > since_s}
 
     @property
     def is_placing(self) -> bool:
@@ -149,16 +157,16 @@ class Steward:
     def _replanned(self, view: View) -> records.Placement | None:
         """None if the table should stay."""
         at_s, settling_s = now_s(), _SETTLING_IN_POLLS * self._poll_s
-        live = self.servers.keys()
-        held = (
-            len(live & set(self._table[one].servers)) if one in self._table else 0 for one in self._served
-        )
-        are_returning = self._are_returning and self._table.keys() >= self._served.keys()
-        is_urgent = min(held) < min(2, len(live)) and not are_returning
+        sites = self._sites(view) | {name: site for name, (site, _) in self._away.items()}
+        placed = [set(self._table[one].servers) if one in self._table else set() for one in self._served]
+        if is_stranded := any(names.isdisjoint(self.servers) for names in placed if names):
+            sites = self._sites(view)
+        is_short = any(len(names) < min(2, len(self.servers)) for names in placed)
+        is_urgent = is_short or (is_stranded and not self._are_returning)
         if not is_urgent and at_s - self._planned_s < _PLANS_APART_IN_POLLS * self._poll_s:
             return None
         loads = {scope: demand.load_of(one.tracker.state) for scope, one in self._served.items()}
-        table = plan.place(self._sites(view), self._peaks.after(loads, at_s), self._table)
+        table = plan.place(sites, self._peaks.after(loads, at_s), self._table)
         self._planned_s = at_s
         self._outdated_s = math.inf if table == self._table else min(self._outdated_s, at_s)
         return table if at_s - self._outdated_s >= (0.0 if is_urgent else settling_s) else None
