@@ -68,6 +68,18 @@ A key is replaced after 2^23 records, and the peer is asked to replace its own a
 A model that did not write the code then read it, and ran nothing. It looked at the numbers at the handover, lengths, padding, opening in place, key updates across records, the order of alerts, and which assertions a peer can reach.
 It found no break. It did see that the sample is the key stream of the first real record, and stayed in the thread's memory. It is now wiped.
 
+## In a round
+
+`layerfold bench --paced --tls --lean --phones 850 --speed 2 --check-ins 50 --set invite_s=61`, on three cores of the shared Xeon, in turns, with seeds 11 to 13. Each downloaded 33 GB, and all were verified.
+
+| Core-s | 0.6.0 | Now |
+|---|---|---|
+| Download threads | 20.5, 21.5, 24.1 | 11.9, 12.9, 12.8 |
+| Upload threads | 1.80, 1.77, 2.07 | 1.31, 1.44, 1.43 |
+| Handshake threads | 1.35, 1.35, 1.52 | 1.39, 1.51, 1.47 |
+
+Downloads cost 0.58 of what they did. By the first table, dropping the old prefetch would by itself have given 0.76 on this processor.
+
 ## What is left
 
 In a paced round the download threads spend 0.37 core-s a GB. The cipher, with its wait for the model, is 0.15. The kernel is most of the rest: 0.10 to clear the pages that a socket takes, and 0.04 to copy into them.
