@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from layerfold.errors import Missing, Unavailable
-from layerfold.protocol import records
+from layerfold.protocol import names, records
 from layerfold.storage import messages, salvage
 from layerfold.storage.client import spread, transfer
 from layerfold.storage.client.peer import Peer
@@ -210,3 +210,22 @@ def test_a_nearly_full_disk_leaves_room_for_the_ledger(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="full"):
         store.write([(a_sum(b"x"), 1)], None)
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+async def test_nodes_copy_a_version_from_each_other_and_only_from_listed_nodes(tmp_path, monkeypatch):
+    for module in ("spread", "blobs"):
+        monkeypatch.setattr(f"layerfold.storage.client.{module}.PATIENCE_S", 60)
+    async with Rig(tmp_path, 4) as rig:
+        storage, sent, put = await rig.storage(), [], transfer.Link.put
+        monkeypatch.setattr(transfer.Link, "put", lambda *given: sent.append(given[1]) or put(*given))
+        files = {names.version_file(7, "weights", data).name: data for data in map(os.urandom, [1 << 20] * 3)}
+        await rig.blobs.put(files, storage)
+        assert len(sent) == 1
+        for name, data in files.items():
+            assert [path.read_bytes() for node in rig.nodes for path in node.files(name)] == [data] * 4
+        absent = names.version_file(7, "weights", b"absent").name
+        for wanted in [absent], ["../name"], [absent] * 33:
+            with pytest.raises(Unavailable):
+                asked = messages.Copying(wanted, "http://127.0.0.1:1")
+                await rig.blobs._peers.call(rig.nodes[0].url + messages.COPY, asked, bool, 30)
+        assert await rig.nodes[0].is_ready()
