@@ -46,6 +46,7 @@ class Book:
         self.number, self.settings, self.opened_s, self._expected = number, settings, now_s, expected
         self.receipts, self.by_maker, self.by_layer, self._first_s = {}, Counter(), [0] * LAYERS, None
         self.by_reach, self.quorum = Counter(), settings.quorum
+        self.served = self  # It is never paused, so its two clocks are one.
 
     @property
     def counted(self):

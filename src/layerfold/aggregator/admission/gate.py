@@ -85,6 +85,8 @@ class _Round:
         self.book, self.seen_s = book, now_s
         self.joined_s = book.elapsed_s(now_s) - _CATCHING_UP_WINDOWS * window_s
         """By the round's clock. It is above 0 only for a process that came late."""
+        self.unserved_s = now_s - book.served.elapsed_s(now_s)
+        """It grows while the cluster serves nobody. The invitations' times allow for this much."""
         self.invitations, self.entrants = Invitations(), Entrants()
         self.waiting = Waiting(book)
         self.invited: dict[str, float] = {}
@@ -309,6 +311,10 @@ class Admission:
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> int:
         quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
+        unserved_s = now_s - current.book.served.elapsed_s(now_s)
+        if abs(unserved_s - current.unserved_s) >= self._window_s:
+            current.invitations.put_off(unserved_s - current.unserved_s, now_s)
+            current.unserved_s = unserved_s
         # The invitations of this process's last life reach it only with a digest, a moment after it joins.
         if is_catching_up := now_s < self._catches_up_s and bool(others.invited):
             elapsed_s, total = current.book.elapsed_s(now_s), sum(others.invited.values())

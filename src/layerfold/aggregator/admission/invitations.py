@@ -41,6 +41,13 @@ class Invitations:
                 if more := count * step // _STEPS - self.by_maker[maker]:
                     self._rise(maker, more, until_s - over_s * (1 - step / _STEPS))
 
+    def put_off(self, by_s: float, now_s: float) -> None:
+        """So long has passed in which no phone could upload. Those that are out have not vanished in it."""
+        for history in self._history.values():
+            history[::2] = array("d", (min(now_s, at_s + by_s) for at_s in history[::2]))
+        if self.first_s is not None:
+            self.first_s = min(now_s, self.first_s + by_s)
+
     def hear(self, others: Others, servers: int, now_s: float) -> None:
         """Counts only rise. The others are taken to have kept step with this server since."""
         for maker, count in others.invited.items():
