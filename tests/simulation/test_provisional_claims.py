@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Receipt
@@ -15,7 +16,9 @@ from tests.simulation.world import counted, simulated
 
 @pytest.fixture
 def always(monkeypatch):
+    """As in the middle of a paced round."""
     monkeypatch.setattr(Tracker, "can_wait_for_a_commit", True)
+    monkeypatch.setattr(Tracker, "_polls_seldom", True)
 
 
 def grant_falsely_once(server, revision):
@@ -86,3 +89,26 @@ async def test_they_begin_once_the_server_has_told_of_an_invitation_in_a_paced_r
     await asyncio.sleep(2)
     await counted(server, world.update("b"))
     assert [one.is_provisional for one in written if one.label == "claim"] == [False, True]
+
+
+@simulated
+async def test_a_bookkeeper_finds_a_phones_fate_in_the_one_read_that_a_look_up_needs(
+    world, always, monkeypatch
+):
+    holder, other = await world.start(goal=1000)
+    held, lost = world.update("held"), world.update("lost")
+    monkeypatch.setattr(Finder, "find", None)
+    assert await other.look_up(held) == "not_received"
+    committing = holder.link.trap("commit")
+    watched(holder.upload(held))
+    await committing.sprung.wait()
+    assert await other.look_up(held) == "in_progress"
+    await committing.release()
+    assert isinstance(await other.look_up(held), Receipt)
+    committing = holder.link.trap("commit")
+    watched(holder.upload(lost))
+    await committing.sprung.wait()
+    holder.crash()
+    await asyncio.sleep(5)
+    assert await other.look_up(lost) == "not_received"
+    assert (await counted(other, lost)).phone == "lost"

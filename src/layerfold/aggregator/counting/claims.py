@@ -12,7 +12,7 @@ import itertools
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from layerfold.aggregator.counting.finder import Finder
+from layerfold.aggregator.counting.finder import Finder, fate_in
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.tracker import Tracker
@@ -119,12 +119,15 @@ class Claims:
         me = self._me
         async for _ in me.attempts("claim"):
             with contextlib.suppress(Unavailable):
+                self._tracker.ask_for_claims(phones)
                 view, _ = state = await self._tracker.fresh()
                 if me.is_fenced(view):
                     me.retire("fenced")
                 if not self._is_open(view):
                     break
-                found = await asyncio.gather(*(self._finder.find(state, phone) for phone in phones))
+                found = [fate_in(state, phone) for phone in phones]
+                if not all(found):
+                    found = await asyncio.gather(*(self._finder.find(state, phone) for phone in phones))
                 fates = {phone: fate for phone, fate in zip(phones, found, strict=True) if fate}
                 free = {
                     phone: fate.claim_revision

@@ -4,12 +4,14 @@ import functools
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from layerfold.aggregator.state.reads import State
+import msgspec
+
+from layerfold.aggregator.state.reads import Fresh, State
 from layerfold.aggregator.state.view import round_in
 from layerfold.protocol import receipt_table, records
 from layerfold.protocol.messages import Receipt
 from layerfold.protocol.receipt_table import Table
-from layerfold.storage.interfaces import Ledger, Snapshot
+from layerfold.storage.interfaces import Entry, Ledger, Snapshot
 from layerfold.support.sharing import SharedRead
 from layerfold.support.tasks import each
 
@@ -25,6 +27,27 @@ class Fate(NamedTuple):
     holder: str | None = None
     """Without a receipt, the incarnation that may yet commit the phone. None means that none can."""
     claim_revision: int = 0
+
+
+def _place(claim: Entry) -> tuple[str, int]:
+    found = msgspec.json.decode(claim.value, type=_CLAIM)
+    return (found, 1) if isinstance(found, str) else found
+
+
+def fate_in(state: State, phone: str) -> Fate | None:
+    """If the state is fresh, and its read settles the matter. That saves a search its two calls."""
+    view, book = state
+    key = view.round.claim_key(phone)
+    if not isinstance(state, Fresh):
+        return None
+    if key in view.absent:
+        return Fate()
+    if not ((claim := view.claims.get(key)) and state.booked()):
+        return None
+    if receipt := book.receipts.get(phone):
+        return Fate(receipt)
+    holder, _ = _place(claim)
+    return Fate(holder=holder if holder in view.members else None, claim_revision=claim.revision)
 
 
 class _Published(Exception):
@@ -69,8 +92,7 @@ class Finder:
         fates = {phone: Fate(claim_revision=claims.revision_of(key)) for phone, key in keys.items()}
         places: dict[str, tuple[str, int]] = {}
         for phone in (phone for phone in phones if keys[phone] in claims.entries):
-            claim = claims.required(keys[phone], _CLAIM)
-            holder, first = (claim, 1) if isinstance(claim, str) else claim
+            holder, first = _place(claims.entries[keys[phone]])
             if receipt := book.receipts.get(phone):
                 fates[phone] = Fate(receipt)
             else:

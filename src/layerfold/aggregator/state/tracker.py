@@ -9,7 +9,7 @@ import contextlib
 import copy
 import math
 from collections import deque
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -182,6 +182,11 @@ class Tracker:
         said = self.state.view.beats.get(self.my_id)
         return bool(said and said.invited and said.round == self.state.book.number)
 
+    def ask_for_claims(self, phones: Iterable[str]) -> None:
+        """Of the next read, if it has room, so that `finder.fate_in` may need no other call."""
+        if self.state and self._polls_seldom:
+            self._claims_asked.extend(map(self.state.view.round.claim_key, phones))
+
     async def fresh_in_time(self, phone: str | None = None) -> Fresh:
         """As `fresh_soon`, for a phone. In a round that invites for minutes, it waits for the next poll.
 
@@ -312,7 +317,7 @@ class Tracker:
         if self.state and not whole:
             view, book = self.state
             if self.is_bookkeeper(view):
-                extras = self._next_commits(self.state)[:_COMMITS_A_READ]
+                extras = [*self._claims_asked, *self._next_commits(self.state)[:_COMMITS_A_READ]]
             else:
                 watched = view.seniors[: min(self._settings.bookkeepers, _MOST_WATCHED)]
                 asked = [
@@ -368,7 +373,9 @@ class Tracker:
             book.is_informed |= view.is_booked
             book.follow(view)
             book.hear(view.digest, digest.decoded(reply.snapshot, records.FINAL, digest.Final))
-            view.absent = frozenset(reply.asked).difference(reply.snapshot.entries)
+            found = reply.snapshot.entries
+            view.absent = frozenset(reply.asked).difference(found)
+            view.claims = {key: one for key, one in found.items() if key.startswith(records.CLAIMS)}
             view.others = self._pooling.others(view)
             if (told_at := view.revision_of(records.DIGEST)) != self._digest_revision:
                 self._digest_revision, self._digest_after_s = told_at, self.read_at_s

@@ -10,7 +10,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.protocol.channels import Channel, Channels
 from layerfold.protocol.shipping import Shipping
-from layerfold.storage.interfaces import Snapshot, Span, under
+from layerfold.storage.interfaces import Entry, Snapshot, Span, under
 
 _OF_EACH = sorted((records.BEAT, records.MEMBER, records.SEQUENCE, records.TRAFFIC))
 SHARED_KEYS = [
@@ -44,6 +44,8 @@ class View:
         self.others = Others()
         self.absent: frozenset[str | Span] = frozenset()
         """What was asked for with this view and not found, such as the claims of phones that check in."""
+        self.claims: dict[str, Entry] = {}
+        """Those that were asked for with it and found, by key."""
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
         self.round = round_in(snapshot)

@@ -7,7 +7,7 @@ change: the round is sealed without the phone, or other bytes of its were commit
 import asyncio
 from collections.abc import Callable
 
-from layerfold.aggregator.counting.finder import Finder
+from layerfold.aggregator.counting.finder import Finder, fate_in
 from layerfold.aggregator.counting.seats import maker_full
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.state.archive import Archive
@@ -65,6 +65,7 @@ class Verdicts:
         if receipt := await self.decided(state := await self._tracker.lately(), ticket, digest):
             return receipt
         if not self.settling(state, ticket):
+            self._tracker.ask_for_claims([phone])
             state = await self._tracker.fresh_soon()
         if settled := self.settling(state, ticket):
             await wait_for_event(settled, _RETRY_WAIT_S)
@@ -74,7 +75,7 @@ class Verdicts:
             return receipt
         holder = None
         if ticket.round == state.book.number and not self.settling(state, ticket):
-            if (fate := await self._finder.find(state, phone)) is None:
+            if (fate := fate_in(state, phone) or await self._finder.find(state, phone)) is None:
                 return await self.decided(await self._tracker.fresh(), ticket, digest)
             if fate.receipt:
                 return self._answer(fate.receipt, ticket, digest)
