@@ -62,8 +62,9 @@ _FOLLOWED: "weakref.WeakValueDictionary[int, Following[Any]]" = weakref.WeakValu
 def in_use(identity: Identity) -> list[Public]:
     """What this process has loaded, which a failed renewal leaves as it was. Or else what it would load."""
     users = [user for ref in _FOLLOWED.valuerefs() if (user := ref()) and user.identity == identity]
+    stamps = stamps_of(identity)
     for user in users:
-        user.catch_up()
+        user.catch_up(stamps)
     return list(filter(None, {user.public for user in users} or [_read_public(identity)]))
 
 
@@ -83,11 +84,12 @@ class Following(Generic[T]):
         """Older ones stay, because a native thread may be about to use one."""
         _FOLLOWED[id(self)] = self
 
-    def catch_up(self) -> None:
+    def catch_up(self, stamps: object) -> None:
         """Try any files that have not been tried yet, without waiting for the next look."""
-        if stamps_of(self.identity) not in (self._stamps, self._failed_stamps):
+        if stamps not in (self._stamps, self._failed_stamps):
             self._look_at_s = 0.0
-        self.current()
+        if stamps != self._stamps:
+            self.current()
 
     def current(self) -> T:
         if time.monotonic() >= self._look_at_s:

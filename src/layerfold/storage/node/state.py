@@ -370,18 +370,18 @@ class NodeState:
         except OSError:
             return None
 
-    def _disk_trouble(self) -> Obstacle:
-        if self.holds_blobs and self._room_bytes() == 0:
+    def _disk_trouble(self, room_bytes: int | None) -> Obstacle:
+        if self.holds_blobs and room_bytes == 0:
             return Obstacle(messages.NO_INODES if self._room_files() == 0 else messages.FULL, "full")
         now_s, (failure, shown_until) = time.monotonic(), self._disk_failure
         if (late_s := now_s - self.probe_due_s) > HUNG_S:
             return Obstacle(f"cannot write: the disk has not answered for {late_s:.0f} s")
         return failure if now_s < shown_until else Obstacle()
 
-    def _fault(self) -> Fault | None:
+    def _fault(self, has_disk_trouble: bool) -> Fault | None:
         if self._obstacles["space"].words:
             return "ledger_full"
-        if self._disk_trouble().words or self._room_bytes() == 0:
+        if has_disk_trouble:
             return "disk"
         is_empty = self.report and self.report.phase == "waiting" and self.report.position is None
         return "empty" if is_empty else None
@@ -392,10 +392,11 @@ class NodeState:
             Obstacle(f"mending {self.mending_blobs} blobs", "mending") if self.mending_blobs else Obstacle()
         )
         others = (one for part, one in self._obstacles.items() if part not in ("reach", "blobs"))
+        disk_trouble = self._disk_trouble(room_bytes := self._room_bytes())
         # A disk that takes nothing is why a refill does not end.
         in_order = [
             *others,
-            self._disk_trouble(),
+            disk_trouble,
             self._obstacles["reach"],
             self._obstacles["blobs"],
             mending,
@@ -427,12 +428,10 @@ class NodeState:
             report=self.report,
             certificate_expires_at=tls.expires_at(settings.cluster_tls),
             certificates=expiry.of(settings.cluster_tls),
-            free_bytes=self._room_bytes(),
+            free_bytes=room_bytes,
             free_files=self._room_files(),
-            is_out_of_reserve=not (
-                self._room_bytes() or self._room_bytes(folder.restart_bytes(self.data), 0)
-            ),
-            fault=self._fault(),
+            is_out_of_reserve=not (room_bytes or self._room_bytes(folder.restart_bytes(self.data), 0)),
+            fault=self._fault(bool(disk_trouble.words) or room_bytes == 0),
             cause=cause,
             date=time.time(),
             uptime_s=time.monotonic() - self.listening_since_s,

@@ -204,7 +204,7 @@ class Hands:
             while (contents := self._tls.current()).ca == copies.contents.ca:
                 copies.fill(contents)
                 await self._state.lull.pause(tls.LOOK_EVERY_S, LONG_PAUSE_S)
-                self._tls.catch_up()
+                self._tls.catch_up(tls.stamps_of(self._tls.identity))
         except OSError as error:
             return Ending(str(error))
         written = await asyncio.to_thread(process.written)
