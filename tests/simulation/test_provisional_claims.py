@@ -18,7 +18,7 @@ from tests.simulation.world import counted, simulated
 def always(monkeypatch):
     """As in the middle of a paced round."""
     monkeypatch.setattr(Tracker, "can_wait_for_a_commit", True)
-    monkeypatch.setattr(Tracker, "_polls_seldom", True)
+    monkeypatch.setattr(Tracker, "polls_seldom", True)
 
 
 def grant_falsely_once(server, revision):

@@ -34,6 +34,7 @@ _EARLIEST_BEAT, _LATEST_BEAT = 0.5, 1.5
 """In usual times between beats. A poll that falls between the two carries the beat."""
 _POLLS_BEFORE_LEADING_AGAIN = 3
 _EXCUSE_EVERY_S = 5.0
+_SOONEST_LOOK_S = 0.02
 
 
 class Silences:
@@ -208,7 +209,10 @@ class Presence:
             if member != me.id
         }
         left_s |= {member: 0.0 for member in left_s if self.is_known_lost(view.members[member].name)}
-        self.next_look_s = max(self._settings.poll_s / 2, min(left_s.values(), default=math.inf))
+        soonest_s = min(left_s.values(), default=math.inf)
+        # Commits a whole interval apart often read a moment before a silence is long enough.
+        is_exact = soonest_s > 0 and self._tracker.polls_seldom
+        self.next_look_s = max(_SOONEST_LOOK_S if is_exact else self._settings.poll_s / 2, soonest_s)
         for member in left_s:
             if left_s[member] <= 0:
                 name = view.members[member].name

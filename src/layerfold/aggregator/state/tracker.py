@@ -139,12 +139,10 @@ class Tracker:
 
     async def pause_or_longer(self, period_s: float) -> None:
         """As `pause`, but it also waits for the next read where a paced round has them further apart."""
-        await (
-            self._next_read() if self._polls_seldom and period_s < self.spacing_s else self.pause(period_s)
-        )
+        await (self._next_read() if self.polls_seldom and period_s < self.spacing_s else self.pause(period_s))
 
     @property
-    def _polls_seldom(self) -> bool:
+    def polls_seldom(self) -> bool:
         """As in the middle of a paced round."""
         return bool(self.state and is_paced(self.state.book) and self.spacing_s > self._settings.poll_s)
 
@@ -177,14 +175,14 @@ class Tracker:
     @property
     def can_wait_for_a_commit(self) -> bool:
         """To beat and to poll. If this server dies, a close waits for its phones once it has invited any."""
-        if not (self.state and self._polls_seldom):
+        if not (self.state and self.polls_seldom):
             return False
         said = self.state.view.beats.get(self.my_id)
         return bool(said and said.invited and said.round == self.state.book.number)
 
     def ask_for_claims(self, phones: Iterable[str]) -> None:
         """Of the next read, if it has room, so that `finder.fate_in` may need no other call."""
-        if self.state and self._polls_seldom:
+        if self.state and self.polls_seldom:
             self._claims_asked.extend(map(self.state.view.round.claim_key, phones))
 
     async def fresh_in_time(self, phone: str | None = None) -> Fresh:
@@ -197,7 +195,7 @@ class Tracker:
         self.rouse()
         if phone and self.state and not self.state.view.is_booked:
             self._claims_asked.append(self.state.view.round.claim_key(phone))
-        if self._polls_seldom:
+        if self.polls_seldom:
             return self._own(await self.fresh(self.spacing_s, _PATIENT_CROWD))
         return await self.fresh_soon()
 
