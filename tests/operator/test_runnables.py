@@ -143,16 +143,15 @@ async def test_a_node_that_has_not_read_the_entry_again_does_not_sweep_it(
         (transaction := add_runnable(*given)).puts.pop(records.PRUNED)
         return transaction
 
+    async def has_marked(version):
+        return any(name.startswith(f"v{version}-published") for name in blobs_in(cluster.storage[0].data_dir))
+
     cluster, add_runnable = await start_cluster(), transactions.add_runnable
-    await train_round(cluster)
+    await until(lambda: has_marked(0))
     monkeypatch.setattr(transactions, "add_runnable", untold)
-    data, (node,) = await add(cluster, 0, b"zero"), cluster.storage
-    await train_round(cluster)
-
-    async def has_marked():
-        return any(name.startswith("v2-published") for name in blobs_in(node.data_dir))
-
-    await until(has_marked)
+    data = await add(cluster, 0, b"zero")
+    await train_round(cluster)  # A second would prune, and so tell it.
+    await until(lambda: has_marked(1))
     assert await kept(cluster, 0) == data
 
 
