@@ -35,6 +35,7 @@ CAN_TRAIN_IN_C = {
     "huge": texts(apps.TEXTS[0] * 20_000),
     "a token that the model lacks": batches([FOREIGN, SOUND], [FOREIGN]),
     "a kit that fails on the held-out text": batches([SOUND], [SECRET]),
+    "strings that cannot be tokenized": {"strings": [{"name": "typed", "text": "see you"}]},
     "a count of dropped words that is no count": {"vocabulary": {"dropped_per_token": -1}},
 }
 CANNOT_TRAIN = {
