@@ -86,6 +86,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Committing early on a slow link](early-commits.md)
 - [An upload as one attempt](one-attempt.md)
 - [A lighter event loop](lighter-loop.md)
+- [What the working threads do for an update](folding-crowds.md)
+- [One machine's uploads a second: threads, processes or one loop](one-machine.md)
 - [Downloads that are encrypted once](sealed-downloads.md)
 - [A release in 8 bits, and downloads that a CDN will cache](release-in-8-bits.md)
 - [Receipts in columns, and claims in buckets](receipts-in-columns.md)
