@@ -45,7 +45,11 @@ async def observing(upstream, sees_slots=True):
             told = request.path_qs, body.decode()
         key = repr((request.method, *told, sorted(headers.items())))
         seen[key] = 1 if request.path == "/v1/check-in" else seen[key] + 1
-        return await forward()
+        answer = await forward()
+        if b'"servers":' in answer.body and request.path == "/v1/check-in":  # The turn would go round us.
+            answer.body = json.dumps(json.loads(answer.body) | {"servers": [url]}).encode()
+            answer.headers.pop("Content-Length", None)
+        return answer
 
     async with front_end(upstream, note) as url:
         yield url, seen
