@@ -142,6 +142,32 @@ Reading the rule against the rest of the product then found seven more things, a
 
 One cost stays. A returning node drops its database, so it can no longer decide between two voters that differ on a record with no checksum, which only old releases wrote. `status` then asks the operator which disk to distrust.
 
+## Under load
+
+`experiments/dead_site_under_load.py` gives every server its default settings, TLS and a network namespace. The load is that of `chaos`: 100 check-ins a second for a tiny model, in rounds of about a second, with its checker at the end. A third of the nodes and one aggregator are killed, or have every packet dropped. After a minute the rest meet the four second faults in turn, and each seed begins with another. The old disk is from before the first fault.
+
+The table has the seconds from starting the stopped servers until the first receipt **of an update made after that,** for seeds 63004, 63009 and 63014. Three runs shared four cores of an Intel Xeon, which the whole test suite also used. Those cores were mostly 0% idle.
+
+| Nodes | The site is | One restarts | All lose power | With an old disk | With an empty disk | The site votes again |
+|---|---|---|---|---|---|---|
+| 3 | Killed | 3.7, 4.4, 6.2 | 4.9, 6.8, 9.1 | 6.4, 7.4, 13.4 | 5.5, 5.8, 6.9 | 4.2, 4.8, 8.5 |
+| 3 | Cut off | 5.1, 7.9, 10.4 | 11.4, 12.6, 21.2 | 12.6, 12.6, 12.9 | 10.2, 23.3, 23.7 | 8.2, 13.0, 16.3 |
+| 6 | Killed | 2.2, 3.7, 4.3 | 6.5, 9.5, 20.5 | 8.0, 11.2, 14.1 | 9.4, 9.7, 25.1 | 6.9, 7.3, 13.0 |
+| 6 | Cut off | 3.9, 4.3, 7.8 | 14.0, 24.5, 30.6 | 13.5, 21.9, 30.2 | 12.3, 15.2, 16.1 | 6.2, 10.1, 24.5 |
+
+All 18,374 receipts were honoured, and nobody gave a command. **Two of the 48 times missed 30 s,** by under a second. In the slow cases that we traced, the ledger was back after 10 to 15 s. The rest was a close that the power cut had interrupted: the aggregators fenced each earlier life of theirs, replayed it, and waited about 8 s more before the seal. With rounds of a second nearly every power cut meets a close. We did not shorten that.
+
+Earlier runs of this script found four faults. Each figure below is from a single run.
+
+| What it showed | Cause | Change |
+|---|---|---|
+| Beside two hosts that drop packets, the ledger took 15 s to start, and receipts up to 32.6 s. | A start takes about six looks, and each waited 2 s for those hosts. | A host that has timed out is asked in the background. The ledger then took 8 s. |
+| One restart cost 23 s, though the node was back in 4. | A write that the restarting node had refused never tried it again, and waited out the silent hosts. | It tries again each second. On a virtual clock the write now ends within 3 s of the node's return. |
+| With rounds of 100 s, three nodes and an old disk, the round never closed. | Blobs from before the death had one piece on each node, and two were out of reach. Nothing was lost, but only the dead node could end the wait. | The two voters copy the open round's blobs whole when the vote goes. Receipts then came after 9.7 s, and the round closed. Larger clusters have pieces to spare. |
+| One run in the first six waited for the dead node. | [A voter was ready before it had the note.](bugs/a-caught-up-voter-lacked-the-note.md) | It takes over the other's note first. |
+
+`experiments/upgrade_beside_a_dead_node.py` upgrades three nodes from 0.6.0 while one is dead. The upgrade's own full stop needs `declare-lost`, since 0.6.0 has suspended nothing, and `status` says so. The vote then goes, the two restart unaided, and the third returns on either release.
+
 ## The price, and whether the survivor can go on
 
 Say C is only cut off, and loses its vote. Then A dies, and C comes back. Without suspension B and C go on. With it they wait for A, though B has every write. We looked for a safe rule by which B goes on with C.
