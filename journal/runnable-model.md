@@ -2,7 +2,7 @@
 
 A model that tried 0.6.0 as a new user could train, compare and release, and then had nothing to run. A release was layers in our own packing, with no graph and no tokenizer. The "8-bit" distilgpt2 had 231 MB. An ONNX file made by hand had 328 MB, and could not be signed, tried or rolled back.
 
-The targets were 100 MB and 20 ms a suggestion at the median, for distilgpt2 on one core, with 95% of first choices kept. It now has **84.8 MB, takes 14 to 16 ms after each key, and keeps 97.8%**. A caller that skips keys, and asks only after whole words, waits 21 to 24 ms, which misses the target.
+The targets were 100 MB and 20 ms a suggestion at the median, for distilgpt2 on one core, with 95% of first choices kept. It now has **84.8 MB, takes 14 to 16 ms after each key, and keeps 97.8%**. A caller that skips keys, and asks only after whole words, waits 21 to 24 ms, which misses the target. One later run, as the machine's other work eased, gave 10 and 13 ms.
 
 All times are from one core of an Intel Xeon with AMX, on a machine that others loaded. [The manual](../docs/phone.md#the-cost-of-a-suggestion) has the table. The choices were made on distilgpt2, pythia-70m and one file of Debian's `fortunes`. The reported times are on another file. SmolLM2-135M was first run when the code was finished, and passed with 96.1%.
 
@@ -55,8 +55,8 @@ The graph takes a mask, so rival runs share one cache and one pass, and the tree
 
 Apps give the last so many characters, so a context cut at a fixed length would change with every key, and spoil the cache. The cut is at the token with the least hash among those 32 to 64 back. It moves now and then, and the text is then read again.
 
-**The wall.** A pass reads 82 MB of weights, and this core read that much in 4.6 to 6.3 ms. A pass takes 11.5 ms for one token, of which the products are about 9, and 16 ms for four. So we are at two to three times the floor. The runtime's kernel and some 750 small operators hold the rest. A word that arrives whole needs two passes, one to read it and one to end the candidates, and so cannot reach 20 ms here. Going further needs fewer bytes or kernels of our own.
-Memory is the worse cost: 229 MB at the peak. We did not look for where it goes. The runtime repacks each matrix, so a tied table is probably held twice.
+**The wall.** A pass reads 82 MB of weights, and this core read that much in 4.6 to 6.3 ms. A pass takes 11.5 ms for one token, of which the products are about 9, and 16 ms for four. So we are at two to three times the floor. The runtime's kernel and some 750 small operators hold the rest. A word that arrives whole needs two passes, one to read it and one to end the candidates, and so did not reach 20 ms on the loaded machine. Going further needs fewer bytes or kernels of our own.
+Memory is the worse cost: 229 MB at the peak. The runtime repacks each matrix, so a tied table is probably held twice. Keeping the first copies out of its arena took SmolLM2 from 420 MB to 337, and did nothing for distilgpt2. Another 30 to 55 MB is what glibc keeps of freed memory, as a fixed `MALLOC_MMAP_THRESHOLD_` showed.
 
 ## The tokenizer
 

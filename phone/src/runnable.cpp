@@ -28,9 +28,13 @@ std::shared_ptr<File> opened(const std::string& path) {
 Runnable::Runnable(const OrtApiBase* base, const std::string& path)
     : runtime_(base), session_(nullptr, runtime_.api_.ReleaseSession) {
     read_notes(path);
+    auto options = runtime_.options();
+    // The runtime repacks each matrix, and its arena would keep the room of the first copy.
+    runtime_.check(
+        runtime_.api_.AddSessionConfigEntry(options.get(), "session.use_device_allocator_for_initializers", "1"));
     OrtSession* session = nullptr;
     runtime_.check(
-        runtime_.api_.CreateSession(runtime_.environment_.get(), path.c_str(), runtime_.options().get(), &session),
+        runtime_.api_.CreateSession(runtime_.environment_.get(), path.c_str(), options.get(), &session),
         LF_UNUSABLE);
     session_.reset(session);
 }
