@@ -1,6 +1,7 @@
 """The real client against a model of five members, in every state that the other four can be in."""
 
 import asyncio
+import gc
 import itertools
 from types import SimpleNamespace
 
@@ -85,3 +86,16 @@ async def test_only_a_provisional_write_is_answered_on_one_members_word():
     for confirmed in transactions.together(provisional, write), transactions.together(write, provisional):
         with pytest.raises(Unanswered):
             await client.read(after=confirmed)
+
+
+async def test_a_confirmed_call_leaves_nothing_to_the_collector():
+    client, write = LedgerClient(Members()), Transaction("", {}, {"key": b"new"})
+    await client.write(write)
+    gc.collect()
+    gc.disable()
+    try:
+        for _ in range(100):
+            await client.write(write)
+        assert gc.collect() < 100  # Other tests' threads may leave a few.
+    finally:
+        gc.enable()

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from typing import Generic, TypeVar
 
 from layerfold.errors import Unavailable
 from layerfold.storage import gateway
@@ -61,60 +61,88 @@ class SecondOpinion:
     ) -> dict[str, T]:
         """`taken` gives nothing for a reply that differs. After any failure, all the members are asked."""
         unasked = sorted(urls, key=lambda url: -self._answered_at_s.get(url, 0.0))
-        found, differs, members = dict[str, T](), set[str](), len(unasked)
-        loop, tasks = asyncio.get_running_loop(), list[asyncio.Task[None]]()
-        over: asyncio.Future[None] = loop.create_future()
+        asking = _Asking(unasked, count, lambda url: self._call(url, reads), taken, self._answered_at_s)
+        if 0 < count <= len(unasked) and limit_s > 0:
+            await asking.run(self._stagger_s(), limit_s)
+        if len(asking.found) < count:
+            raise (
+                gateway.Damaged(_DIFFERS)
+                if asking.differs
+                else Unavailable("too few other members confirm it")
+            )
+        if asking.differs:
+            await asyncio.gather(*map(self._doubt, asking.differs))
+        return asking.found
 
-        def end(error: Exception | None = None) -> None:
-            if not over.done():
-                over.set_exception(error) if error else over.set_result(None)
 
-        def ask_more(most: int) -> None:
-            while unasked and not over.done() and (most := most - 1) >= 0:
-                tasks.append(loop.create_task(ask(unasked.pop(0))))
+class _Asking(Generic[T]):
+    """One question. Closures that call each other would leave every call's records to the collector."""
 
-        async def ask(url: str) -> None:
-            try:
-                while not await settle(url):
-                    await asyncio.sleep(RETRY_S)
-            except Exception as error:
-                end(error)
-            if not len(found) < count <= members - len(differs):
-                end()
+    def __init__(
+        self,
+        urls: Sequence[str],
+        count: int,
+        call: Callable[[str], Awaitable[gateway.Reply]],
+        taken: Callable[[gateway.Reply], T | None],
+        answered_at_s: dict[str, float],
+    ) -> None:
+        self._unasked = list(urls)
+        self._members = len(urls)
+        self._count = count
+        self._call = call
+        self._taken = taken
+        self._answered_at_s = answered_at_s
+        self.found: dict[str, T] = {}
+        self.differs: set[str] = set()
+        self._loop = asyncio.get_running_loop()
+        self._tasks: list[asyncio.Task[None]] = []
+        self._over: asyncio.Future[None] = self._loop.create_future()
 
-        async def settle(url: str) -> bool:
-            with contextlib.suppress(Unavailable):
-                reply = await self._call(url, reads)
-                with contextlib.suppress(gateway.Damaged):
-                    if result := taken(reply):
-                        found[url], self._answered_at_s[url] = result, time.monotonic()
-                        return True
-                differs.add(url)
-            self.forget(url)
-            ask_more(members)
-            return url in differs
+    async def run(self, stagger_s: float, limit_s: float) -> None:
+        deadline_s = self._loop.time() + limit_s
+        self._timer = self._loop.call_later(min(stagger_s, limit_s), self._look, stagger_s, deadline_s)
+        try:
+            self._ask_more(self._count)
+            await self._over
+        finally:
+            self._timer.cancel()
+            tasks, self._tasks = self._tasks, []
+            if unfinished := [task for task in tasks if task.cancel()]:
+                await asyncio.gather(*unfinished, return_exceptions=True)
 
-        timer: asyncio.TimerHandle
+    def _end(self, error: Exception | None = None) -> None:
+        if not self._over.done():
+            self._over.set_exception(error) if error else self._over.set_result(None)
 
-        def look() -> None:
-            nonlocal timer
-            if loop.time() >= deadline_s:
-                return end()
-            ask_more(1)
-            timer = loop.call_at(min(deadline_s, loop.time() + stagger_s), look)
+    def _look(self, stagger_s: float, deadline_s: float) -> None:
+        if (now_s := self._loop.time()) >= deadline_s:
+            return self._end()
+        self._ask_more(1)
+        self._timer = self._loop.call_at(
+            min(deadline_s, now_s + stagger_s), self._look, stagger_s, deadline_s
+        )
 
-        if 0 < count <= members and limit_s > 0:
-            stagger_s, deadline_s = self._stagger_s(), loop.time() + limit_s
-            timer = loop.call_later(min(stagger_s, limit_s), look)
-            try:
-                ask_more(count)
-                await over
-            finally:
-                timer.cancel()
-                if unfinished := [task for task in tasks if task.cancel()]:
-                    await asyncio.gather(*unfinished, return_exceptions=True)
-        if len(found) < count:
-            raise gateway.Damaged(_DIFFERS) if differs else Unavailable("too few other members confirm it")
-        if differs:
-            await asyncio.gather(*map(self._doubt, differs))
-        return found
+    def _ask_more(self, most: int) -> None:
+        while self._unasked and not self._over.done() and (most := most - 1) >= 0:
+            self._tasks.append(self._loop.create_task(self._ask(self._unasked.pop(0))))
+
+    async def _ask(self, url: str) -> None:
+        try:
+            while not await self._settle(url):
+                await asyncio.sleep(RETRY_S)
+        except Exception as error:
+            self._end(error)
+        if not len(self.found) < self._count <= self._members - len(self.differs):
+            self._end()
+
+    async def _settle(self, url: str) -> bool:
+        with contextlib.suppress(Unavailable):
+            reply = await self._call(url)
+            with contextlib.suppress(gateway.Damaged):
+                if result := self._taken(reply):
+                    self.found[url], self._answered_at_s[url] = result, time.monotonic()
+                    return True
+            self.differs.add(url)
+        self._answered_at_s.pop(url, None)
+        self._ask_more(self._members)
+        return url in self.differs
