@@ -32,6 +32,7 @@ We first made every such claim provisional, and eight tests of the simulation fa
 - The read shows a hasty phone that the server has not lost the ledger.
 
 Near a round's end, and in a round that is not paced, claims are therefore as they were. There they also serve the check-ins that wait for a read.
+So they are unless the last four commits each took at most 0.5 s, since a slow commit's poll comes too late to stand in.
 
 ## What it gains
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from layerfold.aggregator.counting.cadence import Cadence
 from layerfold.aggregator.counting.finder import Finder
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol import records
@@ -19,6 +20,7 @@ def always(monkeypatch):
     """As in the middle of a paced round."""
     monkeypatch.setattr(Tracker, "can_wait_for_a_commit", True)
     monkeypatch.setattr(Tracker, "polls_seldom", True)
+    monkeypatch.setattr(Cadence, "are_commits_quick", True)
 
 
 def grant_falsely_once(server, revision):
@@ -83,12 +85,13 @@ async def test_they_begin_once_the_server_has_told_of_an_invitation_in_a_paced_r
     written = []
     world.ledger.watchers.append(written.append)
     await asyncio.sleep(30)
-    await counted(server, world.update("a"))
+    for number in range(5):
+        await counted(server, world.update(f"a{number}"))
     while not isinstance(await server.check_in(f"p{len(written)}"), Invitation):
         await asyncio.sleep(1)
     await asyncio.sleep(2)
     await counted(server, world.update("b"))
-    assert [one.is_provisional for one in written if one.label == "claim"] == [False, True]
+    assert [one.is_provisional for one in written if one.label == "claim"] == [False] * 5 + [True]
 
 
 @simulated

@@ -20,6 +20,7 @@ _LONGEST_UNCLAIMED_S = 3.0
 """A phone soon asks another server for its receipt, and sends its body again unless that finds a claim."""
 _CROWD = 400
 """This many updates share a commit's cost well enough, so they wait for no more."""
+_QUICK_S = 0.5
 _OVERDUE_SPEED_UP = 5
 _DRY_S = 0.2
 """Updates that stop coming for this long, with no upload open, have no more to share their commit."""
@@ -102,6 +103,12 @@ class Cadence:
             or self._book.is_due(now_s + self._settings.commit_interval_s)
             or self._pending.newest_claims_bytes(unclaimed) > transfers_bytes // 4
         )
+
+    @property
+    def are_commits_quick(self) -> bool:
+        """Only then can a commit's beat and poll stand in for those of its claims."""
+        recent = self._speed.recent
+        return len(recent) == recent.maxlen and all(one.seconds <= _QUICK_S for one in recent)
 
     @property
     def folding_s(self) -> float:
