@@ -100,6 +100,7 @@ def test_buffers_that_do_not_fit_are_refused(seed):
         _native.mask: [640, 2048, 65_536, 4096, 4096, (10,)],
         _native.unmask: [2048, 640, 65_536, 4096, (10,)],
         _native.fold: [640, 640, (10,)],
+        lambda *given: _native.check(*given, (0, 0), (0, 0)): [16, 640, 8 * 61 * 64, (10,)],
         _native.pack_key: [171 * 8, 4096, (10,)],
         _native.interpolate: [16, 32, 2, (3,)],
     }
