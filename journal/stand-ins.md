@@ -45,6 +45,11 @@ Give the adversary `G x + z - floor(λ^g z_parent)` for that draw, and the same 
 
 A model that did not write the argument read it and the code before they were merged, and found no break. It ran nothing. It tried makers that the operator names like a stand-in, one draw under two makers, names or strands, phones' names with a colon, false witnesses, two honest stand-ins in one bucket, and void plans. All but the last two are tests in `tests/privacy/test_stand_ins.py` or `test_several_draws.py`, or are refused by a voucher's pattern.
 
+## Under faults
+
+Chaos heals its holders too soon for a round to need stand-ins. So a scratch copy used them for one maker in three rounds of every five, and ran `chaos --masked --private --seconds 45` on seeds 71031 and 71032. The checker first crashed on both records, since it looked up terms that another model's record held. With that mended, it found no violation in their 868 receipts and 35 versions, and neither had stalled.
+Apps of 0.6.0 take part in `tests/operator/test_released_masking_apps.py`: 29 of a split maker beside a hostile phone, and then 30 under stand-ins. Their updates reached the step at 99% of the period's length. That is the Python client. The phone library of 0.6.0 was not run.
+
 ## What it costs
 
 - The bucket has five draws, so a round of nine makers has 13 in place of 9, and 1.2 times the noise. The least goal is not raised for that. With one maker and five holders it is 3 in place of 1, which the least goal already allows for.

@@ -81,13 +81,13 @@ class NoisedBuckets(Buckets):
                     yield Violation("privacy", f"slot {slot} of {digest} opened without {roll.maker}'s noise")
 
     def _cover(self, draws: Sequence[Drawn], maker: str, digest: str) -> bool:
-        """One draw of the maker's own holder, or else one each of a majority of the other holders."""
+        """One draw of the maker's own holder, or else one each of most makers' holders."""
         holders = [one.holder for one in draws]
         if any((one.maker, one.terms) != (maker, digest) for one in draws) or len(set(holders)) < len(
             holders
         ):
             return False
-        return holders == [maker] or 2 * len(holders) > len(self._terms(digest)["holders"])
+        return holders == [maker] or 2 * len(holders) > len(self._history.start.makers)
 
     def _first_of(self, draw: Drawn, layer: int) -> bytes:
         """The secret of its earliest ancestor on that layer."""

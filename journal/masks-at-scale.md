@@ -1,0 +1,70 @@
+# Masked rounds of 200,000 phones, and what they cost
+
+## The targets
+
+| | Release 0.6.0 | Target | Now |
+|---|---|---|---|
+| 200,000 phones with a budget and TLS, an aggregator killed and two holders dead | Never run. With no fault and no TLS a close took 13 s. At 60,000 phones, two dead holders made it 55 s. | p99 3 s, a close in 10 s, no process over 4 GB | **2.4 s, 6.0 s, 1.5 GB**, in one run |
+| Core-seconds over a plain round's, flat out | 3.4 | 2.0 | **2.6: missed** |
+
+[The rounding](room-by-share.md) has its own entry.
+
+## The close
+
+| Change | By itself |
+|---|---|
+| **Seven holders hear each envelope as it is counted,** and not six. A round bears two that are down, so five of the seven are always left. | No holder must be sent a round in its close. The holders' work grows by a sixth. A prototype told all nine in large rounds, which costs a half more and covers only failures that stop the votes anyway. |
+| **A holder that was silent already is not waited for,** in the terms' greetings, the votes or the shares. | A frozen one delayed each round by over 2 s. In the simulated cluster it now costs under 0.5 s. |
+| **Phones are sorted into cells as their commits come.** The plan cannot be final before the seal, since the last commit changes it. | The work after the seal fell from 3.0 s to 0.9 s, for 200,000 phones on one core. The 3 s that are spread over the round replace a pass that counted quorums. |
+| **The leader passes on a lost aggregator's last envelopes,** and a holder is asked again only for the buckets that it lacked. | Not timed alone. One missing envelope used to make a holder add up a slot three times. |
+| A holder adds rows 32 at a time. | 3.3 s to 3.2 s for 200,000 phones, which is within the noise. It no longer copies a bucket's rows whole. |
+
+Over half of the 6 s is likely one holder's single thread: 3.2 s by a bare test, of which a third expands seeds. Running totals for each maker would remove that for a maker with one bucket. The benchmark's small layers give its makers 30, so we did not build them.
+
+## The large runs
+
+`python -m benchmarks.large_round --masked` first plays 1,500 phones, so that the measured round has rooms by share and takes noise back. It checks each layer's sum of codes to the bit. It then masks every draw again from its holder's secret, and holds the total against the momentum that the version stores, to within one part of the modulus for each value of each bucket.
+
+| | Phones | Receipt p99, s | Longest upload, s | Close, s | Core-ms a phone | Aggregator, holder, GB |
+|---|---|---|---|---|---|---|
+| Small updates, 400 a second, on 32 quiet cores of an AMD EPYC | 200,237 | 2.4 | 10.5 | 6.0 | 11.2 | 1.5, 1.2 |
+
+Of the first run's 2,234 core-seconds, the aggregators' loops took 683, their handshakes 442, and the holders 720. The longest uploads were those that the kill caught.
+
+## The cost
+
+`layerfold bench --lean --tls --phones 5000 --senders 200 --processes 12`, with and without `--masked`, on 32 quiet cores of an AMD EPYC. The first two rows ran in turns. Every total was verified. The later rows also have all other work on the servers since.
+
+| | Plain, core-s | Masked, core-s | Ratio |
+|---|---|---|---|
+| `4a9f2b9f`, before this work | 94, 76, 85 | 299, 273, 289 | 3.20, 3.58, 3.41 |
+| `277d9d50` | 75, 74, 75 | 192, 199, 221 | 2.55, 2.68, 2.95 |
+| Later, with our own TLS records | 63, 61 | 168, 158 | 2.66, 2.59 |
+
+| Change | By itself |
+|---|---|
+| **A commit stores the cells that it changed, and no log,** once a cell is over 1 MB. A maker's phones go to the same aggregators. | 90 to 82 core-s for 2,000 phones, in one run each on four shared cores, while plain went from 38 to 34. That is no clear gain. A study of the two found 86 to 69 together, and nothing for either alone. |
+| **One pass in C gives a body's hash, its checksums and its checks.** | 4.4 ms to 1.9 ms for a body of 11.2 MB. The hash alone takes 1.1 ms. |
+| **A row's shape is worked out once for each round.** | Reading an envelope asked for it thirty times. A holder's 0.67 ms an envelope became 0.36 ms, in one run each. |
+| [A cell's updates folded in pieces](experiments/masked_folds_in_pieces.patch), so that the cell passes through memory once | 1.9 ms to 1.7 ms a body, which is under 1% of a round. Reading the bodies is the limit. Not kept. |
+
+### Where the wall is
+
+| Core-s, the mean of the last two runs | Plain | Masked | The least for masked | Why |
+|---|---|---|---|---|
+| Receiving | 10 | 28 | 28 | 2.7 times the bytes |
+| The aggregators' working threads | 23 | 57 | About 35 | Two reads of each body take 16, and the step as much as in a plain round |
+| Storage nodes | 10 | 29 | About 15 | Each commit stores up to a cell for each maker and layer |
+| Holders | | 19 | 9 | Two signatures and one box for each phone, at seven holders |
+| Loops, handshakes and etcd | 19 | 30 | 19 | The round lasts 2.5 times as long |
+| **All** | **62** | **163** | **About 106, or 1.7** | |
+
+The fourth column is an estimate. A plain round fell by a quarter during this work, so the target moved from 170 core-s to 124. The masked round now costs 1.9 times the plain round that the target was set beside.
+
+The largest part that is left is storing, which is about 35 core-s over the nodes and the aggregators' sealing, coding and sending. A commit comes every 3 s and stores every cell that it touched, and there are nine times as many cells as a plain round has sums. So this cost follows the round's seconds, and not its phones. Under a budget only four layers have cells.
+Longer commits would lower it and delay receipts. Not waking the two spare holders would save 5 core-s, and bring back the slow close. We did neither.
+
+## What I got wrong
+
+- **The first full-size close took 28 s,** and I looked for the cause in the opening. The benchmark's wrapper had loaded NumPy before the server could limit BLAS to one thread.
+- **The first check of the noise failed on two layers of four.** It added up each phone's codes as opened alone, and opening rounds to whole parts of the modulus. Thousands of equal payloads multiplied that error. It now opens each maker's sum once.
