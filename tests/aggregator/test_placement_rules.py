@@ -10,8 +10,11 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.placement import contacts, plan, routes
 from layerfold.aggregator.placement.residence import STANDING_IN_S, Residence
+from layerfold.aggregator.reports import shape
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.operator import report
 from layerfold.protocol.records import Member, Place
+from layerfold.sim import shapes
 from layerfold.trust.seal import SealKey
 
 ZIPF = {f"m{rank:02}": 1 / rank for rank in range(1, 33)}
@@ -136,3 +139,19 @@ def test_a_visitor_stands_in_only_once_the_placed_servers_have_had_their_time():
     assert woken and residence.is_wanted(111) and not residence.is_wanted(111 + STANDING_IN_S)
     residence.note_unserved(0, 500)  # As behind a firewall between the servers.
     assert residence.is_wanted(500)
+
+
+def test_status_warns_of_too_few_aggregators_to_outlast_a_site():
+    def warned(per_s, count, sites):
+        members = {name: Member(name, site=site) for name, site in servers(count, sites).items()}
+        return " ".join(shape.warnings(per_s, members))
+
+    assert not warned(14, 1, 1) and not warned(14, 2, 1) and not warned(333, 6, 3) and not warned(333, 5, 1)
+    assert "needs about 6 aggregators, and the loss of one site would leave 4" in warned(555, 6, 3)
+    assert "loss of one aggregator would leave 3" in warned(333, 4, 4)
+    assert "would leave 0" in warned(333, 1, 1)
+
+
+def test_init_says_how_fast_versions_fill_a_disk():
+    said = report.disk_line(shapes.layout("tallow"), 600)
+    assert "540.0 MB on every storage node" in said and "77.8 GB a day" in said

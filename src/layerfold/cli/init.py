@@ -177,7 +177,7 @@ def init(
         if why := worth.objection(settings, spent, layout):
             say([f"Warning: {why}"])
         say(report.layout_lines(layout, assets))
-        say(told)
+        say([report.disk_line(layout, settings.deadline_s), *told])
         if left_behind:
             say([f"Left behind, unless --file names them: {', '.join(left_behind)}"])
     result = {"layout": layout, "assets": assets, "settings": settings, "left_behind": left_behind}

@@ -25,6 +25,8 @@ from layerfold.protocol.turn_reports import Turns
 
 _BAR_CELLS = 30
 _FAILURES_SHOWN = 12
+_KEPT_BYTES_A_VALUE = 12
+"""The weights in every precision, and their average."""
 
 
 def layout_lines(layout: Layout, assets: Iterable[str]) -> list[str]:
@@ -44,6 +46,15 @@ def layout_lines(layout: Layout, assets: Iterable[str]) -> list[str]:
         lines += ["", *table(["Frozen", "Tensors", "Values", "Type"], frozen)]
     lines += ["", *(f"Tied: {alias} = {name}" for alias, name in layout.tied.items())]
     return [*lines, f"Other files, which phones can download: {', '.join(assets) or 'none'}"]
+
+
+def disk_line(layout: Layout, deadline_s: float) -> str:
+    version_bytes = _KEPT_BYTES_A_VALUE * sum(layer.size for layer in layout.layers)
+    return (
+        f"Each version takes up to about {decimal(version_bytes)} on every storage node. That is "
+        f"{decimal(round(version_bytes * 86_400 / deadline_s))} a day if rounds last their {deadline_s:g} s, "
+        "and more if they are quicker. Every version is kept until you run `layerfold retention`."
+    )
 
 
 def overview_lines(overview: Overview) -> list[str]:

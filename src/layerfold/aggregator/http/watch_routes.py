@@ -14,9 +14,10 @@ from layerfold.aggregator import absences, metrics
 from layerfold.aggregator.admission.checkin import authenticate
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
+from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import AGGREGATOR, HOST, bearer, caller, json_answer, problem_answer
 from layerfold.aggregator.http.counts import with_counts
-from layerfold.aggregator.reports import model_state
+from layerfold.aggregator.reports import model_state, shape
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.reports.overview import OtherStatuses, Overviews, with_overview
 from layerfold.aggregator.reports.status import Reporter
@@ -46,6 +47,11 @@ class _NoLedger(NamedTuple):
 async def _for_any_model(request: web.Request, *roles: tokens.Role) -> tokens.Caller:
     state = await request[AGGREGATOR].tracker.fresh_even_without_files()
     return authenticate(state, bearer(request), *roles, for_any_model=True)
+
+
+def _of_the_shape(host: Host) -> list[str]:
+    states = filter(None, (one.tracker.state for one in host.served.values()))
+    return shape.warnings(shape.phones_per_s(states), host.steward.servers)
 
 
 class WatchRoutes:
@@ -137,7 +143,7 @@ class WatchRoutes:
                 return structs.replace(
                     with_overview(status, overview),
                     waiting_for=named(status.waiting_for),
-                    warnings=list(map(named, status.warnings)),
+                    warnings=[*map(named, status.warnings), *_of_the_shape(request.app[HOST])],
                 )
         nodes = await self._health()
         if not state and outage.ledger_runs(nodes):
