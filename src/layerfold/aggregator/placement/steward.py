@@ -110,7 +110,7 @@ class Steward:
     def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
         """For an invitation. The server that invites a phone takes it, so it can tell when it is full."""
         names, state = self.for_turn(scope, maker, subject), self._served[scope].tracker.state
-        if not (names and state):
+        if not (names and state) or len(self.servers) < 2:
             return ()
         if not state.book.settings.masking:
             names = [self.name, *names]
