@@ -136,7 +136,7 @@ def test_a_graph_that_reads_a_file_or_loops_is_refused(version, task):
     refused(
         with_graph(lambda graph: graph.node.add(op_type="Add", domain="com.microsoft")),
         "unusable",
-        "never have",
+        "never runs",
     )
     refused(with_graph(lambda graph: graph.node[-1].ClearField("input")), "unusable", "ONNX Runtime")
 
