@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.hosts import Hosts, enter_namespaces
-from layerfold.client import Client
+from layerfold.client import Client, Timeouts, open_session
 from layerfold.local import LocalCluster
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
@@ -24,6 +24,7 @@ from layerfold.protocol.update import encode_update
 from layerfold.sim import shapes
 from layerfold.sim.bench.local import round_settings
 from layerfold.sim.bench.meter import Meter
+from layerfold.sim.phones.clients import Clients
 from layerfold.support.tasks import each
 
 LAYERS_A_PHONE = 4
@@ -52,11 +53,13 @@ async def invited(phone, number):
 async def fill(cluster, number, sent):
     """Leaves the round paused. `sent` has each body, with the aggregator that gets it."""
     async with AsyncExitStack() as stack:
+        session = await stack.enter_async_context(open_session(cluster.ssl_context))
+        trusting = (await Clients.of(cluster.urls, session, Timeouts())).options
 
         async def invite(index):
             body, url = sent[index]
             token = tokens.sign(cluster.maker_keys["maker-0"], "phone", maker="maker-0", subject=str(index))
-            phone = await stack.enter_async_context(Client(url, token, ca=cluster.ssl_context))
+            phone = await stack.enter_async_context(Client(url, token, **trusting))
             return phone, await invited(phone, number), body
 
         visits = await each(range(len(sent)), invite, 16)

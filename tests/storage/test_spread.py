@@ -26,6 +26,8 @@ class Node:
         self.files, self.fault, self.takes_s = {}, None, 0.05
         self.writes = self.open = self.most_open = self.sent_bytes = 0
         self.is_caught_up = self.reaches_others = True
+        self.is_unplugged = False
+        """From the other nodes, whose packets vanish."""
         self.copies = 0
 
     async def _wait(self):
@@ -47,7 +49,9 @@ class Node:
 
     async def copy(self, blobs, source):
         await self._wait()
-        if not self.reaches_others:
+        if self.is_unplugged or source.is_unplugged:
+            await asyncio.sleep(19)
+        if not self.reaches_others or self.is_unplugged or source.is_unplugged:
             raise Unavailable("no storage node gave it")
         self.files |= {name: source.files[name] for name in blobs}
         source.copies += 1
@@ -429,6 +433,21 @@ def test_no_minority_keeps_a_relayed_version_from_a_sound_node(run, count, fault
             await cluster.client.put(layer, cluster.map)
             assert all(node.files.items() >= layer.items() for node in cluster.nodes if not node.fault)
             assert now_s() - began_s < 10
+
+    run(main, count)
+
+
+@pytest.mark.parametrize("count", [4, 5, 15])
+def test_a_first_holder_that_no_other_node_can_reach_costs_seconds(run, count):
+    async def main(cluster):
+        cluster.nodes[0].is_unplugged = True
+        for layer in a_version(60):
+            cluster.forget()
+            began_s = now_s()
+            await cluster.client.put(layer, cluster.map)
+            assert all(node.files.items() >= layer.items() for node in cluster.nodes[1:])
+            assert now_s() - began_s < 4
+        assert cluster.nodes[0].writes, "it was never the first"
 
     run(main, count)
 
