@@ -79,6 +79,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Upgrading a running cluster's ledger](ledger-format-2.md)
 - [Shares as records, and a close from live sums](live-sums.md)
 - [Counting what had arrived before the close](arrived-work.md)
+- [Closes in turn](closes-in-turn.md)
+- [An aggregator that is slow and not dead](slow-aggregators.md)
 - [The GIL and the way from a body to its sums](checking-an-update.md)
 - [A ledger load that grows with the aggregators, and not with their square](bookkeepers.md)
 - [Planning the close, and a peer that falls silent](planning-the-close.md)
@@ -122,6 +124,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Sending 900 GB a round](send-path.md)
 - [How the client retries, and what its downloads cost](client-retries.md)
 - [Leaving a silent server](client-time-outs.md)
+- [Leaving a server before the body](impatient-phones.md)
 - [One stranger could stop a server](one-stranger.md)
 - [Which code costs loss, and the matrices that 6 bits harm](fragile-matrices.md)
 - [A factor for each column of an upload](column-factors.md)
@@ -143,6 +146,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Telling our nodes from another cluster's](cluster-identity.md)
 - [A failed read, and etcd's space alarm](damaged-blobs-and-etcd.md)
 - [Pieces in place of copies](coded-storage.md)
+- [The nodes copy a version from each other](relayed-versions.md)
 - [Coded logs against slice owners](slice-owners.md)
 - [Who makes up for a lost disk](renewing-pieces.md)
 - [When a write gives up on a node](late-writes.md)

@@ -1,0 +1,51 @@
+# Closes in turn
+
+## The problem
+
+Rounds that open together are due together, as after `resume --all`. Every close then ended when the last did. The commits of other models also queued behind the versions' batches, since a process had three lanes to storage for both.
+
+## The floor
+
+A first round's version of the Tallow shape is 0.62 GB, and each node takes all of it. So 32 at once are 20 GB a node: 16 s of a 10 Gbit/s link, or 30 s of a disk that writes 650 MB a second.
+**No design publishes 32 such versions within 10 s of one moment.** What can be had is that each close is short, and that nobody else waits for them.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Queue the layers of sealed rounds | A sealed round refuses phones while it waits. |
+| One line for the cluster, in the ledger | Exact, since the disks are shared. But it is a new record and a contended key, and a dead holder needs a lease. |
+| Spread the deadlines | A round that reaches its goal ignores its deadline. |
+| **A round stays open until its leader's server has room** | Chosen: `closing/turns.py`. It needs no record, and the round counts phones meanwhile. |
+
+Versions also got lanes of their own, and only the next round in line fetches its old weights ahead.
+
+## Figures
+
+`python -m benchmarks.closes_together --models 32 --dead-node`, on a 32-core AMD EPYC that ran nothing else. Four aggregators and two live nodes share one disk, which takes about 62 s for the 40 GB. Three runs each, and every total was verified.
+
+| | Close: median, s | Longest | The last is published after, s | Another model's uploads: p99, s |
+|---|---|---|---|---|
+| All at once | 72, 66, 65 | 73, 67, 66 | 75, 68, 66 | 54, 55, 52 |
+| Two at a time on a server, for 10 s each, and lanes apart | 40, 15, 26 | 59, 27, 37 | 86, 64, 66 | 12, 7.8, 7.1 |
+
+**The first try leaked.** It passed its tests and looked fine with small models. A reducer does not look at the round while it works, so its place was forgotten after 5 s. And a close that took over 10 s was taken for stuck, which let more in and made all slower.
+A close now keeps its room for as long as it finishes layers, and the room shrinks with the layers that are left.
+
+**That last design has not been measured at this size.** By arithmetic, four servers then close four or five models at once, which this disk writes in 8 to 10 s.
+
+No server was fenced in any of these runs, with placement on in all of them.
+
+## The close's own core-seconds
+
+A full-size close cost all servers 12 to 16 core-s in those runs, much of it waiting in the kernel for a full disk, and 7.9 with the nodes' files in memory. One layer's arithmetic, profiled on a busy Xeon:
+
+| Part | Share |
+|---|---|
+| Four eigendecompositions | 37% |
+| Muon's matrix products | 21% |
+| Hashing the files | 6% |
+| Fifteen other passes over the layer | 36%, and none over 4% |
+
+**We left it as it is.** By a count of the products, Newton-Schulz on the Gram matrix in float64 costs twice the decomposition, and float32 [is too inexact](cost-of-the-close.md#muon). Fusing the passes would save about a tenth.
+Thirty-two such closes are about 250 core-s a round, whatever the number of phones.

@@ -1,0 +1,42 @@
+# The nodes copy a version from each other
+
+## The problem
+
+A version went whole from the aggregators to every node, so that [a rescue from any one disk has it](bugs/a-fresh-version-was-lost-with-most-disks.md). That is fifteen copies at fifteen nodes. With placement, one aggregator's link may have to carry them all.
+
+## Options
+
+| Option | The aggregators send | Verdict |
+|---|---|---|
+| Pieces, and nodes join them later | 2.1 versions at 15 nodes | It keeps promise 5, and brings the rescue's bug back. |
+| Pieces, and the close waits until they are joined | 2.1 | Every node decodes every file, and two waits follow each other. |
+| A chain through all the nodes | 1 | One silent node breaks it, and a node would have to stream what it has not checked. |
+| **One whole copy, and each node that has it serves two more** | 1 | Chosen: `storage/client/relay.py`. |
+
+The writer still hears from each node that the files are on its disk, so the rules for a durable write and a late node did not change. Each batch starts at another node. A node that reaches no other is sent the bytes directly. If a silent node holds the only copy, the writer sends one more after a second, and then two.
+
+**Each node still takes every byte.** That is the floor for as long as a rescue needs one disk only. With three nodes or fewer nothing is relayed.
+
+## What went wrong on the way
+
+- Writes were timed from the start of the batch. A silent first node then made all the others look slow, and so was itself called late only after five times that. Each node is now timed by its own hop.
+- If the first node was cut off from the other nodes, two of them hung on it, and with five nodes the close took 19 s. A model that tested cut links found that. A node whose source has served nobody in a hop's time now tries a second source beside it.
+- A node held eight batches in memory, which took its peak from 0.15 GB to 0.45. It now holds four files, and the peak has not been measured again.
+
+## Figures
+
+`python -m benchmarks.close --model tenth --mbit 100 --aggregators 1 --storage-nodes N --rounds 2` stands for a full-size model on links of 1 Gbit/s. It ran on three cores of a crowded Xeon, with TLS and 1,500-byte packets, and no delay.
+One copy of the version takes 5.0 s of such a link.
+
+| Nodes | Sent by the aggregator | Sealed to published in two rounds, s | The aggregator's core-s |
+|---|---|---|---|
+| 3 | Every copy | 16.0, 16.1 | 1.0, 1.1 |
+| 4 | One | 7.2, 7.3 | 1.0, 0.9 |
+| 7 | Every copy | 37.5, 37.6 | 2.0, 2.0 |
+| 7 | One | **8.0, 8.8** | 1.2, 1.3 |
+
+These runs came before the second source was added. Fifteen and 55 nodes ran only in simulated time (`tests/storage/test_spread.py`), where no node sends over two versions' worth.
+
+**We guessed wrong about three nodes.** On such links a relay would halve their close too. They keep the direct way for now, since a relay makes nodes read from disks that [already bound many closes](closes-in-turn.md#figures), and we did not measure that case.
+
+The price is that nodes read and send what they used only to receive. In a short round on five nodes, their core-seconds rose from between 8.7 and 10.5 to 11.

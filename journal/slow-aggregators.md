@@ -1,0 +1,48 @@
+# An aggregator that is slow and not dead
+
+## The problem
+
+An aggregator that runs for 0.2 s in every 2 is never silent for `fence_after_s`. It kept its phones, the lead and its layers of each close, and every step there waited out a stall.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fence sooner | A hiccup of the ledger would fence sound servers, and each fence costs a replay and a wait for its phones. |
+| The others judge it by its beats | Beats ride on other calls and announce rests, so their gaps say little. A slow ledger looks the same. |
+| It fences itself, and stays out | Simple, but a wrong guess costs as much as a death. |
+| **It judges itself by its timers, stays a member, and takes no work** | Chosen: `aggregator/stalls.py`. |
+
+Two timers that are 0.7 s late within 6 s are the sign. One long pause is none, since it says nothing of the time after it.
+
+**A wrong first rule.** A beat said only "I have stepped aside". When every server stalled, as on an overloaded host, half of them then looked well and got all the phones. A beat now says that its process stalls, whatever follows from that. Nobody steps aside unless half of the members do not stall.
+
+**A test found a second gap.** The reducers are planned up to 10 s before the seal, so a close still waited for the layers of one that had stepped aside since. Those now pass on as a fenced member's do.
+
+## What it gains
+
+The set-up is that of [the phones' entry](impatient-phones.md#what-it-gains), and each row is one run. The leader stalls for 12 s.
+
+| Stalls begin | Phones | Steps aside | Over 3 s | p99, s | Longest, s | Close, s |
+|---|---|---|---|---|---|---|
+| In mid-round | Patient | No | 404 | 4.0 | 7.0 | |
+| | | Yes | 321 | 3.5 | 3.9 | |
+| | Hasty | No | 66 | 3.0 | 3.1 | |
+| | | Yes | 50 | 3.0 | 3.2 | |
+| 8 s before the deadline | Hasty | No | 110 | 4.0 | 5.1 | 2.3 |
+| | | Yes | 22 | 2.8 | 3.6 | 0.8 |
+| As the round closes | Hasty | No | 0 | 2.1 | 2.7 | 6.0 |
+| | | Yes | 0 | 2.0 | 2.6 | 5.9 |
+
+So the phones' haste gives most of the gain in mid-round, and stepping aside helps old apps and closes. It comes too late for a close that begins with the stalls.
+
+## The wall: a leader that freezes at a close
+
+| | Closing to published, s |
+|---|---|
+| Before | 13.0 |
+| The wait for its phones begins 2 s before the fence, and its logs are replayed meanwhile | 10.7 |
+
+**The aim of 10 s is missed, and a promise stands in the way.** A close counts every body that had reached a server, and waits 2 × `flush_s` for the phones of a lost one. Nobody can know which those are: the last beat is up to 0.5 s old. The audit and `tests/simulation/test_arrived.py` both hold the seal to those 10 s.
+Ending the wait once no resend is under way should give about 6.5 s, by arithmetic. It would drop a phone that needs over 5 s to notice, so it was not built. A `flush_s` of 4 makes the same trade for an operator who wants it.
+Beginning the wait 3 s before the fence failed that test's case with a long `fence_after_s`.
