@@ -29,7 +29,9 @@ Over half of the 6 s is likely one holder's single thread: 3.2 s by a bare test,
 |---|---|---|---|---|---|---|
 | Small updates, 400 a second, on 32 quiet cores of an AMD EPYC | 200,237 | 2.4 | 10.5 | 6.0 | 11.2 | 1.5, 1.2 |
 
-Of the first run's 2,234 core-seconds, the aggregators' loops took 683, their handshakes 442, and the holders 720. The longest uploads were those that the kill caught.
+Of its 2,234 core-seconds, the aggregators' loops took 683, their handshakes 442, and the holders 720. The longest uploads were those that the kill caught.
+
+At full size (`--shape tallow`) only 1,508 phones have been run. Their totals were right, with their noise. A run of 20,000 is still due.
 
 ## The cost
 
