@@ -3,7 +3,7 @@
 ## The problem
 
 One aggregator stopped at 200 to 300 full-size uploads a second however many cores it had. We wanted 3.5 times 0.6.0's rate from a machine of eight cores, with one command, and no more cost at the usual pace.
-**That was missed.** One deciding loop shipped. Worker processes are faster and are not fit to ship, and free-threaded Python is unsafe.
+**That was missed: it takes 1.4 times.** One deciding loop shipped. Worker processes gave 1.7 times for half as much processor time again, and are not fit to ship. Free-threaded Python is unsafe.
 
 `experiments/one_machine.py` plays one flat-out round with TLS on any interpreter and any number of workers, and every round here was verified. Rates include the close.
 
@@ -45,7 +45,7 @@ Our rounds without the GIL all verified, which only shows that it is rare. We di
 Our native modules do not declare themselves safe, so a free-threaded interpreter turns its GIL on when it imports one. **Do not mark them until that script passes.** Then `Link.is_busy` in `support/wire/` needs to be atomic, and the rest needs the audit.
 The comparison above forced the GIL off with `PYTHON_GIL=0`.
 
-### Workers are the fastest, and were not shipped
+### Workers are the fastest shape, and were not shipped
 
 `experiments/worker_processes.py` forks workers behind one port. Each is a member, so every promise holds as it does between machines. But to the rest of the product they are separate servers with one address:
 
@@ -78,7 +78,30 @@ Several aggregators on one large machine, each with a port of its own, are the s
 
 **The last row came from counting turns.** A confirmed call to the ledger takes about twenty turns of the loop. Each turn admitted 32 more requests, and so took 10 ms. The pool of bodies then caps the rate at its size over that wait.
 
+## The whole
+
+In turns on 32 Zen 3 vCPUs, with every run shown. 0.6.0 ran on Debian's 3.11, as `install` gives it. The new side ran on 3.14, and also has cheaper TLS, coding and calls to the ledger.
+Its three turns waited 56, 126 and 35 s in all for the host's cores, and 0.6.0's 0, 9 and 21, so the new side is understated.
+
+| `--phones 10000 --senders 400 --processes 12 --aggregators 1 --aggregator-cores 8` | Updates a second | Servers, core-s | Receipt p99, s | Close, s | Largest process, GB |
+|---|---|---|---|---|---|
+| 0.6.0 | 295, 266, 233 | 127, 126, 142 | 4.6, 4.7, 5.5 | 2.1, 2.1, 2.9 | 2.6 |
+| **One loop** | 422, 336, 371 | 81, 98, 88 | 1.7, 2.1, 1.9 | 2.3, 3.7, 3.0 | 2.3 to 2.4 |
+| Three workers | 489, 443, 432 | 128, 141, 145 | 3.1, 3.6, 3.3 | 3.3, 3.0, 3.7 | 1.6 each at most |
+
+| `--phones 5000 --senders 200 --processes 8`, two aggregators | Updates a second | Servers, core-s | Receipt p99, s | Close, s | Largest process, GB |
+|---|---|---|---|---|---|
+| 0.6.0 | 389, 319, 264 | 76, 84, 98 | 4.1, 4.6, 5.7 | 1.9, 2.5, 3.0 | 2.1 |
+| Now | 491, 283, 398 | 56, 81, 63 | 2.0, 3.9, 2.4 | 2.4, 3.7, 3.1 | 1.9 to 2.0 |
+
+So flat out costs 0.75, where we wanted 0.6. The close and the storage nodes were slower than in 0.6.0: the nodes took 9.1, 11.7 and 10.0 core-s against 7.6, 8.4 and 9.4.
+Flower 1.42 on eight cores of that machine took 48 and 51 such updates a second, at 6.9 and 6.4 core-s a GB, in one run. [It has taken 115](../docs/performance.md#flat-out) on another such host, so we claim no ratio from this.
+
 ## The wall
+
+**We did not find all of it.** In the last runs one loop was busy for under three fifths of the round, and the aggregator used under three of its eight cores. Three workers used about five.
+We had expected the batched checks and the shorter waits to fill the loop. On the Xeon a full loop waited for the GIL under a tenth of the time, but without the GIL the Zen 3's loop had been 84% busy.
+The next step is to split the loop's idle time on that machine into waits for the GIL and waits for work, and to try more senders. A full loop there would take about 650 a second.
 
 The loop makes 1,600 calls of Python functions for an update, with its check-in. No function is over 3%, but for the token's signature at 7%. With `--model small` it took 1.13 ms on a Xeon whose host was quiet, and 1.5 to 1.8 on a busy one.
 A rate of 1,000 needs 0.8 ms with the threads' share.
