@@ -186,7 +186,7 @@ class Cut:
             admin.members.return_value = [EtcdMember(ord(one), [one]) for one in "abc"]
         monkeypatch.setattr(links, "EtcdAdmin", lambda _, url: self.etcd[url])
         monkeypatch.setattr(links, "STALE_STREAMS_S", 0)
-        monkeypatch.setattr(links, "tick", AsyncMock(side_effect=[None, EOFError]))
+        self.state.lull = Mock(pause=AsyncMock(side_effect=[None, EOFError]))
 
     async def look(self):
         with pytest.raises(EOFError):
