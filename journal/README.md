@@ -24,7 +24,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 7. **[Uploads have 4 bits a value, and downloads 6.](packed-codes.md)** A round of 5,000 phones then moves 21.5 GB up and 191 GB down, in place of 150 and 944. That cost the stand-in about 0.006 nats of loss.
 8. **[A loop in C, on threads of its own, runs TLS and moves the bytes.](one-path.md)** Every decision stays in Python. With Python's own TLS on one core, a ten-minute round had counted 345 of its 5,000 phones.
 9. **[Only three aggregators read every commit, and the others read a summary.](bookkeepers.md)** The ledger's load had grown with the square of the aggregators. With 64 of them, its reads fell from 19.4 MB a second to 1.8.
-10. **[Every server runs the same aggregator once for each model.](several-models.md)** One model's trouble then costs no other model a replay, and the promises hold for each by the old tests. The price is that 200,000 phones cost 1.5 times as much over 32 models as in one, where the aim was 1.3.
+10. **[Each model has an aggregator of its own](several-models.md), and [lives on only a few servers.](placement.md)** One model's trouble then costs no other model a replay. The other servers pass its phones on, so the cost follows models plus servers, and not their product.
 
 ### Storage
 
@@ -97,6 +97,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [50,000 phones with a site dark, on half the servers](dark-site-on-machines.md)
 - [A scope for each model](model-scopes.md)
 - [Serving several models](several-models.md)
+- [Placing each model on a few aggregators](placement.md)
 - [Operating several models: shared keys, experiments and one privacy account](operating-several-models.md)
 - [Four splits of the aggregator, with no change of behaviour](four-splits.md)
 

@@ -36,6 +36,8 @@ A server joins a model by the same transaction as today, and leaves by draining.
 
 **Suspended votes** need no record, against our first plan. etcd's own list of members already says who votes, and a node reads that list from its disk at a start. The suspended node stays in `live/storage`, so blobs keep their protection against any minority of all nodes.
 
+**What was built differs.** [Placement](placement.md#the-table) needed no `server/NAME`: the first model's members have the site and the addresses, and the table is that model's `live/placement`.
+
 ## Options
 
 | Question | Option | Verdict |

@@ -35,7 +35,7 @@ def made(change=lambda module, tokens, logits: logits, before=lambda module: Non
 
 
 def test_a_kit_has_the_same_bytes_every_time_and_holds_no_path_and_no_weight():
-    kit, error = made()
+    kit, error = (first := made()).kit, first.error
     data = kit.encode()
     assert data == made().kit.encode() and error < 1e-5
     assert b".py" not in data and not kit.base
