@@ -6,13 +6,16 @@ import contextlib
 import fcntl
 import json
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
 from layerfold.client import Client
+from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
+from layerfold.local.ports import BLOCKS, Ports
 from layerfold.protocol import names, tokens
 from layerfold.sim.phones.clients import masking
 from tests.aggregator.phones import Upload, until
@@ -69,12 +72,23 @@ async def opened(folder, aggregators=1, is_public=False, **options):
         with contextlib.suppress(BlockingIOError):
             return fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
 
+    def holds(ports, former):
+        """The stored ledger names a node at its former port, and there an aggregator must find no stranger."""
+        with contextlib.suppress(LayerfoldError):
+            return ports.reserve(former)
+
     plan = json.loads((folder / "cluster/cluster.json").read_text())
+    stored = "".join(path.read_text() for path in folder.glob("cluster/storage-*/data/node.json"))
+    formers = {int(port) for port in re.findall(r"127\.0\.0\.1:(\d+)", stored)} - set(plan["ports"].values())
     settings = {"commit_interval_s": 0.05, "poll_s": 0.1, "bookkeepers": 1, "proxy_ends_tls": is_public}
     lock = f"layerfold-stored-{os.getuid()}-{names.digest(first_manifest(folder))[:16]}"
-    with Path(tempfile.gettempdir(), lock).open("w") as turn:
+    with Path(tempfile.gettempdir(), lock).open("w") as turn, contextlib.ExitStack() as held:
         while not has_the_ports():
             await asyncio.sleep(0.1)
+        held.callback((ports := Ports()).release)
+        for former in sorted(formers & set(BLOCKS)):
+            while not holds(ports, former):
+                await asyncio.sleep(0.1)
         async with LocalCluster(
             folder / "cluster", 1, aggregators, MAKERS, plan["ledger"], settings, **options
         ) as cluster:
