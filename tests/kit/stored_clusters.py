@@ -73,7 +73,7 @@ async def opened(folder, aggregators=1, is_public=False, **options):
             return fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
 
     def holds(ports, former):
-        """The stored ledger names a node at its former port, and there an aggregator must find no stranger."""
+        """The stored ledger names a node at its former port, where no stranger may answer."""
         with contextlib.suppress(LayerfoldError):
             return ports.reserve(former)
 

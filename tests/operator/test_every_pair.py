@@ -244,9 +244,10 @@ LINES = {
 LEFT_OUT = {
     "change nothing in a cluster": "certs, check-receipts, check-tls, export, figures, holders list, "
     "keys generate, makers list, models list, nodes list, receipts, scores, status, token, voucher",
-    "start servers or phones": "aggregator, bench fleet, bench slice, bench storm, bench verify, chaos, "
-    "demo, holder, install, simulate, storage, up",
+    "start servers or phones": "aggregator, bench add-models, bench fleet, bench slice, bench storm, "
+    "bench verify, chaos, demo, holder, install, simulate, storage, up",
     "only note what they saw": "backup, evaluate",
+    "add what no later command replaces": "runnable",
     "need servers stopped": "keys replace-all, nodes declare-lost, replace-seal-key, restore",
     "race each other in tests/storage": "nodes add, nodes move-ledger, nodes replace, nodes retire",
 }
