@@ -35,7 +35,7 @@ Not measured: TLS in the kernel, which these kernels are built without; picotls,
 ## Wrong guesses
 
 - **0.6.0's prefetch was its largest cost here.** A non-temporal prefetch of the record in hand had [gained 7% on a Zen 5](download-floor.md#ways-to-send). On this Xeon it was 41% of the download thread. A hint that is tuned on one maker's
-  processor needs a run on the other's. The new one is an ordinary prefetch into the second cache, and **has not been run on an AMD**.
+  processor needs a run on the other's. The new one is an ordinary prefetch into the second cache, and **has not been timed by itself on an AMD**.
 - **We expected the ciphers to differ.** With AVX-512 all five are within 12%, because each waits for memory. What pays is to fetch the next record between short calls, which only our own framing can do. All of it at once
   gains nothing, since the prefetches then queue as the loads would. Fetching inside a BIO's copy made BoringSSL 14% dearer.
 - **We took the library to be the faster wherever there is AES.** With its features masked as on a Skylake it costs 0.48 against OpenSSL's 0.66, but as on a Zen 2 it costs 0.94 against 0.78. So such processors stay with OpenSSL.
@@ -79,6 +79,8 @@ It found no break. It did see that the sample is the key stream of the first rea
 | Handshake threads | 1.35, 1.35, 1.52 | 1.39, 1.51, 1.47 |
 
 Downloads cost 0.58 of what they did. By the first table, dropping the old prefetch would by itself have given 0.76 on this processor.
+
+On a quiet Zen 3, one run of `experiments/download_costs.py` gave 0.43 core-s a GB, against 0.72 for 0.6.0.
 
 ## What is left
 
