@@ -122,7 +122,7 @@ async def fetch(store: ObjectStore, folder: Folder, key: Ed25519PrivateKey) -> N
     if damaged:
         raise LayerfoldError(
             f"fetched all but {len(damaged):,} damaged objects of {store.address}, such as {min(damaged)}. "
-            f"`layerfold restore {folder.path}/backup-TIME --check` says if a backup is whole without them"
+            "A backup that needs none of them is still whole: run this again without --from and --key"
         )
 
 
@@ -136,7 +136,7 @@ def _claim(folder: Folder, store: ObjectStore, there: Collection[str], recipient
     elif mark[1] != own_id:
         raise LayerfoldError(
             f"{store.address} holds the copy of another folder. Give a new prefix, or first fetch that copy "
-            "into an empty folder with `layerfold restore FOLDER --from ADDRESS --key KEY --check`"
+            "into an empty folder with the options --from, --key and --check of `restore`"
         )
     elif mark[2] != recipient.name:
         raise LayerfoldError(f"{store.address} is encrypted to another key: give the new key a new prefix")
