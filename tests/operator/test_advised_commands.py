@@ -32,7 +32,7 @@ FILLED = {
     r"\$\{maker\}|(?<=--maker )MAKER": "maker-0",
     r"(?<=^compare )VERSION": "2",
     r"\{unknown\[0\]\}|\bMAKER\b": "acme",
-    r"\{\}|\{found.round\}|\bVERSION\b": "1",
+    r"\{\}|\{found.round\}|\{version\}|\bVERSION\b": "1",
     r"\b(N|EPSILON)\b": "9",
     r"\bPHONES\b": "2000000",
     r"\bROOT_KEY\b": "root.key",
@@ -41,6 +41,7 @@ FILLED = {
     r"\b(FILE|OUT)\b": r"new-\1",
 }
 REFUSED = {
+    "compare trial": "there is no trial",
     "evaluate": ".txt",
     "export .*--disk": "no blobs folder",
     "init|restore": "already has a model",
@@ -49,6 +50,7 @@ REFUSED = {
     "nodes (declare-lost|retire)": "there is no storage node",
     "nodes forget": "no aggregator named",
     "resume --last-version": "no lost rounds",
+    "runnable": "no usable config|kit` extra",
 }
 """How a command begins -> what it says where nothing is wrong."""
 NOT_RUN = "up", "install certs"

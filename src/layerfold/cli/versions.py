@@ -76,7 +76,7 @@ def release(
     runnable: Annotated[
         bool | None,
         typer.Option(
-            help="First make the version's runnable model, as `layerfold runnable` does. "
+            help="First make the version's runnable model, as `runnable` does. "
             "Default: if the release has one. A version that has one always ships with it."
         ),
     ] = None,

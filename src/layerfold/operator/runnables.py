@@ -40,7 +40,7 @@ def read(path: Path, manifest: Manifest) -> bytes:
     except OSError as error:
         raise LayerfoldError(f"cannot read a runnable model from {path}: {error}") from None
     if data[-_DIGEST_BYTES:] != names.digest(memoryview(data)[:-_DIGEST_BYTES]).encode():
-        raise LayerfoldError(f"{path} is damaged, or is not from `layerfold runnable --out FILE`")
+        raise LayerfoldError(f"{path} is damaged, or is not from `layerfold runnable VERSION --out FILE`")
     if not data[-_NOTE_BYTES:].startswith(_mark(manifest).encode()):
         raise LayerfoldError(f"{path} was made from other weights than those of version {manifest.version}")
     return data
