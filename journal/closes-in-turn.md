@@ -33,6 +33,12 @@ Versions also got lanes of their own, and only the next round in line fetches it
 A close now keeps its room for as long as it finishes layers, and the room shrinks with the layers that are left.
 
 **That last design has not been measured at this size.** By arithmetic, four servers then close four or five models at once, which this disk writes in 8 to 10 s.
+It was run once with `--models 8 --aggregators 2 --dead-node`, on three cores of a shared Xeon with the nodes' files in memory. There the cores are the limit.
+
+| | Close: median, s | Longest | The last is published after, s | Another model's uploads: p99, s |
+|---|---|---|---|---|
+| The first try | 12.9 | 17.0 | 27 | 4.7 |
+| **Room by the layers that are left** | **6.6** | **8.2** | 23 | 3.1 |
 
 No server was fenced in any of these runs, with placement on in all of them.
 

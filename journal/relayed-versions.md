@@ -35,8 +35,8 @@ One copy of the version takes 5.0 s of such a link.
 | 7 | Every copy | 37.5, 37.6 | 2.0, 2.0 |
 | 7 | One | **8.0, 8.8** | 1.2, 1.3 |
 
-These runs came before the second source was added. Fifteen and 55 nodes ran only in simulated time (`tests/storage/test_spread.py`), where no node sends over two versions' worth.
+With the second source added, seven nodes took 9.2 and 8.3 s. Fifteen and 55 nodes ran only in simulated time (`tests/storage/test_spread.py`), where no node sends over two versions' worth.
 
 **We guessed wrong about three nodes.** On such links a relay would halve their close too. They keep the direct way for now, since a relay makes nodes read from disks that [already bound many closes](closes-in-turn.md#figures), and we did not measure that case.
 
-The price is that nodes read and send what they used only to receive. In a short round on five nodes, their core-seconds rose from between 8.7 and 10.5 to 11.
+The price is that nodes read and send what they used only to receive. In a short round on five nodes, their core-seconds rose from between 8.7 and 10.5 to 11. On five nodes that share one disk, a close took 3.1 s against release 0.6.0's 2.5, and the second hop is the likely cause.
