@@ -3,7 +3,7 @@
 ## The problem
 
 A third of the customer's round moves no bytes: 73 core-s, against a floor that was estimated at 17. The aims were 0.6 of 0.6.0 for that part, and 0.33 for an idle cluster.
-**Both were missed. A second of such a round costs about 0.93, and an idle cluster 0.83 to 0.89.** The estimate of the floor had left out most of what is [in the way](#the-wall).
+**Both were missed. Such a round costs 0.90 to 0.99, a second of it 0.90, and an idle cluster 0.83 to 0.89.** The estimate of the floor had left out most of what is [in the way](#the-wall).
 
 All figures are from four cores of a shared Intel Xeon virtual machine at a load of 20 to 85, with a Python 3.11 that was built without profile guidance. Only runs side by side compare.
 *The small round* is `layerfold bench --paced --tls --lean --cdn --model small --phones 1700 --set invite_s=122 --kill none`. It has the customer's rates: 100 check-ins and 12 uploads a second.
@@ -50,7 +50,16 @@ The small round, once, side by side, with timers on every callback. It is before
 | Nodes | 29 | 28 |
 | Receipt p99, s | 1.34 | 1.38 |
 
-So the whole round cost no less, because it was longer. Its length goes by how many phones vanish, which was 301 and 319, and two other runs of 0.6.0 took 200 to 207 s. An earlier pair had 201 and 220. Two pairs cannot show that this is chance.
+So the whole round cost no less, because it was longer. Its length goes by how many phones vanish, which was 301 and 319, and two other runs of 0.6.0 took 200 to 207 s. An earlier pair had 201 and 220.
+
+The last code, with an aggregator killed and no timers. Three pairs ran side by side, and all verified. The new side has all of that day's other work too.
+
+| | Core-s | The round, s | ms a second | Receipt p99, s | Close, s | A node's peak memory, MB |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 30.2, 30.0, 30.1 | 201, 196, 196 | 150, 153, 154 | 1.66, 1.68, 1.60 | 1.3, 1.1, 1.1 | 107, 105, 103 |
+| Now | 27.3, 29.6, 27.8 | 199, 217, 200 | 137, 137, 139 | 1.39, 1.45, 1.41 | 1.3, 0.7, 1.8 | 113, 119, 110 |
+
+An aggregator's peak memory was the same. We did not find what added to a node's. **Three new rounds of five took over 210 s, and none of 0.6.0's did.** We have not shown that this is chance.
 
 `experiments/idle_cluster.py`, side by side. Core-s in ten minutes, as means of three and of seven spells of 30 s:
 
