@@ -71,7 +71,20 @@ The other three were then full. Their receipts slowed, admission cut the invitat
 
 In the middle of a round, with no fault, the placed models cost 1.21 times one model's core-seconds over the same 41 s. The rest of the gap is in the closes and the kill.
 
-FINAL_FIGURES
+## Where it stands
+
+One run each, on the same EPYC with all 32 cores, at commit `d64c7ebd`. Both have the aim's rate, but not its length. Updates are a hundredth of full size, and nothing is downloaded.
+
+| `layerfold bench --models 32` with | Phones counted | Core-s | Receipts: typical, p99, longest, s | Worst close, s |
+|---|---|---|---|---|
+| `--dark --seconds 300 --processes 12` | 100,081 of 100,000 | 784 | 0.98, 1.8, 10.7 | 2.7 |
+| `--masked --seconds 150`, on four aggregators | **39,280 of 50,000** | | p99 **41.5**, longest **62.5** | **13.8** |
+
+So plain rounds meet the waits on one machine. Masked ones do not: four aggregators refused 280,000 requests as `overloaded`. [Across sites](where-the-time-goes.md#on-separate-machines) plain rounds miss them too, and by far.
+The cost is not yet 1.2 times one model's. It was 1.71 times over a whole round of 200 s, and the full 600 s was not run again after the last fix.
+
+**How many aggregators?** Four carried 333 phones a second, with the busiest loop 40% full. Three carried it too while a fourth restarted, and fell behind for good once they also had to take bodies that it passed on.
+So `status` warns when the loss of a site would leave an aggregator with over 110 phones a second. That figure is from loopback, and is too high for distant sites.
 
 ## What was not built
 
@@ -85,4 +98,4 @@ But a slow owner holds its phones, and a second attempt cannot help. Nobody need
 ## Checks
 
 - 120 simulated storms on new seeds moved the model every few seconds, with servers that disagreed about the table: 4,048 receipts and no violation. The storm catches a server that takes its commits with it.
-- `layerfold chaos --models 7` writes random tables under load, and catches a visitor that answers from memory. Seed 91003 passed. Seed 91010 had no violation, but missed its pace on three cores that were 0% idle: twelve rounds took over 45 s. CHAOS_RERUN
+- `layerfold chaos --models 7` writes random tables under load, and catches a visitor that answers from memory. Seed 91003 passed. Seed 91010 had no violation, but missed its pace on three cores that were 0% idle: twelve rounds took over 45 s. On eight cores and later code it passed, with 17,858 receipts.

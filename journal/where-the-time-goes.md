@@ -110,3 +110,45 @@ One machine cannot say. The uploads are 11 Gbit/s, which loopback carries in lar
 
 The smallest cluster has four aggregators, two storage nodes, one machine for the dark site and four for phones. Each storage node needs 46 GB for two versions of the 32 models of seed 0, and room for commits.
 It is worth asking only once `--models 32 --dark --model tenth` meets the waits on one machine. [The commands](../benchmarks/README.md#from-several-machines) are `bench add-models`, `bench slice --models` and `bench verify --log`.
+
+## After placement, quicker closes and the cheaper wire
+
+Commit `d64c7ebd`, on the EPYC, in one run: `--models 32 --dark --seconds 300 --processes 12`. It has the first table's rate and updates, but is longer, so closes weigh less and bunch less. That flatters every row of the second column.
+
+| 32 small models | Before, 90 s | After, 300 s |
+|---|---|---|
+| Phones counted | 30,096 | 100,081 |
+| Seconds, and their limit | 105, 100 | 296, 295 |
+| Core-ms a phone, and their limit | 15.7, 0.81 | 7.8, 0.81 |
+| ... event loops | 7.7 | 4.4 |
+| ... handshakes | 2.7 | 1.8 |
+| ... working threads | 2.0 | 0.55 |
+| ... storage nodes and etcd | 3.1 | 0.96 |
+| Last byte to receipt: typical, slowest 1%, longest, s | 1.5, 3.8, 14 | 0.98, 1.8, 10.7 |
+| The whole close: half, 90% and the last, s | 9.2, 13.2, 16.4 | 1.3, 2.4, 2.7 |
+| Updates in a commit, and its mean length in s | 6, 0.67 | 18, 0.20 |
+| % of the time that the busiest loop runs | 60 | 40 |
+
+Phones now set the time, and aggregators wait for them half of it. Of the slowest 1% of receipts, half only waited for their commit, and 42% overlapped the kill.
+The cost is still ten times its floor, and four fifths of it is loops and handshakes. A counted phone makes 3.4 connections.
+
+## On separate machines
+
+**The answer to [the question](#the-question-for-separate-machines) is no.** We asked a smaller one, with updates a tenth the size and no downloads. Six aggregators of two cores and three storage nodes stood in three sites, of which one was cut off before the round.
+The live sites were 50 ms apart and 30 ms from six machines of phones, and lost 0.05% of packets. Links carried 2.0 to 2.4 Gbit/s, in packets of 60,000 bytes, which flatters the servers. An aggregator lost its power in each round, and was started again 2 s later.
+
+Commit `4d1676bd`, 32 models, one run each. Every model published, and every total was recomputed and matched.
+
+| | 333 phones a second, for 300 s | 167, for 200 s |
+|---|---|---|
+| Phones counted | **62,372** of 100,000 | **29,620** of 33,333 |
+| Refused as `stale` | 11,420 | 4,569 |
+| Last byte to receipt: typical, slowest 1%, longest, s | 2.8, **148**, **282** | 1.9, **68**, **145** |
+| The whole close: half, 90% and the last, s | 20, 30, **42** | 14, 26, **37** |
+| Share of the time that the phones' loops ran | 0.55 to 0.70 | 0.14 to 0.26 |
+
+**At the full rate the cluster fell behind before any fault.** The loops were full, and about 450,000 requests were refused as `overloaded`. After 170 s it had invited 77,000 phones and counted 31,000.
+Admission goes on inviting while the doors refuse. Each refusal costs a handshake, and sends the phone to a server that is not its model's home, so 37,000 bodies were passed on.
+
+**We guessed that half the rate would then meet the waits, and it did not.** The slowest 1% of the first minute's receipts already took 6 s, and [three models were starved](bugs/a-model-was-starved-across-sites.md).
+A commit took 1.1 s here, against 0.2 s over loopback. So the next work is on admission and on the round trips of commits and closes, and it needs delay in the test that guides it.
