@@ -18,13 +18,22 @@ The two aggregators whose metrics we read had each refused 13,000 requests as `o
 
 ## The likely cause
 
-This is from reading `admission/commits.py`, and no experiment has confirmed it.
-
 The door of commits rations uploads when a commit takes 0.7 s more than the quickest one. It assumes that fewer updates will shorten the next commit, and lowers the ration until they do.
-Here a commit's time is round trips, and queueing behind other models. Fewer of one model's updates change neither, so its ration keeps falling. And its phones have no other home to go to.
+Here a commit's time is round trips, and queueing behind other models. So the quickest commit was only a lucky one, the usual one stays too long, and the ration keeps falling. With one home, the phones have nowhere else to go.
+[The door's tests](../longer-commits-first.md) give every commit the same time, or one that grows with its updates, so they miss this.
 
-A full-size masked round on one machine also had [uploads of 175 s](../masks-at-scale.md), which nobody has traced. We do not know whether 0.6.0 starves a model across sites too.
+[`uneven_commits.py`](../experiments/uneven_commits.py) plays one home in virtual time. Its commits take about 1.5 s whatever they hold, lognormally with a sigma of 0.4, and 100 updates would fill one. The goal is 600.
+
+| | Rounds that counted under 400 | The worst |
+|---|---|---|
+| 0.6.0 | 3 of 6 | 198 |
+| `49839a8d` | 4 of 12 | 178 |
+| The same with no ration | 0 of 12 | 606 |
+| The fixed part of a commit is the least *mean* of four, and not the quickest | 2 of 12, and two tests of capacity fail | 299 |
+
+So the ration alone can starve a model, and it could in 0.6.0. With commits of about 1.1 s it did so in only one of 18 rounds, so it may not be all that happened across sites.
+A full-size masked round on one machine also had [uploads of 175 s](../masks-at-scale.md), which nobody has traced.
 
 ## What to try
 
-Reproduce it in virtual time, with one home and commits that take 0.4 to 2 s whatever they hold. Then ration only where commits have been seen to shorten with fewer updates, and judge all of a server's models together.
+Lower the ration only while commits are seen to shorten with fewer updates, and judge all of a server's models together. Then run the round across sites again.
