@@ -27,7 +27,8 @@ def test_a_reader_of_pieces_agrees_with_a_reader_of_the_whole(tmp_path):
     for number, beginning in enumerate(BEGINNINGS):
         (corpus / str(number)).write_bytes(beginning)
     options = [f"-runs={RUNS}", "-seed=1", "-max_len=400"]
+    # A child inherits our peak memory, which libFuzzer would hold against its limit. A grandchild does not.
     done = subprocess.run(
-        [program, corpus, *options], env=alone, cwd=tmp_path, capture_output=True, text=True
+        ["timeout", "600", program, corpus, *options], env=alone, cwd=tmp_path, capture_output=True, text=True
     )
     assert not done.returncode and f"Done {RUNS} runs" in done.stderr, done.stderr[-3000:]

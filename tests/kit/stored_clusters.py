@@ -79,7 +79,8 @@ async def opened(folder, aggregators=1, is_public=False, **options):
 
     plan = json.loads((folder / "cluster/cluster.json").read_text())
     stored = "".join(path.read_text() for path in folder.glob("cluster/storage-*/data/node.json"))
-    formers = {int(port) for port in re.findall(r"127\.0\.0\.1:(\d+)", stored)} - set(plan["ports"].values())
+    formers = {int(port) for port in re.findall(r"127\.0\.0\.1:(\d+)", stored)}
+    formers -= set(plan.get("ports", {}).values())
     settings = {"commit_interval_s": 0.05, "poll_s": 0.1, "bookkeepers": 1, "proxy_ends_tls": is_public}
     lock = f"layerfold-stored-{os.getuid()}-{names.digest(first_manifest(folder))[:16]}"
     with Path(tempfile.gettempdir(), lock).open("w") as turn, contextlib.ExitStack() as held:

@@ -2,6 +2,8 @@
 
 import gc
 import os
+import socket
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
@@ -68,6 +70,9 @@ async def test_a_failing_loop_is_named_stops_no_write_and_leaks_nothing(
             planted.setattr(owner, name, property(plant) if owner is Inspection else plant)
             if loop:  # Without its listener it is down, as far as anyone can tell.
                 await node.says(f"{loop} failed with RuntimeError: planted")
+            else:  # The listener sleeps in its last sound turn until somebody connects.
+                address = urlsplit(node.url)
+                socket.create_connection((address.hostname, address.port)).close()
             await until(lambda: plant.count >= FAILURES)
             await history.publish()
             await history.commit(os.urandom(100_000))
