@@ -152,6 +152,7 @@ def test_libfuzzer_finds_nothing_in_a_parser(version, parser, tmp_path, tmp_path
     }
     (tmp_path / "first").write_bytes(parser[0].encode() + (first | ANSWERS)[parser])
     command = [
+        *["timeout", "600"],  # As a grandchild, it does not count our peak memory as its own.
         BUILD / "fuzz-parsers",
         "-seed=1",
         f"-runs={50 * RUNS}",
