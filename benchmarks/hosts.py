@@ -55,30 +55,36 @@ class Hosts:
 
     def separate_sites(self) -> None:
         for table, (source, target) in enumerate(itertools.permutations(range(3), 2), 100):
-            name, device = f"far{table}", os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-            fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), _BARE_TUN))
-            lines = [f"link set {name} txqueuelen 10000 up", f"route add default dev {name} table {table}"]
+            name = f"far{table}"
+            delaying_device(name, ROUND_TRIPS_S[min(source, target), max(source, target)] / 2)
+            lines = [f"route add default dev {name} table {table}"]
             for (_, link, here), (to, _, there) in itertools.permutations(self._placed.values(), 2):
                 if (here, there) == (source, target):
                     lines.append(f"rule add priority 3 iif {link} to {to.host} table {table}")
             network.run("ip", "-batch", "-", script="\n".join(lines) + "\n")
-            delay_s = ROUND_TRIPS_S[min(source, target), max(source, target)] / 2
-            multiprocessing.get_context("fork").Process(
-                target=_relay, args=(device, delay_s), daemon=True
-            ).start()
 
     def release(self) -> None:
         network.run("umount", *map(str, self._directory.iterdir()))
 
 
-def _relay(device: int, delay_s: float) -> None:
+def delaying_device(name: str, delay_s: float, packet_bytes: int = 1500) -> None:
+    """Make a network device from which each packet comes back after the delay, unless it is lost."""
+    device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+    fcntl.ioctl(device, _TUNSETIFF, struct.pack("16sH22x", name.encode(), _BARE_TUN))
+    network.run("ip", "link", "set", name, "mtu", str(packet_bytes), "txqueuelen", "10000", "up")
+    relay = multiprocessing.get_context("fork").Process(target=_relay, args=(device, delay_s, packet_bytes))
+    relay.daemon = True
+    relay.start()
+
+
+def _relay(device: int, delay_s: float, packet_bytes: int) -> None:
     held: deque[tuple[float, bytes]] = deque()
     while True:
         time.sleep(0.001) if held else select.select([device], [], [])
         now_s = time.monotonic()
         with suppress(BlockingIOError):
             for _ in range(500):
-                packet = os.read(device, 2048)
+                packet = os.read(device, packet_bytes)
                 if random.random() >= LOSS:
                     held.append((now_s + delay_s, packet))
         while held and held[0][0] <= now_s:
