@@ -186,6 +186,28 @@ async def test_a_close_waits_for_the_phones_of_a_visitor_that_was_lost_before_it
         assert (await phones.deliver(held, de.home)).receipt.round == 1
 
 
+@pytest.mark.parametrize("role", ["home", "visitor"])
+async def test_a_close_waits_for_a_body_that_no_server_would_take_while_storage_was_down(start, role):
+    de = await start(aggregator={"flush_s": 60})
+    phones, server = de.phones, getattr(de, role)
+    *uploads, held = await phones.cohort(*LAYERS, (0, 1), server=de.home)
+    await de.cluster.storage[0].kill()
+
+    async def is_home_unready():
+        return (await phones.ask("GET", "/readyz", server=de.home)).status != 200
+
+    async def is_given_up():
+        return "no server that this model lives on" in (await phones.put(held, server)).body.decode()
+
+    await until(is_home_unready)
+    await until(is_given_up)
+    await de.cluster.storage[0].start()
+    await phones.count(uploads, de.home)
+    await asyncio.sleep(3)  # Far longer than a close that did not wait would take.
+    assert (await phones.deliver(held, de.standby)).receipt.round == 1
+    assert (await phones.manifest(1)).round.phones == 5
+
+
 async def test_servers_that_cannot_reach_each_other_all_join_before_any_phone_comes(
     start_cluster, tiny_checkpoint, tiny_settings
 ):

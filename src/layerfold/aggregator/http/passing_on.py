@@ -25,6 +25,7 @@ from layerfold.aggregator.placement.bodies import Passage
 from layerfold.aggregator.placement.lines import Line
 from layerfold.aggregator.placement.messages import Admit, Ask, Hello, LookUp, Reply, Rouse, Upload, Weigh
 from layerfold.aggregator.placement.tunnels import Tunnels
+from layerfold.aggregator.uploads.attempt import Attempt
 from layerfold.aggregator.uploads.path import RECEIPT_WAIT_S
 from layerfold.protocol import tickets
 from layerfold.protocol.messages import ComeBack, Receipt
@@ -208,16 +209,29 @@ class PassingOn:
             if ticket := await self._ticket(routes, scope, call.token):
                 headers = {name: call.headers[name] for name in _PASSED_HEADERS if name in call.headers}
                 head = Upload(scope, call.method, call.token, digest, headers)
-                with self._room_for(ticket, passage):
-                    if reply := await self._pass(head, ticket, passage):
-                        metrics.passed_on.labels("upload").inc()
-                        return _value(reply, Receipt)
-                # A body that a visitor read would be in nobody's beat, so no close would wait for it.
-                if not await self._aggregator(scope).serves_soon():
-                    raise Refusal(Reason.UNAVAILABLE, "no server that this model lives on answers")
+                if reply := await self._pass_or_give_up(routes, head, ticket, passage):
+                    metrics.passed_on.labels("upload").inc()
+                    return _value(reply, Receipt)
             return await routes.upload(replace(call, body=passage.give_back()), digest, passage.phone)()
         finally:
             passage.end()
+
+    async def _pass_or_give_up(
+        self, routes: PhoneRoutes, head: Upload, ticket: tickets.Ticket, passage: Passage
+    ) -> Reply | None:
+        """None if this server can count it itself. A close waits for a body that it must turn away."""
+        aggregator = self._aggregator(head.scope)
+        try:
+            with self._room_for(ticket, passage):
+                reply = await self._pass(head, ticket, passage)
+                # A body that a visitor read would be in nobody's beat, so no close would wait for it.
+                if not (reply or await aggregator.serves_soon()):
+                    raise Refusal(Reason.UNAVAILABLE, "no server that this model lives on answers")
+                return reply
+        except Refusal as refusal:
+            attempt = Attempt(head.ticket, head.digest, None, passage.rest(routes.bodies), now_s())
+            aggregator.uploads.turn_away(attempt, refusal)
+            raise
 
     @contextlib.contextmanager
     def _room_for(self, ticket: tickets.Ticket, passage: Passage) -> Iterator[None]:

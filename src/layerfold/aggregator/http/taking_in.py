@@ -6,6 +6,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Mapping
 
+from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import WithHeaders, as_refusal
 from layerfold.aggregator.http.door import Door
@@ -18,6 +19,7 @@ from layerfold.aggregator.placement.bodies import Inbound
 from layerfold.aggregator.placement.lines import Answering
 from layerfold.aggregator.placement.messages import Ask, Hello, Reply, Upload, giving
 from layerfold.aggregator.placement.tunnels import Tunnels
+from layerfold.aggregator.uploads.awaited import GivenUp
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason
 from layerfold.support.clock import now_s
@@ -26,6 +28,8 @@ from layerfold.support.wire._wire import Link
 
 _UNFIT = Reply(is_unfit=True)
 _PASSER_S = 600.0
+_MOST_TOLD = 2_000
+"""Of the bodies given up, so that they fit a frame. The wait for the newest outlasts that for any other."""
 
 
 class TakingIn:
@@ -122,7 +126,13 @@ class TakingIn:
 
     # A close counts every body that had reached any server's machine.
 
-    async def _hand_over(self, scope: str) -> None:
+    async def _hand_over(self, scope: str) -> list[GivenUp]:
+        await self._catch_up(scope)
+        aggregator = self._host.served.get(scope)
+        return aggregator.uploads.given_up()[-_MOST_TOLD:] if aggregator else []
+
+    async def _catch_up(self, scope: str) -> None:
+        """With every body that has reached this machine, whether it stays here or is being passed on."""
         since_s = now_s()
         await self._door.hear_uploads()
         with contextlib.suppress(TimeoutError):
@@ -135,7 +145,7 @@ class TakingIn:
         names = (self._out.lines.keys() | self._out.lost_s.keys()) if scope else ()
         self._handing_over[scope] += 1
         try:
-            await asyncio.gather(self._door.hear_uploads(), *(self._hear(scope, name) for name in names))
+            await asyncio.gather(self._catch_up(scope), *(self._hear(scope, name) for name in names))
         finally:
             self._handing_over[scope] -= 1
 
@@ -144,12 +154,15 @@ class TakingIn:
 
         One that has long been out of reach has joined the model, unless its own way here is open.
         """
-        lost_s = self._out.lost_s.get(name, -math.inf)
+        lost_s, given_up = self._out.lost_s.get(name, -math.inf), list[GivenUp]()
         if line := self._out.lines.get(name):
             try:
-                await line.ask(messages.HandOver(scope))
+                reply = await line.ask(messages.HandOver(scope))
+                given_up = [] if reply.problem else reply.as_a(list[GivenUp])
             except OutOfReach:
                 has_passed = now_s() - self._passers_s[scope].get(name, -math.inf) < _PASSER_S
                 lost_s = now_s() if has_passed else line.down_since_s
         if aggregator := self._host.served.get(scope):
             aggregator.orphans.note_lost_visitor(lost_s)
+            for one in given_up:
+                aggregator.uploads.take_over(one, BodyReader(self._models[scope].bodies, None, 0, b"", False))

@@ -10,6 +10,8 @@ from collections.abc import Callable
 
 import msgspec
 
+from layerfold.aggregator.bodies.reader import BodyReader
+from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement.messages import Reply
 from layerfold.aggregator.placement.tunnels import framed, split_frames
@@ -67,6 +69,10 @@ class Passage:
         self.end()
         return early
 
+    def rest(self, bodies: Bodies) -> BodyReader:
+        """What the phone has yet to send, for this server to judge whether it had the whole body."""
+        return BodyReader(bodies, self.phone, self._left_bytes, b"", self._waits and not self._early)
+
     async def is_accepted(self, tunnel: Connection, patience_s: float) -> bool:
         """If not, nothing of the body has been used."""
         self._frames, self._rest = [], b""
@@ -79,6 +85,7 @@ class Passage:
                 return reply
             if self.phone:
                 self.phone.write(CONTINUE)
+            self._waits = False
         early, self._early = self._early, b""
         if early:
             await tunnel.send([early])

@@ -38,7 +38,10 @@ class LookUp(Struct, frozen=True, tag=True, array_like=True):
 
 
 class HandOver(Struct, frozen=True, tag=True, array_like=True):
-    """The round is closing. It is answered once the bodies that had reached the receiver are passed on."""
+    """The round is closing. It is answered once the bodies that had reached the receiver are passed on.
+
+    It gives a list of those that the receiver has `GivenUp`.
+    """
 
     scope: str
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Container, Iterable
 from typing import NamedTuple
 
-from layerfold.aggregator.uploads.attempt import Attempt, Stage
+from layerfold.aggregator.uploads.attempt import Attempt, Sender, Stage
 
 _PATIENCE_IN_FLUSHES = 4
 """A phone whose body was given up is forgotten when it has not asked for this long."""
@@ -27,11 +27,21 @@ class Unsaved(NamedTuple):
     """The close must also wait for bodies that this process has yet to read."""
 
 
+class GivenUp(NamedTuple):
+    """A body that a visitor turned away. It has no beat in which to say so, and tells the members instead."""
+
+    key: Key
+    digest: str
+    silent_s: float
+    """The time since its phone last asked."""
+
+
 class Awaited:
     """The caller supplies the times."""
 
     def __init__(self, flush_s: float) -> None:
         self._flush_s = flush_s
+        self._patience_s = _PATIENCE_IN_FLUSHES * flush_s
         self._attempts: dict[Key, dict[Attempt, None]] = {}
         self._closing = 0, math.inf
         """The last round that was seen to close, and since when."""
@@ -52,6 +62,24 @@ class Awaited:
         attempt.move(Stage.GIVEN_UP, now_s)
         if len(self._attempts.get(attempt.key, ())) > _MOST_GIVEN_UP:
             self.drop(attempt)
+
+    def given_up(self, now_s: float) -> list[GivenUp]:
+        """Those whose phones asked last come last. This drops the ones that have stopped asking."""
+        found = []
+        for key in list(self._attempts):
+            lost = [one for one in self._attempts[key] if one.stage is Stage.GIVEN_UP]
+            if lost and (silent_s := now_s - max(one.heard_s for one in lost)) <= self._patience_s:
+                found.append(GivenUp(key, lost[-1].digest, silent_s))
+            else:
+                for attempt in lost:
+                    self.drop(attempt)
+        return sorted(found, key=lambda one: -one.silent_s)
+
+    def take_over(self, told: GivenUp, sender: Sender, now_s: float) -> None:
+        attempt = Attempt("", told.digest, None, sender, now_s - told.silent_s)
+        attempt.key = told.key
+        self.add(attempt)
+        self.give_up(attempt, attempt.heard_s)
 
     def heard(self, key: Key, now_s: float) -> None:
         for attempt in self._attempts.get(key, ()):
@@ -107,5 +135,5 @@ class Awaited:
     def _has_had_its_time(self, lost: Iterable[Attempt], number: int, now_s: float) -> bool:
         heard_s, lost_s = zip(*((attempt.heard_s, attempt.lost_s) for attempt in lost), strict=True)
         closing_s = self._closing[1] if self._closing[0] == number else math.inf
-        is_gone: bool = now_s - max(heard_s) > _PATIENCE_IN_FLUSHES * self._flush_s
+        is_gone: bool = now_s - max(heard_s) > self._patience_s
         return is_gone or now_s - max(closing_s, min(lost_s)) > _LONGEST_IN_FLUSHES * self._flush_s

@@ -16,8 +16,8 @@ from layerfold.aggregator.state.notary import Notary
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.scheme import Sent
 from layerfold.aggregator.state.tracker import Tracker
-from layerfold.aggregator.uploads.attempt import Attempt, Stage
-from layerfold.aggregator.uploads.awaited import Awaited, Key, Unsaved
+from layerfold.aggregator.uploads.attempt import Attempt, Sender, Stage
+from layerfold.aggregator.uploads.awaited import Awaited, GivenUp, Key, Unsaved
 from layerfold.aggregator.uploads.checking import Checks
 from layerfold.aggregator.uploads.entrance import Entrance
 from layerfold.aggregator.uploads.verdicts import OF_THE_PHONE, Verdicts, being_saved, waiting_for_storage
@@ -125,6 +125,14 @@ class Uploads:
             if not key[1] and (signed := self._notary.signed_ticket(credential)):
                 self._awaited.heard(_key_of(signed), now_s())
         return self._notary.receipt(receipt) if receipt else key
+
+    def turn_away(self, attempt: Attempt, refusal: Refusal) -> None:
+        """An upload that no other server took from this one. A visitor's last read may be long past."""
+        if not self._tracker.is_visiting:
+            self._begin(attempt)
+        self._turn_away(attempt, refusal)
+        if attempt.stage < Stage.WHOLE:
+            self._awaited.drop(attempt)
 
     # The steps, in their order
 
@@ -344,6 +352,12 @@ class Uploads:
         if found.lost and view.round.phase == "closing" and not (self._search and not self._search.done()):
             self._search = spawn(self._forget_the_counted(state, found.lost))
         return found if self._has_heard_all(state) else found._replace(has_unread=True)
+
+    def given_up(self) -> list[GivenUp]:
+        return self._awaited.given_up(now_s())
+
+    def take_over(self, told: GivenUp, sender: Sender) -> None:
+        self._awaited.take_over(told, sender, now_s())
 
     async def _forget_the_counted(self, state: State, phones: list[str]) -> None:
         """They may have sent again to another server."""
