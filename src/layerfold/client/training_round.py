@@ -23,16 +23,22 @@ from layerfold.protocol.scores import BASE, Score
 
 
 async def train_and_submit(
-    client: Client, invitation: Invitation, trainer: Trainer[Tensor], profile: Profile, text: Text
+    client: Client,
+    invitation: Invitation,
+    trainer: Trainer[Tensor],
+    profile: Profile,
+    text: Text,
+    rng: np.random.Generator | None = None,
 ) -> Receipt:
     """Download, score the held-out text, train on the rest, compare two versions if asked, and upload.
 
     In a private round, whatever fails on the text is logged, and the phone sends zeros or blank scores.
     A masked round without a budget gets only text that no such round has had. There, text that cannot be
     read or scored is logged and left out, and this raises only if no training is possible.
+    `rng` draws the text and the layers. Only a simulated phone passes one, so that its turn can be repeated.
     """
     module = trainer.module
-    rng = np.random.default_rng()
+    rng = rng or np.random.default_rng()
     is_private = bool(invitation.private_layers)
 
     @cache

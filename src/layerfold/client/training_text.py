@@ -56,8 +56,10 @@ class Text:
     `train_and_submit` reads them where no server can see a failure.
     """
 
-    def __init__(self, paths: Iterable[Path], tokenizer: Any) -> None:
+    def __init__(self, paths: Iterable[Path], tokenizer: Any, *, marks_files: bool = True) -> None:
+        """Without `marks_files`, a short file that was trained on may be held out once it is renamed."""
         self._files = Files(paths, tokenizer)
+        self._marks_files = marks_files
 
     @cached_property
     def _whole(self) -> _Tokens:
@@ -113,7 +115,7 @@ class Text:
         """A random window for each of the recipe's steps, as a batch of one sequence. None is held out."""
         runs = self._cut(self._new(~self._whole.is_held_out, used), _window(recipe, module))
         drawn = self._drawn(runs, recipe.steps, rng, used)
-        for places in drawn:
+        for places in drawn if self._marks_files else ():
             for index in np.unique(np.searchsorted(self._whole.lengths.cumsum(), places.numpy(), "right")):
                 if self._whole.lengths[index] <= _MESSAGE_TOKENS:
                     first_names.keep(self._whole.paths[index])

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 
+from layerfold.aggregator.closing import stepping
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.names import Bytes
 from layerfold.storage.interfaces import Blobs
@@ -52,5 +53,4 @@ class Bases:
         return await each([file.name for file in self._files(layer)], self._blobs.get)
 
     def _files(self, layer: int) -> list[FileRef]:
-        files = self.base.layers[layer]
-        return [file for file in (files.float32, files.state, files.average) if file]
+        return stepping.needed(self.base.layers[layer])

@@ -11,6 +11,7 @@ from functools import partial
 
 import msgspec
 
+from layerfold.aggregator.closing import stepping
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.closing.replay import miscount
@@ -21,9 +22,7 @@ from layerfold.aggregator.state.scheme import Released
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Missing, Unavailable
-from layerfold.learning import optimiser
-from layerfold.protocol import names, records, weights
-from layerfold.protocol.messages import FileRef, LayerFiles
+from layerfold.protocol import names, records
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Snapshot
@@ -149,7 +148,7 @@ class Reducer:
             return msgspec.structs.replace(result, failed=True)
         stepped, average = taken
         del mean, taken
-        files, blobs = await self._compute(self._encode, layer, stepped, average)
+        files, blobs = await self._compute(stepping.encode, self._scheme, layer, stepped, average)
         result = msgspec.structs.replace(result, files=files, rate=stepped.rate, pace=stepped.pace)
         del stepped, average
         self.reached_s["stepped"] = now_s()
@@ -182,35 +181,8 @@ class Reducer:
 
     async def _step(
         self, index: int, mean: Floats, old: list[names.Bytes], is_ended: bool
-    ) -> tuple[optimiser.Step, Floats | None] | None:
-        """The step, and the average to ship. None if the layer must carry over without one."""
-        layer, files = self.book.base.layout.layers[index], self.book.base.layers[index]
-
-        def step() -> tuple[optimiser.Step, Floats | None] | None:
-            average = old.pop() if files.average else None
-            state = weights.decode_state(old.pop()) if files.state else {}
-            flat = weights.view_layer(layer, old.pop())
-            stepped = self._scheme.step(self._final, index, flat, mean, state)
-            if not stepped:
-                return None
-            shipped = flat if average is None else weights.view_layer(layer, average)
-            return stepped, optimiser.averaged(shipped, stepped.weights, self._scheme.age(index, stepped))
-
-        return await self._compute(unless_passed, f"the step of {layer.name}", is_ended, step, None)
-
-    def _encode(
-        self, index: int, stepped: optimiser.Step, average: Floats | None
-    ) -> tuple[LayerFiles, dict[str, memoryview]]:
-        book, layer = self.book, self.book.base.layout.layers[index]
-        files, blobs = weights.encode_layer(
-            book.number, layer, stepped.weights, stepped.state.get("momentum"), average
-        )
-
-        def add(kind: names.Kind, data: memoryview) -> FileRef:
-            file = names.version_file(book.number, kind, data)
-            blobs[file.name] = data
-            return file
-
-        state = add("state", weights.encode_file(optimiser.stored(stepped.state))) if stepped.state else None
-        files = files.counted(book.base.layers[index].steps + 1, self._scheme.age(index, stepped))
-        return msgspec.structs.replace(files, state=state), blobs
+    ) -> stepping.Taken | None:
+        """None if the layer must carry over without a step."""
+        what = f"the step of {self.book.base.layout.layers[index].name}"
+        step = partial(stepping.step, self._scheme, self._final, index, mean, old)
+        return await self._compute(unless_passed, what, is_ended, step, None)

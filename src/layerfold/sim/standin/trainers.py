@@ -1,15 +1,9 @@
 """Simulated phones that really train the stand-in. Each worker process holds one model for all its phones."""
 
 import asyncio
-import multiprocessing
-import os
-import signal
 import tempfile
-import threading
 from collections import Counter
 from collections.abc import AsyncIterator
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -31,6 +25,7 @@ from layerfold.sim.phones.population import Phone, Population, battery_costs
 from layerfold.sim.standin import model as standin
 from layerfold.sim.standin.text import World
 from layerfold.sim.totals import sent_values
+from layerfold.sim.workers import Workers, started
 
 _Files = dict[int, Path]
 """The weights that a phone scores, as its report numbers them. `BASE` is last, and stays loaded."""
@@ -87,16 +82,6 @@ class _Worker:
         return encode_update(self.trainer.layout, deltas, examples, wire, report)
 
 
-def _start_worker() -> None:
-    def follow_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-        os._exit(1)
-
-    threading.Thread(target=follow_parent, daemon=True).start()
-    torch.set_num_threads(1)
-
-
 def _work(
     habits: Habits, shape: standin.Shape, weights: _Files, phone: Phone, invitation: Invitation
 ) -> Path:
@@ -110,9 +95,7 @@ def _work(
 class TrainingSource:
     """Downloads each version once for all phones, and hands phones to the workers."""
 
-    def __init__(
-        self, population: Population, habits: Habits, pool: ProcessPoolExecutor, folder: Path
-    ) -> None:
+    def __init__(self, population: Population, habits: Habits, pool: Workers, folder: Path) -> None:
         self._population, self._habits, self._pool, self._folder = population, habits, pool, folder
         self._downloading = asyncio.Lock()
         self._weights: dict[int, dict[str, Path]] = {}
@@ -130,9 +113,7 @@ class TrainingSource:
                         files[ref.version] = await self._file(client, version, ref, asked.known_precision)
                 files[BASE] = await self._file(client, version, invitation, invitation.recipe.known_precision)
             job = (self._habits, self._shape, files, phone, invitation)
-            body = await asyncio.wrap_future(self._pool.submit(_work, *job))
-        except BrokenProcessPool:
-            raise LayerfoldError("a training process died: with little memory, use fewer workers") from None
+            body = await self._pool.run(_work, *job)
         finally:
             self._busy -= Counter([version])
         try:
@@ -165,24 +146,10 @@ class TrainingSource:
         return known.setdefault(name, self._folder / name)
 
 
-def _start_all(pool: ProcessPoolExecutor, workers: int) -> None:
-    """Ctrl-C reaches the whole process group. Workers are born deaf to it, and the parent stops them."""
-    before = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
-    try:
-        for _ in range(workers):
-            pool.submit(os.getpid)
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, before)
-
-
 @asynccontextmanager
 async def open_source(
     population: Population, workers: int, habits: Habits | None = None
 ) -> AsyncIterator[TrainingSource]:
     with tempfile.TemporaryDirectory(prefix="layerfold-phones-") as folder:
-        pool = ProcessPoolExecutor(workers, multiprocessing.get_context("spawn"), _start_worker)
-        try:
-            _start_all(pool, workers)
+        async with started(workers) as pool:
             yield TrainingSource(population, habits or Habits(), pool, Path(folder))
-        finally:
-            await asyncio.to_thread(pool.shutdown, cancel_futures=True)
