@@ -9,11 +9,16 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
+from layerfold.protocol.messages import Manifest
 from layerfold.sim.chaos import model
 from layerfold.sim.chaos.checker import arithmetic, check
 from layerfold.sim.chaos.checker.optimisers import Optimiser, is_average
+from layerfold.sim.chaos.checker.privacy import Privacy
+from layerfold.sim.chaos.launch import launch
+from layerfold.sim.chaos.plan import Plan
 from layerfold.sim.chaos.record import Deletion, End, Exchange, Record, Start, Update
 
 
@@ -123,6 +128,79 @@ async def test_a_running_cluster_passes_and_no_falsified_record_does(start_clust
         assert any(re.search(words, detail) for detail in details), (words, details[:5])
     unread = check(Forged(directory, [one for one in Record(directory).events() if not isinstance(one, End)]))
     assert unread.receipts_unchecked >= report["acknowledged"] and report["receipts_unchecked"] == 0
+
+
+class StoodIn(Record):
+    """As if those holders had made each of the first maker's draws, and had taken nothing back."""
+
+    def __init__(self, directory, holders, is_silent=False):
+        super().__init__(directory)
+        maker = start_of(Record(directory)).makers[0]
+        true, given, greeted = super().draws(), super().given(), super().greeted()
+        forged = {
+            one.mark: [
+                replace(one, holder=name, mark=one.mark[:-1] + bytes([at]), secret=bytes([at]) + one.secret[1:])
+                for at, name in enumerate(holders)
+            ]
+            for one in (replace(one, parents={}) for one in true if one.maker == maker)
+        }
+
+        def with_stand_ins(marks):
+            for mark, draws in forged.items():
+                marks = marks.replace(mark, b"".join(one.mark for one in draws))
+            return marks
+
+        self.draws = lambda: [each for one in true for each in forged.get(one.mark, [one])]
+        self.given = lambda: [replace(one, marks=with_stand_ins(one.marks)) for one in given]
+        self.greeted = lambda: [replace(one, holders=holders) if is_silent else one for one in greeted]
+
+
+def start_of(record):
+    return next(event for event in record.events() if isinstance(event, Start))
+
+
+def findings(record, words):
+    return [one.detail for one in check(record).violations if words in one.detail]
+
+
+@pytest.fixture(scope="module")
+def noised(tmp_path_factory):
+    """The folder of a sound run with masks and a budget."""
+    folder = tmp_path_factory.mktemp("noised")
+    plan = Plan(seed=7, seconds=0, storage_nodes=1, faults=(), masked=True, private=True, stall_s=120)
+    assert (report := asyncio.run(launch(False, plan, folder))).passed, report
+    return folder
+
+
+def test_an_empty_masked_round_cannot_open_a_period_that_forgets_what_was_spent(noised):
+    files = sorted(path.read_bytes() for path in (noised / "files").iterdir())
+    manifests = [msgspec.json.decode(one, type=Manifest) for one in files if b'"noise_id"' in one]
+    before = max(manifests, key=lambda one: one.version)
+    spent, budget = before.privacy, start_of(Record(noised)).settings["privacy"]
+
+    def problems(rho_before):
+        period = replace(spent.period, first_version=before.version + 1, rho_before=rho_before)
+        after = replace(before, version=before.version + 1, privacy=replace(spent, period=period, rounds=0))
+        return list(Privacy(bytes(32), is_masked=True).problems(before, after, budget, []))
+
+    assert problems(spent.rho) == []
+    assert problems(0.0) == ["begins a period that forgets what was spent"]
+
+
+def test_stand_ins_cover_a_bucket_only_if_they_are_most_of_the_listed_makers_holders(noised):
+    others, words = start_of(Record(noised)).makers[1:], "opened without"
+    assert not findings(StoodIn(noised, others[:5]), words)
+    assert findings(StoodIn(noised, others[:4]), words)
+    assert findings(StoodIn(noised, [*others[:4], "stranger"]), words)
+
+
+def test_terms_that_could_foresee_stand_ins_must_have_room_for_their_noise(noised):
+    def too_narrow(is_silent):
+        record = StoodIn(noised, start_of(Record(noised)).makers[1:], is_silent)
+        return {int(re.search(r"version (\d+)", one)[1]) for one in findings(record, "too narrow")}
+
+    first, *later = sorted(too_narrow(is_silent=True))
+    assert later and too_narrow(is_silent=False) == set(later), first
 
 
 def test_its_arithmetic_gives_the_protocols_test_vectors():

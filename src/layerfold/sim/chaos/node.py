@@ -27,7 +27,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import switches
-from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Mean, Swept
+from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Greeted, Mean, Swept
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
@@ -231,6 +231,18 @@ class Wrapper:
 
         patch.object(unmasking, "unmask", unmask).start()
 
+    def _note_greetings(self) -> None:
+        from layerfold.aggregator.schemes.noised import NoisedScheme
+
+        real_draw_up = NoisedScheme._draw_up
+
+        def draw_up(scheme: NoisedScheme, view: Any, offers: Any, keys: Any, greetings: Any) -> Any:
+            drawn = real_draw_up(scheme, view, offers, keys, greetings)
+            self._note("greeted", Greeted(names.digest(drawn.terms), [one.offer.holder for one in greetings]))
+            return drawn
+
+        patch.object(NoisedScheme, "_draw_up", draw_up).start()
+
     def wrap_aggregator(self) -> None:
         import layerfold.aggregator.server as server
         from layerfold.aggregator.counting import backlog
@@ -250,6 +262,7 @@ class Wrapper:
         async def serve(settings: Any, cluster: Cluster) -> None:
             plant(cluster.ledger, self.read, self.take, self.mark)
             self._note_means()
+            self._note_greetings()
             real_read, real_write, real_put = cluster.ledger.read, cluster.ledger.write, cluster.blobs.put
 
             async def write(transaction: Transaction) -> int | None:

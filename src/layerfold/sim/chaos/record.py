@@ -85,6 +85,13 @@ class Drawn(Struct, frozen=True):
     """That of the bucket which it is for."""
 
 
+class Greeted(Struct, frozen=True):
+    """The holders that had answered a leader when it drew up a private round's terms."""
+
+    terms: str
+    holders: list[str]
+
+
 class Mean(Struct, frozen=True):
     """What an aggregator made of one layer's buckets, noted before it steps. No route serves this."""
 
@@ -182,6 +189,9 @@ class Record:
 
     def draws(self) -> list[Drawn]:
         return self._noted("*.drawn", Drawn)
+
+    def greeted(self) -> list[Greeted]:
+        return self._noted("*.greeted", Greeted)
 
     def means(self) -> list[Mean]:
         return self._noted("*.means", Mean)

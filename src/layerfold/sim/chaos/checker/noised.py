@@ -46,12 +46,17 @@ class NoisedBuckets(Buckets):
         self._judged_terms: set[str] = set()
         self._in_weights: set[tuple[bytes, int]] = set()
         """The secret and the layer of each draw that one of those rounds stepped by."""
+        self._greeted = {one.terms: one.holders for one in history.record.greeted()}
+        self._stood_in: dict[int, dict[str, bool]] = {}
+        """By version and maker: whether the last noise to reach the weights was that of stand-ins."""
 
     def violations(
         self, before: Manifest, after: Manifest, receipts: Sequence[Receipt]
     ) -> Iterator[Violation]:
         self._judged.add(after.version)
         self._judged_terms.add(self._digest_of(receipts))
+        origin = before.version if after.reverted_to is None else after.reverted_to
+        self._stood_in[after.version] = dict(self._stood_in.get(origin, {}))
         return super().violations(before, after, receipts)
 
     def _is_too_small(self, roll: Given, least: int) -> bool:
@@ -81,13 +86,22 @@ class NoisedBuckets(Buckets):
                     yield Violation("privacy", f"slot {slot} of {digest} opened without {roll.maker}'s noise")
 
     def _cover(self, draws: Sequence[Drawn], maker: str, digest: str) -> bool:
-        """One draw of the maker's own holder, or else one each of most makers' holders."""
-        holders = [one.holder for one in draws]
-        if any((one.maker, one.terms) != (maker, digest) for one in draws) or len(set(holders)) < len(
-            holders
-        ):
+        """One draw of the maker's own holder, or else one each of most listed makers' holders."""
+        holders, listed = [one.holder for one in draws], set(self._history.start.makers)
+        if any((one.maker, one.terms) != (maker, digest) for one in draws):
             return False
-        return holders == [maker] or 2 * len(holders) > len(self._history.start.makers)
+        if len(listed.intersection(holders)) < len(holders):
+            return False
+        return holders == [maker] or 2 * len(holders) > len(listed)
+
+    def _could_not_foresee(self, before: Manifest, draws: Sequence[Drawn]) -> bool:
+        """Their maker's holder gave the last noise and greeted these terms, so those have no room for more."""
+        return all(
+            draw.maker in self._greeted.get(draw.terms, ())
+            and not self._stood_in.get(before.version, {}).get(draw.maker)
+            and not draw.parents
+            for draw in draws
+        )
 
     def _first_of(self, draw: Drawn, layer: int) -> bytes:
         """The secret of its earliest ancestor on that layer."""
@@ -115,9 +129,10 @@ class NoisedBuckets(Buckets):
             left = left * budget["schedule"]["decay"] // 1024
         return left / 1024
 
-    def _note_applied(self, buckets: Sequence[bytes], index: int) -> Iterator[str]:
+    def _note_applied(self, version: int, buckets: Sequence[bytes], index: int) -> Iterator[str]:
         for draw in filter(None, map(self._draws.get, _each(b"".join(buckets)))):
             self._in_weights.add((draw.secret, index))
+            self._stood_in[version][draw.maker] = draw.holder != draw.maker
             parent = self._by_secret.get(draw.parents.get(index, b""))
             if (
                 parent
@@ -137,7 +152,7 @@ class NoisedBuckets(Buckets):
         if outcome.total_hash != blake3(_packed(sum(one.codes for one in kept), terms["bits"])).hexdigest():
             yield "is not the sum of the codes in its opened buckets"
         if outcome.applied:
-            yield from self._note_applied(given, index)
+            yield from self._note_applied(after.version, given, index)
         if not outcome.applied or terms["budget"]["schedule"]["first_version"] not in self._judged:
             return  # In the second case its momentum dates from before the record.
         # A rare value of noise wraps around the modulus. One within a step of the edge may or may not have.
@@ -153,10 +168,10 @@ class NoisedBuckets(Buckets):
                 taken = self._decay(terms["budget"], parent) * _drawn(parent, index) if parent else 0
                 bucket = bucket + _drawn(draw.secret, index) - taken
             wraps = np.rint(bucket / (grain * _MODULUS) + edges)
-            # Terms make room for stand-ins only if they foresee them, and their draws then take some back.
-            is_unforeseen = len(draws) > 1 and not any(draw.parents for draw in draws)
-            least = 4.5 * math.sqrt(min(1, 2 / len(draws))) if is_unforeseen else 4.5
-            if (wraps.any(axis=0) & (np.abs(bucket) < least * bucket.std())).any():
+            # Any terms have room for all the phones, and for two draws: one, and the one that it takes back.
+            extra = draws[2:] if self._could_not_foresee(before, draws) else []
+            due = bucket - sum(_drawn(draw.secret, index) for draw in extra)
+            if (wraps.any(axis=0) & (np.abs(bucket) < 4.5 * due.std())).any():
                 yield "has a bucket whose range is too narrow for its noise"
             totals += bucket - wraps * grain * _MODULUS
         layer, read, privacy = after.layout.layers[index], self._history.record.read, self._history.privacy

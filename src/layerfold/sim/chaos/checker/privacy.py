@@ -43,10 +43,25 @@ def _capped(strip: Doubles) -> Doubles:
     return np.asarray(left * np.minimum(values, 0.1 * np.sqrt(strip.shape).sum()) @ right)
 
 
+def _rounds_before(earlier: Spending | None, spent: Spending) -> int:
+    """Those of its own period."""
+    return earlier.rounds if earlier and earlier.period == spent.period else 0
+
+
 def _stands_still(earlier: Spending | None, spent: Spending) -> bool:
-    goes_on = earlier is not None and earlier.period == spent.period
-    rounds = earlier.rounds if earlier and goes_on else 0
-    return (spent.rho, spent.rounds) == (earlier.rho if earlier else 0, rounds)
+    return (spent.rho, spent.rounds) == (earlier.rho if earlier else 0, _rounds_before(earlier, spent))
+
+
+def _account(
+    earlier: Spending | None, spent: Spending, period: Period, budget: Mapping[str, Any]
+) -> Iterator[str]:
+    """These hold of every round, whether or not it pays."""
+    if earlier and earlier.period != period and period.rho_before < earlier.rho:
+        yield "begins a period that forgets what was spent"
+    if spent.rho < period.rho_before + worst_rho(period, spent.rounds):
+        yield "states less than one phone can have cost"
+    if spent.rounds > budget["rounds"] or spent.epsilon > budget["epsilon"]:
+        yield "is past the budget"
 
 
 class Privacy:
@@ -118,26 +133,18 @@ class Privacy:
         if spent.epsilon < least_epsilon(spent.rho, spent.delta) or spent.delta != budget["delta"]:
             yield f"states an epsilon of {spent.epsilon}, which its rho does not give"
         yield from () if self.is_masked else self.leaks(before, receipts)
-        if self.is_masked and not receipts and _stands_still(earlier, spent):
-            return  # An empty round may make way for new terms. It releases nothing, so it need not pay.
         if spent.period:
-            yield from self._account(earlier, spent, spent.period, budget)
+            yield from _account(earlier, spent, spent.period, budget)
+            # An empty round may make way for new terms. It releases nothing, so it need not pay.
+            if receipts or not (self.is_masked and _stands_still(earlier, spent)):
+                yield from self._payment(earlier, spent)
             yield from self._turns(spent, spent.period, receipts)
         elif receipts:
             yield "counted phones with no budget left"
 
-    def _account(
-        self, earlier: Spending | None, spent: Spending, period: Period, budget: Mapping[str, Any]
-    ) -> Iterator[str]:
-        goes_on = earlier is not None and earlier.period == period
-        if spent.rounds != 1 + (earlier.rounds if earlier and goes_on else 0):
+    def _payment(self, earlier: Spending | None, spent: Spending) -> Iterator[str]:
+        if spent.rounds != 1 + _rounds_before(earlier, spent):
             yield f"is round {spent.rounds} of its period"
-        if earlier and not goes_on and period.rho_before < earlier.rho:
-            yield "begins a period that forgets what was spent"
-        if spent.rho < period.rho_before + worst_rho(period, spent.rounds):
-            yield "states less than one phone can have cost"
-        if spent.rounds > budget["rounds"] or spent.epsilon > budget["epsilon"]:
-            yield "is past the budget"
         if spent.noise_id in self._noise_ids:
             yield "has the noise of an earlier round"
         self._noise_ids.add(spent.noise_id)
