@@ -73,7 +73,7 @@ It works for a version's own scores, and fails for comparisons. Their spread dep
 ### What a fix needs
 
 A holder must refuse a sum with fewer than ten real scores, without learning whose are real. It must therefore add up hidden counts and know that each is 0 or 1. Shares of a count do not show that: one phone of the operator's could claim nine. With five of nine shares opening a value, the test `b(b - 1) = 0` has degree eight, so it would take all nine holders and no liar. That leaves a proof by the phone, in a new format of the envelope.
-A fix is thus possible, but not in this format. The README lists the bug, and `tests/known_issues/test_masks.py` shows it.
+A fix is thus possible, but not in this format. We later [took the third option of the first table](bugs/the-operator-read-which-scores-a-phone-had.md) instead.
 
 ## Padding and older programs
 

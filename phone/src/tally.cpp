@@ -32,6 +32,7 @@ Places won(const Places& places, const Prediction::Leads& leads, size_t claims, 
 }  // namespace
 
 void Tally::add(const Batch& batch, const Prediction* predictions) {
+    knows_words_ |= !batch.word_lengths.empty();
     for (size_t first = 0; first < batch.targets.size(); first += batch.length) {
         add_tokens(&batch.targets[first], predictions + first, batch.length);
         if (!batch.word_lengths.empty())
@@ -87,15 +88,16 @@ void Tally::add_words(int32_t before, const int32_t* targets, const Prediction* 
     }
 }
 
-Metadata Tally::metadata(const std::string& suffix) const {
+Metadata Tally::metadata(const std::string& suffix, bool always_has_words) const {
     double count = std::max(1.0, known_ + unknown_);
     double each_unknown = std::max(std::log(vocabulary_.kinds.size()), nats_ / std::max(1.0, known_)) + 1;
     double nats = nats_ + each_unknown * unknown_ - std::min(spared_nats_, unknown_);
-    std::string tokens =
-        decimal(nats / count, MOST_LOSS) + " " + decimal(top1_ / count) + " " + decimal(top3_ / count);
+    std::string hits = decimal(top1_ / count) + " " + decimal(top3_ / count);
+    std::string tokens = decimal(nats / count, MOST_LOSS) + " " + hits;
+    std::string no_words = always_has_words && knows_words_ ? hits : std::string(hits.size(), '-');
     std::string words = decimal(word_top1_ / words_) + " " + decimal(word_top3_ / words_);
     return {{"score" + suffix, known_ + unknown_ ? tokens : std::string(tokens.size(), '-')},
-            {"words" + suffix, words_ > unspaced_ ? words : std::string(words.size(), '-')}};
+            {"words" + suffix, words_ > unspaced_ ? words : no_words}};
 }
 
 }  // namespace layerfold

@@ -14,7 +14,8 @@ class Tally {
     /// `predictions` has one for each of the batch's targets.
     void add(const Batch&, const Prediction* predictions);
     /// Each key ends in `suffix`. The values are as long with a score as without.
-    Metadata metadata(const std::string& suffix) const;
+    /// With `always_has_words`, the tokens of a text with no whole word count as its words.
+    Metadata metadata(const std::string& suffix, bool always_has_words = false) const;
 
   private:
     bool is(int32_t token, int kind) const { return vocabulary_.is(token, kind); }
@@ -26,6 +27,7 @@ class Tally {
     Vocabulary vocabulary_;
     double known_ = 0, unknown_ = 0, nats_ = 0, spared_nats_ = 0, top1_ = 0, top3_ = 0;
     double words_ = 0, word_top1_ = 0, word_top3_ = 0, unspaced_ = 0;
+    bool knows_words_ = false;
 };
 
 }  // namespace layerfold

@@ -102,7 +102,7 @@ Text::Text(const lf_task& task, const std::vector<int32_t>& start, size_t window
             if (!is_held || is_used[i]) scoring.end_run();
         }
     }
-    batches_ = taken(training, false, used), held_out_ = taken(scoring, has_words, used);
+    batches_ = taken(training, has_words, used), held_out_ = taken(scoring, has_words, used);
 }
 
 std::vector<lf_batch> Text::taken(Sample& sample, bool has_words, UsedText& used) {

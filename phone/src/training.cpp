@@ -98,7 +98,7 @@ class Training {
         dispensable([&] { tokenized_.add_strings(reading_, kit_, cancellation_); });
         unseen([&] { read(hooks_.used); });
         bool can_score = dispensable([&] { vocabulary_ = {task_, kit_, plan_.head.linear.outputs()}; });
-        if (can_score) dispensable([&] { fill(metadata, score(passes_).metadata("")); });
+        if (can_score) score_base(metadata);
         metadata["examples"] = std::to_string(examples());
         if (!invitation_.is_private())
             scales = choose_and_train();
@@ -202,17 +202,28 @@ class Training {
         Plan plan(plan_in(kit_), model);
         Graphs graphs(runtime_, kit_, plan, cancellation);
         Weights weights(model, 0, task_.body_path, cancellation);
-        return score(Passes(plan, graphs, weights)).metadata("." + std::to_string(other.version));
+        return score(Passes(plan, graphs, weights)).metadata("." + std::to_string(other.version), shows_scores());
+    }
+
+    /// The servers see which scores the phone has, so that must not follow from its text.
+    bool shows_scores() const { return hooks_.is_masked && !invitation_.is_private(); }
+
+    /// No version has had the batches of such a turn in a masked round, so they can stand in for held-out text.
+    void score_base(Metadata& metadata) {
+        auto has_scored = [&](const std::vector<lf_batch>& batches) {
+            scored_ = batches;
+            return dispensable([&] { fill(metadata, score(passes_).metadata("", shows_scores())); }) && !batches.empty();
+        };
+        if (!has_scored(text_.held_out()) && shows_scores()) has_scored(batches_);
     }
 
     Tally score(const Passes& passes) const {
-        const std::vector<lf_batch>& held_out = text_.held_out();
         Tally tally(vocabulary_);
-        for (size_t next = 0; vocabulary_.has_kinds && next < held_out.size();) {
+        for (size_t next = 0; vocabulary_.has_kinds && next < scored_.size();) {
             std::vector<Batch> batches;
             std::vector<Batch*> together;
-            while (next < held_out.size() && batches.size() * plan_.places() < SCORED_PLACES)
-                batches.emplace_back(held_out[next++], plan_);
+            while (next < scored_.size() && batches.size() * plan_.places() < SCORED_PLACES)
+                batches.emplace_back(scored_[next++], plan_);
             for (Batch& batch : batches) together.push_back(&batch);
             std::vector<Prediction> predictions = passes.predict(together, vocabulary_.kinds);
             size_t done = 0;
@@ -326,7 +337,7 @@ class Training {
     size_t count_;
     Vocabulary vocabulary_;
     Text text_;
-    std::vector<lf_batch> batches_;  ///< One for each step.
+    std::vector<lf_batch> scored_, batches_;  ///< One for each step.
     Runtime runtime_;
     Graphs graphs_;
     Weights weights_;

@@ -17,19 +17,19 @@ def _blurred(text):
     return _OF_THIS_PHONE.sub(lambda found: f"<{len(found[0])}>", text)
 
 
-def _in_the_clear(body, sees_slots):
+def _in_the_clear(body):
     """A masked body's count of examples and its slots, or the header of any other but for its scores."""
     if body.startswith(MAGIC):
         examples, count = struct.unpack_from("<IH", body, 37)
         slots = struct.unpack_from(f"<{count}i", body, 45)
-        return examples, slots if sees_slots else sum(slot >= 0 for slot in slots)
+        return examples, slots
     header = json.loads(body[8 : 8 + int.from_bytes(body[:8], "little")])
     metadata = header.pop("__metadata__")
     return metadata.pop("examples"), {key: len(value) for key, value in metadata.items()}, header
 
 
 @asynccontextmanager
-async def observing(upstream, sees_slots=True):
+async def observing(upstream):
     """Gives its URL, and a count of each request as a server sees it.
 
     A check-in that is told to come back is counted once, since the round's state decides how many there are.
@@ -40,7 +40,7 @@ async def observing(upstream, sees_slots=True):
         body = await request.read()
         headers = {name: _blurred(value) for name, value in request.headers.items() if name != "Host"}
         if request.method == "PUT":
-            told = _blurred(request.path_qs), len(body), _in_the_clear(body, sees_slots)
+            told = _blurred(request.path_qs), len(body), _in_the_clear(body)
         else:
             told = request.path_qs, body.decode()
         key = repr((request.method, *told, sorted(headers.items())))

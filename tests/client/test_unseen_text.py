@@ -123,7 +123,7 @@ def observed(start_cluster, maskable_settings, tiny_gpt2, tmp_path, monkeypatch)
         views = {}
         for number, (case, text) in enumerate(texts_in(tmp_path).items(), 10):
             async with (
-                observing(cluster.urls[0], sees_slots="privacy" in changes) as (url, views[case]),
+                observing(cluster.urls[0]) as (url, views[case]),
                 phone(cluster, f"p{number}", url) as client,
             ):
                 invitation = await client.invitation(profile)

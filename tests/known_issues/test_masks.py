@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from layerfold.masks.envelope import Head
 from tests.kit.masked import Operator, Parties
 from tests.kit.masked_scenes import fates, fill
 from tests.kit.masked_world import simulated
@@ -26,11 +25,3 @@ def test_an_operator_that_can_predict_nine_deltas_of_a_bucket_cannot_read_the_te
     total, known = operator.open(0)["acme"].total, np.transpose(known)
     left = total - known @ np.linalg.lstsq(known, total)[0]
     assert abs(left @ own) / np.linalg.norm(left) < 0.5
-
-
-def test_the_operator_cannot_tell_a_phone_with_held_out_text_from_one_without():
-    """`journal/what-a-server-sees-of-a-turn.md` has what was tried."""
-    operator = Operator(parties := Parties(3), round := parties.round())
-    deltas = {0: np.ones(operator.frames[0].values, np.float32)}
-    scored, unscored = (operator.body("acme", "p", deltas, score) for score in ((2.0, 0.25, 0.5), None))
-    assert Head(round, scored).slots == Head(round, unscored).slots

@@ -69,7 +69,7 @@ def observed(phone_in, host):
         views = {}
         for number, (case, text) in enumerate((cases[0] | cases[1]).items(), 10):
             phone = await first.another(f"p{number}")
-            async with observing(cluster.urls[0], sees_slots="privacy" in settings) as (url, views[case]):
+            async with observing(cluster.urls[0]) as (url, views[case]):
                 await phone.turn(urls=[url], budget=4, **text)
             views[case][json.dumps(report_of(phone))] = 1
         return [{case: views[case] for case in group} for group in cases]

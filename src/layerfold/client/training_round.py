@@ -15,7 +15,7 @@ from layerfold.client.phone import Client
 from layerfold.client.threads import in_thread
 from layerfold.client.training import Deltas, Trainer
 from layerfold.client.training_loss import next_token_logits, refusing_to_copy
-from layerfold.client.training_scores import score
+from layerfold.client.training_scores import tally
 from layerfold.client.training_text import Text, text_config
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.messages import Invitation, Profile, Receipt
@@ -35,6 +35,7 @@ async def train_and_submit(
     In a private round, whatever fails on the text is logged, and the phone sends zeros or blank scores.
     A masked round without a budget gets only text that no such round has had. There, text that cannot be
     read or scored is logged and left out, and this raises only if no training is possible.
+    A phone with no new held-out text then scores the text that it is about to train on.
     `rng` draws the text and the layers. Only a simulated phone passes one, so that its turn can be repeated.
     """
     module = trainer.module
@@ -51,7 +52,9 @@ async def train_and_submit(
         if used_text.applies(invitation) and client.masking:
             with used_text.opened(client.masking, invitation) as used:
                 held_out, batches = text.held_out(*given, used), text.batches(*given, used)
-            return _known_to(module, held_out), _known_to(module, batches)
+            batches = _known_to(module, batches)
+            # The servers see which scores a phone has. No version has had these batches in a masked round.
+            return _known_to(module, held_out) or batches, batches
         with unseen.failures("reading", is_private):
             return text.held_out(*given), text.batches(*given)
         return [], []
@@ -60,7 +63,8 @@ async def train_and_submit(
         modes = {part: part.training for part in module.modules()}
         module.eval()
         try:
-            return score(lambda ids: next_token_logits(module, ids), cut()[0], text.spelling)
+            sums = tally(lambda ids: next_token_logits(module, ids), cut()[0], text.spelling)
+            return sums.score(always_has_words=used_text.applies(invitation))
         finally:
             for part, mode in modes.items():
                 part.training = mode

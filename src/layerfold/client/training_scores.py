@@ -68,18 +68,20 @@ class Tally:
     def unknown_share(self) -> float:
         return self.unknown / max(1, self.known + self.unknown)
 
-    def score(self) -> Score:
+    def score(self, always_has_words: bool = False) -> Score:
         """An unknown word is a miss, and costs a blind guess and a nat, however well it was foreseen.
 
         For that nat the model is excused what it takes from known tokens by expecting such words, which is
         never more if it expects them as often as they come. So learning to expect them changes nothing.
+        With `always_has_words`, the tokens of a text with no whole word count as its words.
         """
         count = max(1, self.known + self.unknown)
         each = max(self.blind_nats, self.nats / max(1, self.known)) + 1
         nats = self.nats + each * self.unknown - min(self.spared_nats, self.unknown)
-        has_words = self.words > self.unspaced
-        words = (self.word_top1 / self.words, self.word_top3 / self.words) if has_words else ()
-        return Score(nats / count, self.top1 / count, self.top3 / count, *words)
+        tokens = nats / count, self.top1 / count, self.top3 / count
+        if self.words > self.unspaced:
+            return Score(*tokens, self.word_top1 / self.words, self.word_top3 / self.words)
+        return Score(*tokens, *tokens[1:]) if always_has_words and self.spelling.words else Score(*tokens)
 
 
 def tally(
