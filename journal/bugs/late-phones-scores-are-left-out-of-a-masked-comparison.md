@@ -1,4 +1,4 @@
-# Late phones' scores are left out of a masked comparison (open)
+# Late phones' scores are left out of a masked comparison
 
 **Found by** a model recording requests under faults, once in five storms.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Two fixes meet. A round that waits only for late comparisons [gives no more of them](a-comparisons-wait-began-again-with-each-leader.md), but it still invites phones. Under masks those few send another kind of report, which [gets no bucket](a-masked-comparison-left-scores-out.md) if under ten send it.
 
-**Fix.** None was tried. The likely one is that such a round invites nobody.
+**Fix.** Under masks without a budget, a round with a comparison invites nobody once it is past its deadline and nothing but comparisons or its turn holds it. That includes a phone that asks again. A round that then needs phones after all still takes them without the comparison, since it could not close otherwise.
 
-**Test.** None yet.
+**Test.** `test_a_round_that_waits_only_for_comparisons_invites_no_phone_without_one`, in `tests/simulation/test_masked_comparisons.py`.
+
+**Cost.** Those few phones train in a later round.

@@ -139,7 +139,9 @@ class StoodIn(Record):
         true, given, greeted = super().draws(), super().given(), super().greeted()
         forged = {
             one.mark: [
-                replace(one, holder=name, mark=one.mark[:-1] + bytes([at]), secret=bytes([at]) + one.secret[1:])
+                replace(
+                    one, holder=name, mark=one.mark[:-1] + bytes([at]), secret=bytes([at]) + one.secret[1:]
+                )
                 for at, name in enumerate(holders)
             ]
             for one in (replace(one, parents={}) for one in true if one.maker == maker)

@@ -37,7 +37,7 @@ from tests.simulation.storm import STORM_S, Storm
 MASKS = MaskSettings(bits=9, least_phones=3, most_phones=9)
 CODE_BYTES = 4096 // 8 * MASKS.bits
 ROUTES = dict(hear=messages.Hear, vote=messages.AskVote, release=messages.Release, finish=messages.Request)
-ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes, keep=messages.Request)
+ROUTES |= dict(noise=messages.Request, codes=messages.AskCodes, keep=messages.Request, way=messages.Request)
 
 
 def seeded_key():

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -91,5 +92,23 @@ async def test_a_round_that_the_server_will_not_hurry_is_asked_about(cli, start_
     usual = OperatorClient.status
     monkeypatch.setattr(OperatorClient, "status", too_hopeful)
     assert "pass --yes" in await cli.error("end-round")
+    monkeypatch.setattr(sys, "stdin", Terminal("y\n"))
+    assert "Published version 1 from 1 phones" in await cli.text("end-round")
+
+
+async def test_a_hurried_round_that_opens_again_is_asked_about(cli, start_cluster, monkeypatch):
+    """As under masks, where an upload that was in flight has begun a bucket."""
+
+    async def too_hopeful(client, **options):
+        status = await usual(client, **options)
+        return replace(status, round=replace(status.round, quorum=0))
+
+    cli.use(cluster := await start_cluster())
+    await upload(cluster, "alone", 0)
+    usual = OperatorClient.status
+    monkeypatch.setattr(OperatorClient, "status", too_hopeful)
+    monkeypatch.setattr(OperatorClient, "hurry_round", AsyncMock(return_value=True))
+    error = await cli.error("end-round")
+    assert "pass --yes" in error and "opened again" in error
     monkeypatch.setattr(sys, "stdin", Terminal("y\n"))
     assert "Published version 1 from 1 phones" in await cli.text("end-round")

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from layerfold.aggregator.closing.failures import Awaiting
 from layerfold.aggregator.reports.status import Reporter
 from tests.kit.masked_scenes import fates, fill, stop
 from tests.kit.masked_world import simulated
@@ -120,3 +121,32 @@ async def test_a_holder_that_missed_a_rounds_end_is_not_held_by_that_round(world
     world.holders["h7"].start()
     world.holders["h8"].start()
     await asyncio.wait_for(restart(world.holders["h0"]), 20)
+
+
+@pytest.mark.parametrize("state", ["paused", "overdue", "on time"])
+@simulated
+async def test_a_stuck_round_lets_holders_stop_once_another_model_awaits_its_terms(world, state):
+    await world.start(holders=9, goal=8, deadline_s=600, quorum=8 if state == "overdue" else 2)
+    await fill(world)
+    world.configure(paused=state == "paused")
+    stop(world, "h8")
+    await asyncio.sleep(1000 if state == "overdue" else 10)
+    await restart(world.holders["h0"])
+    await asyncio.sleep(10)
+    restarts = [asyncio.ensure_future(restart(world.holders[name])) for name in ("h1", "h2")]
+    await asyncio.sleep(60)
+    assert not any(one.done() for one in restarts), "they delay no other model yet"
+    view, book = world.servers[0].core.tracker.state
+
+    async def as_another_models_leader():
+        with pytest.raises(Awaiting):
+            await book.scheme.prepare(view)
+
+    await world.servers[0].process.start(as_another_models_leader())
+    await asyncio.sleep(5)
+    assert [one.done() for one in restarts] == [state != "on time"] * 2
+    world.holders["h8"].start()
+    await asyncio.gather(*restarts)
+    world.configure(paused=False)
+    await fill(world, name="q")
+    assert fates(await world.published(1)) == (True, 8, [])

@@ -14,6 +14,7 @@ from layerfold.holder import core
 from layerfold.learning import splits
 from layerfold.masks import sharing
 from layerfold.privacy import worth
+from layerfold.protocol import records
 from layerfold.protocol.masking import MaskSettings
 from layerfold.protocol.messages import ComeBack
 from tests.kit import masked_world, noised_world
@@ -168,3 +169,13 @@ async def test_a_round_that_real_phones_reach_gets_only_the_draws_that_it_can_be
         await played(world)
     assert len(draws(world, 2)) == due
     assert ("too few phones for more draws" in await warnings(world)) == (due == 1)
+
+
+@noised_world.simulated
+async def test_a_revert_to_a_version_from_before_the_attack_keeps_the_split(world):
+    await start(world)
+    await played(world)
+    assert fates(await played(world, garbage), 2) == (True, 4, [("acme", "too_long", PHONES)])
+    world.configure(ended_round=3, revert=records.Revert("id", 3, world.history.refs[1]))
+    assert (await world.published(3)).reverted_to == 1
+    assert fates(await played(world, garbage), 2) == (True, PHONES + 1, [("acme", "too_long", 3)])

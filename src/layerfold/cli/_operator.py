@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 _HIGHEST_USUAL_RATE = 10
-_PUBLISH_PATIENCE_S = 120.0
+PUBLISH_PATIENCE_S = 120.0
 
 NAMED_MODEL: ContextVar[str | None] = ContextVar("model", default=None)
 """The running command's --name."""
@@ -143,7 +143,7 @@ def with_cluster(
 async def published(client: "OperatorClient", number: int) -> None:
     """Wait for a round that has been ended."""
     try:
-        async with asyncio.timeout(_PUBLISH_PATIENCE_S):
+        async with asyncio.timeout(PUBLISH_PATIENCE_S):
             while (await client.version()).version < number:
                 await asyncio.sleep(0.2)
     except TimeoutError:

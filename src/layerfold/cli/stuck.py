@@ -1,22 +1,41 @@
 """The commands for a round that cannot finish by itself."""
 
+import asyncio
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import OneModel, confirm, load, published, show, with_storage
+from layerfold.cli._operator import PUBLISH_PATIENCE_S, OneModel, confirm, load, published, show, with_storage
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.protocol.messages import Manifest, Unhonoured
+    from layerfold.protocol.operator import RoundStatus
     from layerfold.storage.interfaces import Blobs, Ledger
+
+_LOOK_EVERY_S, _SHORT_LOOKS = 0.2, 15
+"""A server's counts may be a few seconds behind, so one look proves nothing."""
 
 
 def register(app: typer.Typer) -> None:
     app.command()(end_round)
     app.command()(replace_seal_key)
+
+
+async def _opened_again(client: "OperatorClient", number: int) -> "RoundStatus | None":
+    """Follow a hurried round until it is sealed, or stays open because a close would drop an update."""
+    short_looks = 0
+    for _ in range(round(PUBLISH_PATIENCE_S / _LOOK_EVERY_S)):
+        now = (await client.status(history=0)).round
+        if now.number > number or (now.number, now.phase) == (number, "sealed"):
+            break
+        short_looks = short_looks + 1 if now.phase == "open" and now.is_short else 0
+        if short_looks >= _SHORT_LOOKS:
+            return now
+        await asyncio.sleep(_LOOK_EVERY_S)
+    return None
 
 
 def end_round(
@@ -31,7 +50,7 @@ def end_round(
     It works while rounds are paused. If the round is open, with every layer at its quorum and every bucket
     full, it just closes, and gives nothing up. Otherwise the command asks first, since even uploads that are
     still on their way may get receipts and then be dropped. Without a terminal it then needs --yes.
-    A round that was not asked about opens again if a last upload begins a new bucket. Run the command again.
+    A round that was not asked about opens again if a last upload begins a new bucket. The command then asks.
     It gives up stored updates only if every storage node answers and too few sound pieces are left.
     That takes the loss of more than a minority of disks. It then prints the receipts that are not honoured.
 
@@ -47,8 +66,11 @@ def end_round(
             raise LayerfoldError(f"round {number} has not opened: the open one is {now.number}")
         may_be_whole = now.phase == "open" and min(now.by_layer[now.first_layer :], default=0) >= now.quorum
         if ending == now.number and may_be_whole and await client.hurry_round(ending):
-            return True
-        if ending >= now.number:  # The server that gave the status may lag.
+            if not (again := await _opened_again(client, ending)):
+                return True
+            question = cost("it", again.settings, again.by_layer)
+            confirm(f"Round {ending} opened again, for a last upload. {question}", yes, "it was not ended")
+        elif ending >= now.number:  # The server that gave the status may lag.
             confirm(cost(f"round {ending}", now.settings, now.by_layer * (ending == now.number)), yes)
         return False
 

@@ -184,7 +184,12 @@ class Holders:
             self._links[name].tell(round, head.mark, head.part(envelope, round.positions[name]))
 
     async def keep(
-        self, round: Round, names: Iterable[str], enough: float = math.inf, held: Collection[str] = ()
+        self,
+        round: Round,
+        names: Iterable[str],
+        enough: float = math.inf,
+        held: Collection[str] = (),
+        gives_way: bool = False,
     ) -> set[str]:
         """Asks those holders to keep the round's box key until it is finished. Returns those that will.
 
@@ -192,12 +197,22 @@ class Holders:
         """
 
         def request(name: str) -> messages.Request:
-            return messages.Request(terms_digest=round.digest, terms=round.data, is_held=name in held)
+            return messages.Request(
+                terms_digest=round.digest, terms=round.data, is_held=name in held, gives_way=gives_way
+            )
 
         links = self._seated(round)
         calls = {name: links[name].call("keep", request(name), type(None)) for name in names if name in links}
         kept, _ = await _gather(calls, _HEARING_S, lambda got: _GRACE_S if len(got) >= enough else _HEARING_S)
         return set(kept)
+
+    async def ask_way(self, names: Collection[str]) -> None:
+        """Those holders wait to stop, and new terms wait for them. So no stuck round may hold them."""
+        request = messages.Request(terms_digest=bytes(32))
+        calls = {
+            name: self._links[name].call("way", request, type(None)) for name in self._links.keys() & names
+        }
+        await _gather(calls, _GREETING_S, lambda _: _GREETING_S)
 
     def flush(self) -> None:
         """When the round begins to close, and after each later commit."""

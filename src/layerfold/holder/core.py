@@ -152,7 +152,10 @@ class Holder:
                 self._disk.note_open(repr(round.model), number, round.digest, key.number)
             return round
 
-        self.holds.note(await _on(self._disk_thread, work), request.is_held)
+        self.holds.note(await _on(self._disk_thread, work), request.is_held, request.gives_way)
+
+    async def way(self, _: messages.Request) -> None:
+        self.holds.make_way()
 
     async def _in_turn(self, request: messages.Request, work: Callable[[], T]) -> T:
         """Rounds take turns at the shares' thread, so a small close does not queue behind a large one."""

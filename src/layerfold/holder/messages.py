@@ -62,6 +62,8 @@ class Request(Struct, frozen=True, kw_only=True):
     """With `noise`, by layer: the last round whose draw on that strand reached the weights, if known."""
     is_held: bool = False
     """With `keep`: a restart could stall the round, so the holder should not stop until it is let go."""
+    gives_way: bool = False
+    """With that: the round is stuck, so its hold ends if another model awaits its terms."""
 
 
 class Hear(Request, frozen=True, kw_only=True):

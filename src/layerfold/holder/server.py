@@ -141,6 +141,7 @@ def _application(holder: Holder, supervisor: Supervisor) -> web.Application:
             web.post("/v1/vote", _route(messages.AskVote, holder.vote, 64)),
             web.post("/v1/release", _route(messages.Release, holder.release, 256)),
             web.post("/v1/keep", _route(messages.Request, holder.keep, 64)),
+            web.post("/v1/way", _route(messages.Request, holder.way, 64)),
             web.post("/v1/finish", _route(messages.Request, holder.finish, 64)),
         ]
     )

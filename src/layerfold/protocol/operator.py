@@ -145,6 +145,8 @@ class RoundStatus(Struct, frozen=True, kw_only=True):
     """A private round trains no layer below this."""
     mask_bits: int = 0
     """Of each masked value. It can be more than the setting."""
+    is_short: bool = False
+    """A close now would not apply every update, or would leave a layer below Q."""
 
 
 class DroppedLayer(Struct, frozen=True):

@@ -18,7 +18,7 @@ from layerfold.aggregator import metrics
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.gate import Admission, Need
 from layerfold.aggregator.admission.lots import Applicant
-from layerfold.aggregator.admission.overdue import will_wait_for_a_comparison
+from layerfold.aggregator.admission.overdue import will_wait_for_a_comparison, would_lose_its_scores
 from layerfold.aggregator.admission.recall import LEEWAY
 from layerfold.aggregator.settings import OWN_FILES, AggregatorSettings
 from layerfold.aggregator.state.notary import Notary
@@ -228,6 +228,8 @@ class Desk:
             reason = "already_counted"
         elif book.maker_is_full(caller.maker, now_s()):
             reason = "maker_full"
+        elif would_lose_its_scores(state):
+            reason = "round_closing"
         elif not (reason := admission.refusal(view, book, applicant, now_s())):
             admission.invite(view, book, applicant, now_s())
         wait_s = admission.send_away_s(view, book, applicant, lambda: True, now_s())

@@ -198,6 +198,8 @@ async def publish(
 ) -> None:
     view, book = state
     older = await revert.wanted(view, blobs)
+    if older and (splits := book.scheme.learning.splits):
+        older = await revert.keeping_splits(older, splits, view, blobs)
     once_private = await _once_private(ledger, blobs, book.base)
     completed = await _completed(blobs, me, view, older or book.base, {} if older else results)
     ref, files = await compute(

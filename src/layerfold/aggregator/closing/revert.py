@@ -6,14 +6,19 @@ transaction, so a crash leaves either the request or its result.
 """
 
 import math
+from collections.abc import Mapping
 
+import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from layerfold.aggregator.state.durable import top_up
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Missing
+from layerfold.learning.splits import Split
+from layerfold.learning.state import decode_state
 from layerfold.privacy.across_models import adopting
+from layerfold.protocol import names
 from layerfold.protocol.messages import Manifest, Origin, VersionRef
 from layerfold.protocol.records import Config
 from layerfold.protocol.weights import decode_manifest
@@ -44,6 +49,18 @@ async def wanted(view: View, blobs: Blobs) -> Manifest | None:
     except Missing:
         return None
     return copy
+
+
+async def keeping_splits(older: Manifest, splits: Mapping[str, Split], view: View, blobs: Blobs) -> Manifest:
+    """With a learning state that has those. A hostile phone is still there when the weights go back."""
+    try:
+        state = decode_state(await blobs.get(older.learning.name))
+    except msgspec.DecodeError:  # The next round says so, and starts afresh.
+        return older
+    data = msgspec.json.encode(replace(state, splits=dict(splits)))
+    file = names.version_file(view.round.number, "learning", data)
+    await blobs.put({file.name: data}, view.storage)
+    return replace(older, learning=file)
 
 
 def reverted(trained: Manifest, older: Manifest) -> Manifest:

@@ -24,6 +24,8 @@ from layerfold.support.sharing import spawn
 logger = logging.getLogger(__name__)
 
 _EVERY_S = 4.0
+_STUCK_AFTER_S = 120.0
+"""Past a round's deadline and its wait for a quorum. That leaves time for late comparisons."""
 
 
 class Finding(NamedTuple):
@@ -64,6 +66,12 @@ def judge(
     return Finding(shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key)
 
 
+def _is_stuck(view: View) -> bool:
+    settings = view.round.settings
+    is_late = view.round_age_s > settings.deadline_s + settings.quorum_wait_s + _STUCK_AFTER_S
+    return view.round.phase == "open" and (view.config.paused or is_late)
+
+
 class Watch:
     def __init__(self, round: Round, keys: MakerKeys) -> None:
         self._round, self._keys = round, keys
@@ -99,15 +107,17 @@ class Watch:
             self.finding = Finding(
                 finding.shut, finding.is_void or delays_a_stop, finding.is_behind or gives_way
             )
-            await self._tell(holders, greetings, held)
+            await self._tell(holders, greetings, held, _is_stuck(view))
         except Exception:
             logger.exception("watch_failed")
 
-    async def _tell(self, holders: Holders, greetings: Mapping[str, Greeting], held: set[str]) -> None:
+    async def _tell(
+        self, holders: Holders, greetings: Mapping[str, Greeting], held: set[str], is_stuck: bool
+    ) -> None:
         lives = {name: greeting.offer.life for name, greeting in greetings.items()}
         self._held |= held
         due = [name for name, life in lives.items() if name in self._held or self._promised.get(name) != life]
-        told = await holders.keep(self._round, due, held=held)
+        told = await holders.keep(self._round, due, held=held, gives_way=is_stuck)
         self._promised |= {name: lives[name] for name in told}
         self._held -= told - held
 

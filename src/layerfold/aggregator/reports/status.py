@@ -201,6 +201,7 @@ class Reporter:
                 quorum=book.quorum,
                 first_layer=_first_layer(book.base) if book.is_spent else book.open_layers.start,
                 mask_bits=book.scheme.mask_bits,
+                is_short=not book.applies_all,
             ),
             waiting_for=standing.obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
             state=standing.state,

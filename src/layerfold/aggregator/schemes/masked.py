@@ -42,7 +42,7 @@ from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
 from layerfold.masks import arithmetic, body, lengths, opening, terms
-from layerfold.masks.committee import Offer
+from layerfold.masks.committee import Offer, Thresholds
 from layerfold.masks.figures import Scores
 from layerfold.protocol import names, records, wording
 from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings, Opening
@@ -131,6 +131,8 @@ class MaskedScheme(Scheme[CellTotals]):
         why = "it will stop once the rounds that need it are published"
         stopping = {name: why for name, one in greetings.items() if one.is_stopping}
         greetings = {name: one for name, one in greetings.items() if name not in stopping}
+        if len(greetings) < Thresholds.of(len(view.config.holders)).votes <= len(greetings) + len(stopping):
+            await holders.ask_way(stopping)
         earlier = sorted(
             (*(last.round.terms.holders if last else ()), *holders.last_offers.values()),
             key=lambda one: one.date_s,
