@@ -98,6 +98,7 @@ class Training {
         dispensable([&] { tokenized_.add_strings(reading_, kit_, cancellation_); });
         unseen([&] { read(hooks_.used); });
         bool can_score = dispensable([&] { vocabulary_ = {task_, kit_, plan_.head.linear.outputs()}; });
+        can_score |= shows_scores();  // With the vocabulary that it had before the text was read.
         if (can_score) score_base(metadata);
         metadata["examples"] = std::to_string(examples());
         if (!invitation_.is_private())
