@@ -232,16 +232,22 @@ class Wrapper:
         patch.object(unmasking, "unmask", unmask).start()
 
     def _note_greetings(self) -> None:
-        from layerfold.aggregator.schemes.noised import NoisedScheme
+        from layerfold.aggregator.masking import drawing
+        from layerfold.storage import transactions
 
-        real_draw_up = NoisedScheme._draw_up
+        greeted = ContextVar[list[str]]("greeted")
+        real_offers, real_terms = drawing.offers, transactions.terms
 
-        def draw_up(scheme: NoisedScheme, view: Any, offers: Any, keys: Any, greetings: Any) -> Any:
-            drawn = real_draw_up(scheme, view, offers, keys, greetings)
-            self._note("greeted", Greeted(names.digest(drawn.terms), [one.offer.holder for one in greetings]))
-            return drawn
+        def offers(seats: Any, greetings: Mapping[str, Any], *more: Any) -> Any:
+            greeted.set(list(greetings))
+            return real_offers(seats, greetings, *more)
 
-        patch.object(NoisedScheme, "_draw_up", draw_up).start()
+        def terms(view: Any, name: str, *more: Any) -> Any:
+            self._note("greeted", Greeted(name.rpartition(".")[2], greeted.get()))
+            return real_terms(view, name, *more)
+
+        patch.object(drawing, "offers", offers).start()
+        patch.object(transactions, "terms", terms).start()
 
     def wrap_aggregator(self) -> None:
         import layerfold.aggregator.server as server

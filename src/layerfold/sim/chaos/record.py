@@ -86,7 +86,7 @@ class Drawn(Struct, frozen=True):
 
 
 class Greeted(Struct, frozen=True):
-    """The holders that had answered a leader when it drew up a private round's terms."""
+    """The holders that had answered a leader when it drew up a round's terms."""
 
     terms: str
     holders: list[str]
