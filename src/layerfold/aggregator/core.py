@@ -484,7 +484,8 @@ class Aggregator:
                         state = await (self.tracker.fresh() if attempt else self.tracker.recent())
                         step = closer.step(state, self.orphans.are_awaited(state, now_s()))
                         if await self._impasses.noting(state.book.number, step):
-                            self._react(me, await self.tracker.fresh())
+                            read = self.tracker.recent if closer.has_followed else self.tracker.fresh
+                            self._react(me, await read())
                         break
 
     async def _prune(self, me: Incarnation) -> None:

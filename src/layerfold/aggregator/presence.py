@@ -281,4 +281,10 @@ class Presence:
                 await wait_for_event(self.beat_now, max(0.001, min(usual_s, left_s())))
             if (left_s() <= 0 or self.beat_now.is_set()) and (beat := self._take_beat("beat")):
                 with contextlib.suppress(Unavailable):
-                    await self._tracker.ledger.write(beat)
+                    await self._send(me, beat)
+
+    async def _send(self, me: Incarnation, beat: Transaction) -> None:
+        """A closing round's leader seals it on its own beat, and should not need a poll to see that."""
+        view = (await self._tracker.recent()).view
+        is_awaited = view.round.phase == "closing" and view.leader == me.id
+        await (self._tracker.write(beat) if is_awaited else self._tracker.ledger.write(beat))

@@ -171,6 +171,13 @@ class Publish(Struct, frozen=True):
     """Every layer has its result."""
 
 
+def layers_left(state: State, reduced: Collection[int]) -> dict[int, str]:
+    """Layer -> its reducer, for those of a sealed round that still need a result."""
+    view, book = state
+    shares = plan.assignments(book, view.round.reducers)
+    return {layer: owner for layer, owner in shares.items() if book.by_layer[layer] and layer not in reduced}
+
+
 def next_work(
     state: State, me: str, logged: Sequence[str], reduced: Collection[int], quiet_s: float, flush_s: float
 ) -> Replay | Reduce | Publish | None:
@@ -184,8 +191,7 @@ def next_work(
     if logged:
         is_stuck = rules.is_stuck(view, sum(sizes), quiet_s, flush_s)
         return Replay(owners) if (owners := rules.logs_to_replay(view, logged, me, is_stuck)) else None
-    shares = plan.assignments(book, view.round.reducers)
-    left = {layer: owner for layer, owner in shares.items() if book.by_layer[layer] and layer not in reduced}
+    left = layers_left(state, reduced)
     is_stuck = rules.is_stuck(view, max((sizes[layer] for layer in left), default=0), quiet_s, flush_s)
     if mine := rules.layers_to_reduce(view, left, me, is_stuck):
         return Reduce(mine)

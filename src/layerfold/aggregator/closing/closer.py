@@ -31,7 +31,7 @@ from layerfold.aggregator.state.workers import compute
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import under
+from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.trust.seal import SealKey
@@ -77,6 +77,12 @@ def _stage_at(action: actions.Action) -> Stage | None:
             return None
 
 
+def _has_reached(now: records.Round, to: records.Round) -> bool:
+    if now.number > to.number:
+        return to.phase != "open"
+    return now.phase == to.phase or (to.phase, now.phase) == ("closing", "sealed")
+
+
 class Closer:
     def __init__(
         self,
@@ -107,6 +113,10 @@ class Closer:
         self._leftovers = Leftovers(tracker.ledger, tracker.blobs, me, key)
         self.is_reducing = False
         """Nothing can be published until that ends, so there is little need to poll."""
+        self.has_followed = False
+        """The last step learned its own outcome as it wrote, so the next needs no read first."""
+        self._work: Snapshot | None = None
+        """The results as they were a moment ago, for the next look alone."""
         self._progress = _Stopwatch()
         self._sealed = _Stopwatch()
         self._quiet = _Stopwatch(_POLLS_A_GAP * settings.poll_s)
@@ -114,6 +124,7 @@ class Closer:
     async def step(self, state: State, awaits_orphans: bool) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
+        self.has_followed = False
         standstill = actions.standstill(view, awaits_orphans)
         if standstill and not standstill.is_near:
             return False
@@ -179,7 +190,12 @@ class Closer:
         if view.reducers:
             return False
         planned = records.Plan(book.number, view.revision_of(records.ROSTER), plan.reducers(view, book))
-        return bool(await self._tracker.ledger.write(transactions.plan(self._me.guard, planned)))
+        return (await self._write(transactions.plan(self._me.guard, planned))).applied
+
+    async def _write(self, transaction: Transaction, also: Sequence[str | Span] = ()) -> Snapshot:
+        after = await self._tracker.write_and_follow(transaction, also)
+        self.has_followed = True
+        return after
 
     def _fetch_bases(self, state: State) -> Bases:
         view, book = state
@@ -195,16 +211,15 @@ class Closer:
         return self._bases
 
     async def _move(self, state: State, move: actions.Move) -> bool:
-        to = move.to
-        if await self._tracker.ledger.write(transactions.move(state.view, move.label, to, move.members)):
+        to, also = move.to, holdings.OF_THE_SEAL if move.label == "seal" else ()
+        after = await self._write(transactions.move(state.view, move.label, to, move.members), also)
+        if after.applied:
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted)
-        elif move.label != "reopen" and await self._is_past(to):  # That overwrote this write's witness.
+        elif _has_reached(round_in(after), to):  # An earlier copy of this write may have landed.
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted, perhaps_by_another=True)
+        if also and round_in(after) == to:
+            self._work = after
         return True
-
-    async def _is_past(self, to: records.Round) -> bool:
-        now = round_in(await self._tracker.ledger.read(records.ROUND))
-        return now.number > to.number or (to.phase, now.phase) == ("closing", "sealed")
 
     async def answer(self, asks: Question) -> Tagged:
         """What another reducer wants. It may have heard of the seal first."""
@@ -215,10 +230,20 @@ class Closer:
             raise Unavailable(f"round {asks.round} is not the sealed one")
         return await (await self._shares_of(state)).answer(asks)
 
+    def _work_of(self, state: State) -> Snapshot | None:
+        work, self._work = self._work, None
+        return (
+            work
+            if work and work.revision_of(records.ROUND) == state.view.revision_of(records.ROUND)
+            else None
+        )
+
     async def _shares_of(self, state: State) -> Shares:
+        ledger = self._tracker.ledger
         async with self._opening_shares:
             if self._shares is None or self._shares.book is not state.book:
-                counted = await holdings.counted_by_owner(self._tracker.ledger, state.book)
+                self._work = seen = self._work_of(state) or await ledger.read(*holdings.OF_THE_SEAL)
+                counted = await holdings.counted_by_owner(ledger, state.book, seen)
                 seal = self._key.for_round(state.book.number).salted(state.book.seal_salt)
                 own = self._own_sums(state)
                 reaching = self._exchange, self.replayer, seal, self._settings
@@ -254,7 +279,7 @@ class Closer:
             source.begin()
         if not await self._finaliser.is_ready(state):
             return False
-        work = await self._tracker.ledger.read(records.ROUND, under(records.REDUCED))
+        work = self._work_of(state) or await self._tracker.ledger.read(records.ROUND, under(records.REDUCED))
         if work.revision_of(records.ROUND) != view.revision_of(records.ROUND):
             return True  # Published since, which deleted the results.
         results = {int(i): done for i, done in work.decoded_under(records.REDUCED, records.Reduced).items()}
@@ -272,7 +297,9 @@ class Closer:
         mine = to_do.layers if isinstance(to_do, actions.Reduce) else ()
         self._note_left(state, mine)
         if mine:
-            await self._reduce(state, self._reducer, source, mine)
+            recorded = await self._reduce(state, self._reducer, source, mine)
+            if leading and len(recorded) == len(mine) == len(actions.layers_left(state, results)):
+                self._work, self.has_followed = work._replace(entries=work.entries | recorded), True
         elif to_do and leading and await self._reducer.keep_copies(view, work, results):
             listing = await self._lister.begin(leading)
             ledger, blobs = self._tracker.ledger, self._tracker.blobs
@@ -283,7 +310,9 @@ class Closer:
         sizes = (state.book.base.layout.layers[layer].size for layer in layers)
         self._turns.note(state.book.number, "closing", sum(sizes), now_s())
 
-    async def _reduce(self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]) -> None:
+    async def _reduce(
+        self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]
+    ) -> dict[str, Entry]:
         began_s, left = now_s(), set(layers)
 
         def note_done(layer: int) -> None:
@@ -292,10 +321,11 @@ class Closer:
 
         self.is_reducing = True
         try:
-            await reducer.reduce(state.view, layers, note_done)
+            recorded = await reducer.reduce(state.view, layers, note_done)
         finally:
             self.is_reducing = False
         reached_s = reducer.reached_s | {"took": now_s()}
         times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
         said = {"layers": len(layers), **times, **source.sources, **source.slowest()}
         logs.event(logger, "reduced", logging.INFO, round=state.book.number, **said)
+        return recorded

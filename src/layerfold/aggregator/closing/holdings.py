@@ -59,9 +59,14 @@ async def read(ledger: Ledger, book: Book, owner: str) -> Holding:
     return Holding(owner, counted, {share.layer: share for slot in slots for share in slot}, logs, revisions)
 
 
-async def counted_by_owner(ledger: Ledger, book: Book) -> dict[str, list[Count]]:
-    """Of every incarnation that has committed anything. It cannot change once the round is sealed."""
-    seen = await _read(ledger, book, records.SEQUENCE, records.COUNTED)
+OF_THE_SEAL = records.ROUND, *map(under, (records.SEQUENCE, records.COUNTED, records.REDUCED))
+"""All that a reducer must read before it begins."""
+
+
+async def counted_by_owner(ledger: Ledger, book: Book, seen: Snapshot) -> dict[str, list[Count]]:
+    """Of every incarnation that has committed anything. `seen` has `OF_THE_SEAL`, from after the seal."""
+    if round_in(seen).number != book.number:
+        raise Unavailable(f"round {book.number} is published")
     counted = seen.decoded_under(records.COUNTED, list[Count])
     return {
         owner: counted.get(owner) or (await read(ledger, book, owner)).counted

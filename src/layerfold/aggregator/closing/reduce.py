@@ -25,7 +25,7 @@ from layerfold.errors import Lost, Missing, Unavailable
 from layerfold.protocol import names, records
 from layerfold.protocol.weights import Floats
 from layerfold.storage import transactions
-from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.interfaces import Entry, Snapshot
 from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import spawn
@@ -49,18 +49,29 @@ class Reducer:
         self._own_slots = asyncio.Semaphore(memory.parts.layers_at_once)
         self._slots = asyncio.Semaphore(memory.parts.layers_at_once + memory.borrowed_layers)
 
-    async def reduce(self, view: View, layers: Iterable[int], on_done: Callable[[int], None]) -> None:
-        """Storage's failures count only if no layer got done: a long close that moves must not give up."""
+    async def reduce(
+        self, view: View, layers: Iterable[int], on_done: Callable[[int], None]
+    ) -> dict[str, Entry]:
+        """Return the records that are known to be this reducer's, by key.
+
+        Storage's failures count only if no layer got done: a long close that moves must not give up.
+        """
+        recorded = dict[str, Entry]()
 
         async def work(layer: int) -> None:
-            await self._reduce(view, layer)
+            result = await self._reduce(view, layer)
             on_done(layer)
+            if result:
+                recording = transactions.reduce(view, layer, result)
+                if revision := await self._ledger.write(recording):
+                    recorded.update({key: Entry(value, revision) for key, value in recording.puts.items()})
 
         outcomes = await asyncio.gather(*map(work, layers), return_exceptions=True)
         for failure in filter(None, outcomes):
             self._shares.start_afresh()
             if not (isinstance(failure, Unavailable) and None in outcomes):
                 raise failure
+        return recorded
 
     async def keep_copies(self, view: View, work: Snapshot, results: Mapping[int, records.Reduced]) -> bool:
         """Make results from earlier storage epochs durable again. False if some must be redone."""
@@ -80,11 +91,12 @@ class Reducer:
 
         return await top_up(self._blobs, layer_of, view, load, at_once=4)
 
-    async def _reduce(self, view: View, layer: int) -> None:
-        has_waited = self._slots.locked()
+    async def _reduce(self, view: View, layer: int) -> records.Reduced | None:
+        """None if another has done the layer while it waited. Only another member could have."""
+        may_be_done = self._slots.locked() and len(view.members) > 1
         async with self._slots:
-            if has_waited and (await self._ledger.read(f"{records.REDUCED}{layer}")).entries:
-                return
+            if may_be_done and (await self._ledger.read(f"{records.REDUCED}{layer}")).entries:
+                return None
             result, lost = None, dict[str, Salvaged | None]()
             while result is None:
                 try:
@@ -95,8 +107,7 @@ class Reducer:
                     lost |= await self._left_after(error, layer)
         salvaged = {owner: left.lost_commits for owner, left in lost.items() if left}
         named = tuple(sorted(owner for owner in lost if salvaged.get(owner, True)))
-        result = msgspec.structs.replace(result, lost=named, lost_commits=salvaged)
-        await self._ledger.write(transactions.reduce(view, layer, result))
+        return msgspec.structs.replace(result, lost=named, lost_commits=salvaged)
 
     async def _in_a_slot(
         self, attempt: Callable[[], Coroutine[None, None, records.Reduced]]

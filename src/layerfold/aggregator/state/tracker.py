@@ -272,6 +272,13 @@ class Tracker:
             task.add_done_callback(self._beside.discard)
         return reply.snapshot
 
+    async def write_and_follow(self, transaction: Transaction, also: Sequence[str | Span] = ()) -> Snapshot:
+        """For a step of a close, whose outcome the next one needs. `state` is no older when this returns."""
+        serve = self.fresh.beside()
+        reply = await self._call(transaction, also=also)
+        serve(Fresh(*(await self._take_in(reply) or await self.fresh())))
+        return reply.snapshot
+
     async def _take_in_beside(self, reply: _Reply, serve: Callable[[Fresh], None]) -> None:
         with contextlib.suppress(Unavailable):
             if state := await self._take_in(reply):
@@ -309,7 +316,7 @@ class Tracker:
         return self.is_bookkeeper(view) and not view.is_booked
 
     async def _call(
-        self, transaction: Transaction | None, whole: bool = False, also: Sequence[str] = ()
+        self, transaction: Transaction | None, whole: bool = False, also: Sequence[str | Span] = ()
     ) -> _Reply:
         transaction, asked = transaction or transactions.nothing(), list[str | Span]([under(records.LIVE)])
         if self.state and not whole:
