@@ -4,6 +4,9 @@ import asyncio
 
 import pytest
 
+from layerfold.aggregator.closing.results import Results
+from layerfold.protocol import records
+from layerfold.storage.interfaces import under
 from layerfold.support.clock import now_s
 from tests.simulation.world import counted, simulated
 
@@ -21,12 +24,30 @@ async def calls_in_a_row(world, servers):
         await counted(server, world.update(f"p{number}", (number % 12, 12 + number % 12)))
         await asyncio.sleep(2)
     await world.published(1)
-    print({k: round((v - landed_s["commit"]) / CALL_S, 1) for k, v in landed_s.items()})
     return (landed_s["publish"] - landed_s["commit"]) / CALL_S
 
 
-@pytest.mark.parametrize(("homes", "most"), [(1, 0), (2, 0)])
+@pytest.mark.parametrize(("homes", "most"), [(1, 12), (2, 16)])
 @simulated
 async def test_a_close_makes_few_calls_in_a_row(world, homes, most):
     servers = await world.start(servers=homes, layers=LAYERS, goal=12 * homes)
-    n = await calls_in_a_row(world, servers)
+    assert await calls_in_a_row(world, servers) <= most
+    assert sum(server.link.calls["reduce"] for server in servers) <= LAYERS // 2
+
+
+@simulated
+async def test_results_that_share_a_write_with_one_that_another_has_recorded_still_land(world):
+    [server] = await world.start(servers=1)
+    view = (await server.core.tracker.fresh()).view
+    first, second = (
+        records.Reduced(view.epoch, "", server.core.tracker.state.book.base.layers[0], rate)
+        for rate in (1.0, 2.0)
+    )
+    world.ledger.watchers.clear()  # The history would object to results in an open round.
+    await Results(server.link, view).offer(1, first)
+    results = Results(server.link, view)
+    await asyncio.gather(*(results.offer(layer, second) for layer in range(3)))
+    found = [world.ledger.get(f"{records.REDUCED}{layer}", records.Reduced) for layer in range(3)]
+    assert found == [second, first, second]
+    assert results.standing == world.ledger.read(under(records.REDUCED)).entries
+    assert server.link.calls["reduce"] == 3

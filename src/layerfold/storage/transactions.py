@@ -21,7 +21,7 @@
 | overdue | round; that record | that the round must wait for a comparison, and then from when |
 | close, reopen, seal | round; config; overdue; for a masked seal, roster and sequences | the round's phase |
 | final | round | the sealed round's exact counts and rules |
-| reduce, redo | round; the layer's result | or deletes that result |
+| reduce, redo | round; each layer's result | or deletes that result |
 | publish | round; storage; config | the next round, the version; deletes the work |
 | revert | round; config; the older version | config, so that the round ends with that version's weights |
 | operate | the record; each version that it names | config, the release, or a version's scores |
@@ -314,10 +314,10 @@ def final(seen: Seen, record: bytes) -> Transaction:
     return Transaction("final", unchanged(seen, records.ROUND), {records.FINAL: record})
 
 
-def reduce(seen: Seen, layer: int, result: records.Reduced) -> Transaction:
-    """The first result stands. The publisher checks its copies if the epoch has risen since."""
-    key = f"{records.REDUCED}{layer}"
-    return Transaction("reduce", unchanged(seen, records.ROUND) | {key: 0}, {key: encode(result)})
+def reduce(seen: Seen, results: Mapping[int, records.Reduced]) -> Transaction:
+    """A layer's first result stands. The publisher checks its copies if the epoch has risen since."""
+    puts = {f"{records.REDUCED}{layer}": encode(result) for layer, result in results.items()}
+    return Transaction("reduce", unchanged(seen, records.ROUND) | dict.fromkeys(puts, 0), puts)
 
 
 def redo(seen: Seen, work: Seen, layer: int) -> Transaction:

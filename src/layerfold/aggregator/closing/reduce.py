@@ -15,6 +15,7 @@ from layerfold.aggregator.closing import stepping
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.closing.replay import miscount
+from layerfold.aggregator.closing.results import Results
 from layerfold.aggregator.closing.shares import LostShare, Salvaged, Shares
 from layerfold.aggregator.peers.messages import Tagged
 from layerfold.aggregator.state.durable import top_up
@@ -52,26 +53,24 @@ class Reducer:
     async def reduce(
         self, view: View, layers: Iterable[int], on_done: Callable[[int], None]
     ) -> dict[str, Entry]:
-        """Return the records that are known to be this reducer's, by key.
+        """Return the records of those layers that it saw in the ledger, by key.
 
         Storage's failures count only if no layer got done: a long close that moves must not give up.
         """
-        recorded = dict[str, Entry]()
+        results = Results(self._ledger, view)
 
         async def work(layer: int) -> None:
             result = await self._reduce(view, layer)
             on_done(layer)
             if result:
-                recording = transactions.reduce(view, layer, result)
-                if revision := await self._ledger.write(recording):
-                    recorded.update({key: Entry(value, revision) for key, value in recording.puts.items()})
+                await results.offer(layer, result)
 
         outcomes = await asyncio.gather(*map(work, layers), return_exceptions=True)
         for failure in filter(None, outcomes):
             self._shares.start_afresh()
             if not (isinstance(failure, Unavailable) and None in outcomes):
                 raise failure
-        return recorded
+        return results.standing
 
     async def keep_copies(self, view: View, work: Snapshot, results: Mapping[int, records.Reduced]) -> bool:
         """Make results from earlier storage epochs durable again. False if some must be redone."""

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import time
 from collections.abc import Awaitable, Collection, Mapping, Sequence
+from dataclasses import dataclass
 
 from layerfold.errors import Missing, Unavailable
 from layerfold.protocol import names
@@ -18,12 +19,30 @@ from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.client.spread import BATCHES_AT_ONCE, LATE, Batch, Paces, batched, spread
 from layerfold.storage.coding.held_pieces import Census
+from layerfold.support.sharing import shielded, spawn
 from layerfold.support.tasks import each
 
 NAMES_PER_REQUEST = 2000
 DELETE_WITHIN_S = 3.0
 """Longer than a commit's interval."""
 _COPY_S, _SLOWEST_COPY_BYTES_PER_S = 15.0, 2e6
+_SHARED_BYTES = 16 << 20
+"""A larger request spends its time on its bytes."""
+
+
+@dataclass
+class _Waiting:
+    """Files of versions that have no lane yet."""
+
+    batch: Batch
+    peers: Sequence[Peer]
+    stored: asyncio.Task[None]
+    callers: int = 0
+
+
+def _fit_one_request(*batches: Batch) -> bool:
+    sizes_bytes = [len(data) for batch in batches for data in batch.values()]
+    return len(sizes_bytes) <= messages.MAX_BATCH_BLOBS and sum(sizes_bytes) <= _SHARED_BYTES
 
 
 class BlobClient:
@@ -33,6 +52,7 @@ class BlobClient:
         self._lanes, self._paces = asyncio.Semaphore(BATCHES_AT_ONCE), Paces()
         self._version_lanes, self._version_paces = asyncio.Semaphore(BATCHES_AT_ONCE), Paces()
         """Apart, so that no commit queues behind the dozens of batches of a close."""
+        self._waiting: _Waiting | None = None
         self._is_restoring = is_restoring
 
     def use(self, storage: StorageMap) -> None:
@@ -42,7 +62,7 @@ class BlobClient:
         async def store(job: tuple[Batch, bool]) -> None:
             batch, is_large = job
             if (is_for_each := self._is_for_each(batch, storage)) and is_large:
-                return await self._put_on_each(batch, peers)
+                return await self._put_with_others(batch, peers)
             async with self._lanes if is_large else contextlib.nullcontext():
                 await spread(batch, peers, is_large, self._paces, is_for_each)
 
@@ -51,8 +71,31 @@ class BlobClient:
         peers, jobs = [self._peers.at(url) for url in storage.nodes.values()], list(batched(blobs))
         await each(jobs, store, min(len(jobs), 2 * BATCHES_AT_ONCE))
 
+    async def _put_with_others(self, batch: Batch, peers: Sequence[Peer]) -> None:
+        """Small layers that wait for a lane share it. Each would hold it for a round trip and a sync."""
+        waiting = self._waiting
+        if not (waiting and waiting.peers == peers and _fit_one_request(waiting.batch, batch)):
+            gathered = Batch()
+            waiting = self._waiting = _Waiting(gathered, peers, spawn(self._put_on_each(gathered, peers)))
+        waiting.batch.update(batch)
+        waiting.callers += 1
+        try:
+            await shielded(waiting.stored)
+        finally:
+            waiting.callers -= 1
+            if not waiting.callers:
+                waiting.stored.cancel()
+                self._close(waiting.batch)
+
+    def _close(self, batch: Batch) -> None:
+        """To any more blobs."""
+        if self._waiting and self._waiting.batch is batch:
+            self._waiting = None
+
     async def _put_on_each(self, batch: Batch, peers: Sequence[Peer]) -> None:
         """Its lane is free again once the nodes can copy it from each other."""
+        await self._version_lanes.acquire()
+        self._close(batch)
         size_bytes, paces, passing_on = sum(map(len, batch.values())), self._version_paces, None
 
         def copy(to: Peer, source: Peer) -> Awaitable[bool]:
@@ -61,7 +104,6 @@ class BlobClient:
                 to.url + messages.COPY, messages.Copying(list(batch), source.url), bool, limit_s
             )
 
-        await self._version_lanes.acquire()
         free_lane = functools.cache(self._version_lanes.release)
         try:
             if len(peers) >= relay.LEAST_NODES:
