@@ -78,12 +78,14 @@ async def test_a_node_that_keeps_restarting_costs_no_finished_layer(world):
             await asyncio.sleep(1)
             world.storage.nodes[0].wipe(down_s=0.2)
 
+    recorded = []
+    world.ledger.watchers.append(lambda one: recorded.extend(one.puts if one.label == "reduce" else ()))
     with mock.patch.object(server.link, "put", slow_put):
         watched(flap())
         await counted(server, world.update("a", range(40)))
         await world.published(1, within_s=15)
     assert world.history.landed["epoch"] >= 5
-    assert world.history.landed["reduce"] == 40
+    assert len(recorded) == 40
 
 
 @simulated

@@ -411,12 +411,30 @@ def a_version(count):
 
 
 @pytest.mark.parametrize("count", [4, 5, 15, 55])
-def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, count):
+def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, count, monkeypatch):
+    monkeypatch.setattr(blobs, "_SHARED_BYTES", 0)  # As for layers of full size.
+
     async def main(cluster):
         await asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in a_version(24)))
         assert {len(node.files) for node in cluster.nodes} == {24}
         assert sum(node.writes for node in cluster.nodes) == 24
         assert max(node.copies for node in cluster.nodes) <= 2 * 24
+
+    run(main, count)
+
+
+@pytest.mark.parametrize("count", [3, 5])
+def test_small_layers_that_wait_for_a_lane_share_a_request_even_if_one_is_given_up(run, count):
+    async def main(cluster):
+        puts = []
+        for layer in (version := a_version(24)):
+            puts.append(asyncio.create_task(cluster.client.put(layer, cluster.map)))
+            await asyncio.sleep(0.001)
+        puts.pop(10).cancel()
+        await asyncio.gather(*puts)
+        del version[10]
+        assert all(node.files.items() >= layer.items() for node in cluster.nodes for layer in version)
+        assert max(node.writes for node in cluster.nodes) <= spread.BATCHES_AT_ONCE + 1
 
     run(main, count)
 
