@@ -13,7 +13,7 @@ from layerfold.protocol import names, receipt_table, records
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.records import Count, Share
 from layerfold.storage import paging
-from layerfold.storage.interfaces import Ledger, Snapshot, under
+from layerfold.storage.interfaces import Ledger, Snapshot, Span, under
 
 
 class Holding(NamedTuple):
@@ -59,7 +59,10 @@ async def read(ledger: Ledger, book: Book, owner: str) -> Holding:
     return Holding(owner, counted, {share.layer: share for slot in slots for share in slot}, logs, revisions)
 
 
-OF_THE_SEAL = records.ROUND, *map(under, (records.SEQUENCE, records.COUNTED, records.REDUCED))
+OF_THE_SEAL: list[str | Span] = [
+    records.ROUND,
+    *map(under, (records.SEQUENCE, records.COUNTED, records.REDUCED)),
+]
 """All that a reducer must read before it begins."""
 
 
