@@ -54,7 +54,7 @@ The first caught each of eleven faults that were planted in the record of 7106. 
 | A few check-ins heard "this server has not joined the cluster" | While a model moved, or for up to 10 s beside a cut peer port. They were told to try again. |
 | The eighth model got no receipt in 7104 | The script sent it layers of the wrong size. |
 | 27 versions were gone after the rescue of 7107 | Two disks of three were emptied, which is beyond the promise. All 27 came while the third node was frozen, or as it thawed. It had passed `/readyz` a second before, and **ready did not mean that it had their files.** No number was used again. |
-| Two private models stayed paused after that rescue | `resume --last-version` was refused, and asked for `--spent` too, which the storm never gives. We gave it as the storm ended, and both resumed. No privacy setting had changed, so [the manual's table](../docs/privacy.md) led us to expect otherwise. **This was not traced.** |
+| Two private models stayed paused after that rescue | `resume --last-version` was refused, and asked for `--spent` too, which the storm never gives. We gave it as the storm ended, and both resumed. No privacy setting had changed, so [the manual's table](../docs/privacy.md) led us to expect otherwise. It was [traced and fixed later](bugs/resume-asked-for-a-figure-that-the-ledger-had.md). |
 | 22 of "lost" and "count", in eleven rounds of those two models | The last reading of their lists of receipts had failed, since a rescued model refuses makers until it resumes. All 203 receipts that uploads had got in those rounds were given again at the end. With the lists as read before the rescue, the first checker finds nothing. |
 
 ## The scripts

@@ -397,3 +397,23 @@ async def test_a_lost_models_name_keeps_its_tokenizer(cli, pair, tiny_checkpoint
         await pair.add_model("fr", with_words, tiny_settings)
     await cli.text("resume", "--last-version=0", "--without-privacy")
     assert "another tokenizer" in await cli.error("init", "--from=de:0", "--name=fr")
+
+
+@pytest.mark.parametrize("how", ["restore", "rescue"])
+async def test_no_table_of_placement_comes_back(cli, pair, start_cluster, how):
+    await pair.aggregators[0].kill()
+    async with connect(pair.storage_urls) as storage:
+        table = {"": records.Place(("a server that is gone",))}
+        seen = await storage.ledger.read(records.PLACEMENT)
+        assert await storage.ledger.write(transactions.place(seen, {}, table))
+        if how == "rescue":
+            assert await storage.ledger.write(transactions.rescue("an id"))
+    if how == "rescue":
+        await cli.text("nodes", "declare-lost", "storage-0")
+    else:
+        await cli.text("backup", "safe")
+        cli.use(pair := await start_cluster(checkpoint=None))
+        await pair.aggregators[0].kill()
+        await cli.text("restore", "safe")
+    async with connect(pair.storage_urls) as storage:
+        assert (await storage.ledger.read(records.ROUND, records.PLACEMENT)).entries.keys() == {records.ROUND}

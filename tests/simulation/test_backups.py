@@ -26,6 +26,7 @@ from layerfold.protocol.receipts import statement
 from layerfold.protocol.scores import Comparison, Score
 from layerfold.protocol.settings import Retention
 from layerfold.storage import salvage
+from layerfold.storage.garbage import number_in
 from layerfold.trust.keys import trusted
 from tests.kit.recovery import BUDGET, HOUR_S, OPERATOR, ROOT, Holdings, Operator
 from tests.simulation.world import counted, simulate
@@ -507,5 +508,34 @@ def test_a_ledger_that_is_ahead_of_the_manifests_does_not_price_the_rounds_betwe
                 await rescue.settle(operator.link, operator.link, word)
         paid = await rescue.settle(operator.link, operator.link, word._replace(epsilon=operator.epsilon))
         assert paid.rho >= operator.rho and paid.in_doubt == ((2, 5),)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize("between", ["nothing", "a raise that was undone", "a rescue"])
+def test_lost_manifests_need_no_figure_if_the_ledger_shows_that_the_budget_stood(between, tmp_path):
+    async def main(world):
+        await (operator := Operator(world, tmp_path)).start(privacy=BUDGET)
+        await operator.train()
+        await operator.train()
+        if between == "a rescue":
+            await operator.rescue((world.ledger.revision, dict(world.ledger.entries)))
+        for privacy in replace(BUDGET, epsilon=16) if "raise" in between else BUDGET, BUDGET, BUDGET:
+            world.configure(settings=replace(world.config.settings, privacy=privacy))
+            await operator.train()
+        await asyncio.sleep(10)
+        word = Word(operator.latest.version)
+        for node in world.storage.nodes:
+            for name in [name for name in node.disk if name.startswith("v") and number_in(name) > 2]:
+                del node.disk[name]
+        with mock.patch.object(operator, "_resume"):
+            await operator.rescue((world.ledger.revision, dict(world.ledger.entries)))
+        assert world.config.loss.version == 2
+        assert ("N`, with the highest" in advice(world.config.loss, BUDGET)) == (between == "nothing")
+        if between == "nothing":
+            assert (await rescue.settle(operator.link, operator.link, word)).rho > operator.rho
+        else:
+            with pytest.raises(LayerfoldError, match="--spent"):
+                await rescue.settle(operator.link, operator.link, word)
 
     simulate(main)

@@ -252,8 +252,10 @@ def _loss(opened: records.Round, config: records.Config, known: Manifest | None,
     is_later = version > opened.base.version
     period = known.privacy.period if known and known.privacy else None
     has_changed = period and not (budget and asdict(period.budget) == asdict(budget))
-    # The ledger has only the last settings, so it cannot price the rounds whose manifests are gone.
-    is_unsure = (has_changed or not known.round) if known and is_later else version < opened.base.version
+    # The ledger has only the last settings. They price rounds whose manifests are gone only if they stood.
+    have_stood = 0 < opened.steady_since <= version + 1 and opened.settings.budget == budget
+    lacks_prices = version < opened.base.version and not have_stood
+    is_unsure = (has_changed or not known.round) if known and is_later else lacks_prices
     return Loss(
         version=min(version, config.loss.version) if config.loss else version,
         manifest=new.manifest,

@@ -157,6 +157,11 @@ class Round(Struct, frozen=True, kw_only=True):
     """The format that it was opened in, if it has been upgraded since. Its claims keep that one's keys."""
     was_sealed_at_upgrade: bool = False
     """An earlier release may then have stored files of its version."""
+    steady_since: int = 0
+    """The rounds from that one to this had one budget, and nothing else moved the account. 0 if unknown.
+
+    It lets a rescue price rounds whose manifests are gone.
+    """
 
     @property
     def number(self) -> int:

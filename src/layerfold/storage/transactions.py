@@ -425,11 +425,11 @@ def restore(mark_revision: int, old_records: Mapping[str, bytes]) -> Transaction
 
 
 def rescue(rescue_id: str, number: int = 0, scopes: Iterable[str] = ()) -> Transaction:
-    """`scopes` are those of the models beside the first."""
+    """`scopes` are those of the models beside the first. The table of placement goes with the members."""
     once = records.RESCUES + rescue_id
     puts = {once: b"", records.RESCUE: encode(records.Rescue(rescue_id, number=number))} | _NEW_ROSTER
     members = (under(records.prefix_of(scope) + records.MEMBER) for scope in scopes)
-    return Transaction("rescue", {once: 0}, puts, [*_EVERY_MEMBER, *members])
+    return Transaction("rescue", {once: 0}, puts, [*_EVERY_MEMBER, *members, records.PLACEMENT])
 
 
 def recall(seen: Seen, puts: Mapping[str, bytes], gone: int | None = None) -> Transaction:

@@ -227,6 +227,7 @@ async def publish(
         taken_from=made.taken_from,
         kit=view.config.kit,
     )
+    is_steady = view.config.settings.budget == view.round.settings.budget and not (older or view.config.loss)
     next_round = records.Round(
         base=ref,
         settings=view.config.settings,
@@ -234,6 +235,7 @@ async def publish(
         opened_at=date_s,
         service_age_s=age_s,
         seal_salt=new_salt(),
+        steady_since=(view.round.steady_since or book.number) if is_steady else book.number + 1,
     )
     if await ledger.write(transactions.publish(view, entry, next_round)):
         carried = sorted(book.shortfalls())
