@@ -19,6 +19,6 @@
 
 None of these was built. The round stays open, and `end-round` [asks](ending-a-round-dropped-updates-unasked.md) before it gives the updates up.
 
-**Test.** `tests/operator/test_upgrading.py`. `tests/known_issues/scripts/upgrades/upgraded_round.py` shows the limit.
+**Test.** `tests/operator/test_stranded.py`. `tests/known_issues/scripts/upgrades/upgraded_round.py` shows the limit.
 
 **Cost.** An upgrade needs the ledger to answer, or every server to be stopped already.

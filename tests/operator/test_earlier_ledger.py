@@ -24,7 +24,7 @@ async def test_no_config_is_written_that_its_aggregators_could_not_read(world):
     world.ledger.watchers, link, before = [], Link(world.storage, Weather()), world.config
     world.ledger.set(records.ROUND, replace(world.history.round, format=records.LEDGER_FORMAT - 1))
     for command in partial(catalogue.set_operators, link, {}), partial(kits.publish, link, link, b"kit", 8):
-        with pytest.raises(LayerfoldError, match="finish the upgrade"):
+        with pytest.raises(LayerfoldError, match="no aggregator of this release"):
             await command()
     assert world.config == before
 

@@ -1,61 +1,213 @@
-"""An upgrade waits for a masked round that only the old release's apps could fill."""
+"""Real servers beside those of a made-up next release. `layerfold chaos --upgrade` adds load and faults."""
 
-import re
+import shutil
 
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from layerfold.client import Client
-from layerfold.errors import LayerfoldError
-from layerfold.operator import installing, settings, upgrading
-from layerfold.protocol import tokens
-from layerfold.protocol.masking import TERMS_FORMAT, MaskSettings
-from layerfold.protocol.messages import Profile
-from layerfold.sim.phones.clients import masking
+from layerfold.errors import Fatal
+from layerfold.protocol import records
+from layerfold.sim.chaos.next_release import FORMAT, NODES_FIELD, QUORUM_FIELD, running
+from layerfold.storage import connect, gateway, transactions
+from layerfold.storage.client.ledger import LedgerClient
+from layerfold.storage.interfaces import Span
+from layerfold.storage.node.datadir import MEMORY_FILE, read_memory
+from tests.kit.next_release import restart
+from tests.kit.operating import manifest_of, status_says, upload
+from tests.kit.rescues import forgotten
+from tests.kit.several import play
+from tests.storage.rig import until
+
+TOO_OLD = "An upgrade has been finished, so use the newer release"
+FINISH = "upgrade", "finish", "--yes"
+RESUME = "resume", "--without-privacy", "--last-version=9"
 
 
-async def upload_masked(cluster, name):
-    key = cluster.maker_keys["maker-0"]
-    token = tokens.sign(key, "phone", maker="maker-0", subject=name)
-    async with Client(cluster.urls, token, masking=masking(cluster.seats, key, "maker-0", name)) as client:
-        invitation = await client.invitation(Profile(2), ["de"])
-        await client.submit(invitation, {0: np.full(72, 0.01, np.float32)}, 1)
+async def stored(cluster, key):
+    """As it is in the ledger, whatever the format."""
+    async with connect(cluster.storage_urls) as storage:
+        return (await until(lambda: LedgerClient(storage.peers).read(key))).decoded(key, object)
 
 
-async def test_an_upgrade_that_changes_the_terms_is_refused_while_a_masked_round_has_receipts(
-    start_cluster, tiny_checkpoint, maskable_settings, monkeypatch, tmp_path
+async def take(cluster, nodes, is_next=True):
+    await restart(nodes, is_next)
+    await cluster.ready()
+
+
+async def ends(node):
+    await restart([node], is_next=False)
+    await until(lambda: not node.running)
+    assert TOO_OLD in node.log_path.read_text().splitlines()[-1]
+
+
+async def test_an_upgrade_can_be_undone_until_it_is_finished_and_then_shuts_the_old_release_out(
+    cli, start_cluster, tiny_checkpoint, tiny_settings
 ):
-    cluster = await start_cluster(maskable_settings, holders=3)
-    await cluster.add_model("de", tiny_checkpoint, replace(maskable_settings, goal=100, masks=MaskSettings()))
-    operators, calls, late_phones = settings.load(cluster.config_path), [], []
+    cli.use(cluster := await start_cluster(holders=3))
+    await cluster.add_model("de", tiny_checkpoint, tiny_settings)
+    servers = cluster.storage + cluster.aggregators
+    assert "format 7" in await cli.text(*FINISH) and not (await cluster.status()).upgrade
 
-    async def on_host(_, script):
-        calls.append(re.search(r"systemctl (\w+) layerfold-(\w+)", script).expand(r"\1 \2"))
-        while late_phones:
-            await upload_masked(cluster, late_phones.pop())
+    await take(cluster, cluster.aggregators)
+    await status_says(cli, "can still be undone. Not upgraded yet: node storage-0, key holder maker-0")
+    with running():
+        assert "99.0.0" in await cli.text("upgrade", "check")
+        assert "not upgraded: node storage-0" in await cli.error(*FINISH)
+        await cli.text("settings", "--name=de", "--set=quorum=3")
+        await cli.text("init", "--from=de:0", "--name=fr")
+    await take(cluster, cluster.storage)
+    await play(cluster, "default")
+    with running():
+        assert "not upgraded: key holder maker-0" in await cli.error(*FINISH)
+    await take(cluster, servers, is_next=False)
+    await play(cluster, "fr")
+    assert (await cli.json("status", "--name=de"))["next_settings"]["quorum"] == 3
 
-    async def stop(is_upgrade=True):
-        calls.clear()
-        await installing._stop(tmp_path, ["one"], is_upgrade)
-        assert calls == ["stop aggregator", "stop storage"]
+    await cluster.holders[2].kill()
+    await take(cluster, servers + cluster.holders[:2])
+    await status_says(cli, "until you run `layerfold upgrade finish`")
+    assert "finish with that one" in await cli.error(*FINISH)
+    receipt = await upload(cluster, "before-the-finish", 0)
+    with running():
+        assert "stays out: key holder maker-2." in await cli.error(*FINISH[:2])
+        assert await stored(cluster, records.FORMAT) == 7
+        assert "with their next round: default, de, fr." in await cli.text(*FINISH)
+        await status_says(cli, "takes format 8 with its next round")
+        await cli.text("end-round", "--name=default", "--yes")
+        await play(cluster, "default")
+        await cli.text("init", "--from=de:0", "--name=it")
+        assert (await cli.json("upgrade", "check"))["rounds"] == {"default": 8, "de": 7, "fr": 7, "it": 8}
+        assert not (await cluster.status()).upgrade
+    last, first = await manifest_of(cluster, 2), await manifest_of(cluster, 3)
+    assert receipt and last.round.phones == 1 and not last.ledger_format and first.ledger_format == FORMAT
 
-    monkeypatch.setattr(installing, "_run", on_host)
-    monkeypatch.setattr(settings, "load", lambda _: operators)
-    monkeypatch.setattr(upgrading, "TERMS_FORMAT", TERMS_FORMAT + 1)
-    await stop()
+    for command in (
+        ["backup", "safe"],
+        ["init", "--from=de:0", "--name=es"],
+        ["models", "delete", "de", "--yes"],
+        ["nodes", "retire", "storage-0"],
+        ["upgrade", "check"],
+    ):
+        assert TOO_OLD in await cli.error(*command), command
+    await ends(cluster.aggregators[0])
+    await ends(cluster.storage[0])
 
-    late_phones.append("between-the-check-and-the-stop")
-    for due in ["stop aggregator", "start aggregator"], []:
-        with pytest.raises(LayerfoldError, match="not upgraded: round 1 of de is masked"):
-            await stop()
-        assert calls == due
-    await stop(is_upgrade=False)
 
-    monkeypatch.setattr(upgrading, "TERMS_FORMAT", TERMS_FORMAT)
-    await stop()  # The new release's apps can fill it.
+async def test_a_release_after_the_next_waits_for_the_finish_and_for_every_round(
+    cli, start_cluster, monkeypatch
+):
+    cli.use(cluster := await start_cluster())
+    await take(cluster, cluster.nodes)
 
-    await cluster.storage[0].kill()
-    with pytest.raises(LayerfoldError, match="nothing shows whether"):
-        await stop()
-    assert not calls
+    async def refusal():
+        with running(), monkeypatch.context() as later:
+            later.setattr(records, "OLDEST_WRITTEN_FORMAT", FORMAT)
+            later.setattr(records, "LEDGER_FORMAT", FORMAT + 1)
+            return (await cli.run("upgrade", "check"))[0]
+
+    assert "finish that upgrade" in await refusal()
+    with running():
+        await cli.text(*FINISH)
+    assert "has not reached the open round of default" in await refusal()
+    await play(cluster, "default")
+    assert not await refusal()
+
+
+async def test_no_read_passes_a_later_format_however_many_keys_it_has(start_cluster):
+    cluster = await start_cluster(aggregators=0, checkpoint=None)
+    reads = [[f"key-{n}" for n in range(count)] for count in (1, *range(124, gateway.MAX_OPERATIONS + 1))]
+    async with connect(cluster.storage_urls) as storage:
+        ledger = storage.ledger
+        await ledger.write(transactions.finish_upgrade(await ledger.read(records.STORAGE), 7))
+        assert [(await ledger.read(*keys)).entries for keys in reads] == [{}] * len(reads)
+        assert (await ledger.read(Span("e", "g"))).entries.keys() == {records.FORMAT}
+        await take(cluster, cluster.storage)
+        seen = await until(lambda: ledger.read(records.FORMAT, records.STORAGE))
+        assert await ledger.write(transactions.finish_upgrade(seen, FORMAT))
+        for keys in reads:
+            with pytest.raises(Fatal, match=TOO_OLD):
+                await ledger.read(*keys)
+
+
+async def test_a_node_whose_vote_was_suspended_stays_out_after_the_finish_until_it_is_upgraded(
+    cli, start_cluster
+):
+    cli.use(cluster := await start_cluster(storage_nodes=3, storage_settings={"suspend_vote_after_s": 2}))
+    *others, silent = cluster.storage
+    await silent.kill()
+    await until(lambda: all(read_memory(node.data_dir).proven_removals for node in others))
+    await take(cluster, others + cluster.aggregators)
+    with running():
+        assert "stays out: node storage-2." in await cli.error(*FINISH[:2])
+        await cli.text(*FINISH)
+    await take(cluster, others[:1])
+    listed = await stored(cluster, records.STORAGE)
+
+    await ends(silent)
+    await ends(silent)  # Now by its own disk.
+    shutil.rmtree(silent.data_dir)
+    await ends(silent)
+    await play(cluster, "default")
+    assert NODES_FIELD in listed and await stored(cluster, records.STORAGE) == listed
+
+    await take(cluster, [silent])
+    await others[0].kill()
+    await play(cluster, "default")
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+async def test_a_restore_keeps_the_format_of_its_backup(cli, start_cluster, is_finished):
+    cli.use(cluster := await start_cluster())
+    await cli.text("backup", "safe")
+    await take(cluster, cluster.nodes)
+    with running():
+        await (cli.text(*FINISH) if is_finished else cli.text("status"))
+        await play(cluster, "default")
+        await cli.text("backup", "safe")
+
+    cli.use(new := await start_cluster(checkpoint=None))
+    new.maker_keys = cluster.maker_keys
+    if is_finished:
+        assert TOO_OLD in await cli.error("restore", "safe")
+        with running():
+            assert "still runs on the node storage-0" in await cli.error("restore", "safe")
+        await restart(new.nodes)
+        await new.storage[0].ready()
+    with running():
+        await cli.text("restore", "safe")
+        await new.ready()
+        await cli.text(*RESUME)
+    await play(new, "default")
+    opened = await stored(new, records.ROUND)
+    assert (opened["format"], QUORUM_FIELD in opened) == ((FORMAT, True) if is_finished else (7, False))
+
+
+async def test_a_rescue_in_the_middle_of_an_upgrade_leaves_the_way_back_open(cli, start_cluster):
+    cli.use(cluster := await start_cluster())
+    await take(cluster, cluster.aggregators)
+    with running():
+        async with forgotten(cli, cluster):
+            await play(cluster, "default")
+        await cli.text(*RESUME)
+    await take(cluster, cluster.aggregators, is_next=False)
+    await play(cluster, "default")
+
+
+@pytest.mark.parametrize("witness", ["a node", "a manifest"])
+async def test_a_rescue_from_before_the_finish_does_not_undo_it(cli, start_cluster, witness):
+    cli.use(cluster := await start_cluster())
+    await take(cluster, cluster.nodes)
+    (node,) = cluster.storage
+    memory = (node.data_dir / MEMORY_FILE).read_bytes()
+
+    def forget():
+        if witness == "a manifest":
+            (node.data_dir / MEMORY_FILE).write_bytes(memory)
+
+    with running():
+        async with forgotten(cli, cluster, forget):
+            await cli.text(*FINISH)
+            for _ in range(2 if witness == "a manifest" else 1):
+                await play(cluster, "default")
+            await until(lambda: read_memory(node.data_dir).seen_format == FORMAT)
+        assert (await cli.json("upgrade", "check"))["rounds"] == {"default": FORMAT}
+    assert TOO_OLD in await cli.error("backup", "safe")

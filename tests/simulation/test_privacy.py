@@ -306,7 +306,8 @@ async def test_a_round_that_an_earlier_release_sealed_gets_no_second_noised_scor
         await asyncio.wait([sending, asyncio.create_task(asyncio.sleep(5))])
         assert (world.history.round.number, world.history.round.phase) == (2, phase)
         release.reset_mock()
-        with mock.patch.object(records, "LEDGER_FORMAT", records.LEDGER_FORMAT + 1):
+        later = records.LEDGER_FORMAT + 1
+        with mock.patch.multiple(records, LEDGER_FORMAT=later, OLDEST_WRITTEN_FORMAT=later):
             world.history._on_round = partial(on_upgrade, world.history)
             new = world.new_server(0)
             upgraded = await world.published(2)

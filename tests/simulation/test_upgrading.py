@@ -30,7 +30,8 @@ def refusals():
 
 
 def next_release():
-    return mock.patch.object(records, "LEDGER_FORMAT", RUNNING + 1)
+    """One that cannot write the running format."""
+    return mock.patch.multiple(records, LEDGER_FORMAT=RUNNING + 1, OLDEST_WRITTEN_FORMAT=RUNNING + 1)
 
 
 def stored_format(world):

@@ -75,8 +75,8 @@ async def test_one_url_finds_every_node_and_a_paused_leader_is_left_for_good(tmp
             await until(lambda: cluster.ledger.read("x"))
             leader.signal(signal.SIGSTOP)
             await until(lambda: cluster.ledger.write(Transaction("", {}, {"x": b"1"})))
-            asked, ask = [], cluster.ledger._ask
-            cluster.ledger._ask = lambda url, request: asked.append(url) or ask(url, request)
+            asked, ask = [], cluster.ledger._ledger._ask
+            cluster.ledger._ledger._ask = lambda url, request: asked.append(url) or ask(url, request)
             assert (await until(lambda: cluster.ledger.read("x"))).entries["x"].value == b"1"
             assert asked[0] != leader.url
 
@@ -130,7 +130,7 @@ async def test_a_single_node_that_moved_is_found_at_the_address_in_the_settings(
 
 async def test_a_write_whose_first_answer_is_lost_is_known_to_have_landed(tmp_path):
     async with Rig(tmp_path, 1, ledger="sqlite") as rig:
-        client, ask, lost = rig.ledger, rig.ledger._ask, []
+        client, ask, lost = rig.ledger._ledger, rig.ledger._ledger._ask, []
 
         async def losing(url, request):
             reply = await ask(url, request)

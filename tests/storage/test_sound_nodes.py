@@ -249,7 +249,7 @@ async def test_nothing_rests_on_a_member_that_has_yet_to_hear_that_it_votes(tmp_
     async with Rig(tmp_path, 5) as rig:
         unaware, forgetful, lagging = rig.nodes[0], rig.nodes[1:3], rig.nodes[3:]
         await rig.set({"x": b"1"})
-        await until(lambda: rig.ledger._call(unaware.url, gateway.read_request("x")))
+        await until(lambda: rig.ledger._ledger._call(unaware.url, gateway.read_request("x")))
         monkeypatch.setattr(running._Watch, "_join", never_hears)
         async with one_node_in_this_process(rig, unaware):
             admin = EtcdAdmin(rig.peers, (await until(unaware.info)).ledger_url)

@@ -122,7 +122,7 @@ class Presence:
         # It would only take uploads that it cannot store, and hold up every close.
         if not outage.reaches_most(nodes := await self._tracker.blobs.health()):
             raise Unavailable("it reaches the ledger, but not most of the storage nodes")
-        if view.round.format < records.LEDGER_FORMAT:
+        if view.round.format < records.OLDEST_WRITTEN_FORMAT:
             await upgrading.raise_format(self._tracker.ledger, nodes, settings)
             view = (await self._tracker.fresh()).view
         if settings.is_public:

@@ -20,9 +20,9 @@ from layerfold.support import numbers, paths
 
 def _print_version(asked: bool) -> None:
     if asked:
-        from importlib import metadata
+        from layerfold.support import release
 
-        print(f"layerfold {metadata.version('layerfold')}")
+        print(f"layerfold {release.own()}")
         raise typer.Exit
 
 

@@ -45,6 +45,13 @@ def chaos(
             help="With several, one more is added and deleted under load. From four, they are moved too.",
         ),
     ] = 1,
+    upgrade: Annotated[
+        bool,
+        typer.Option(
+            "--upgrade",
+            help="Also go to a made-up next release, back, and there for good, a server at a time.",
+        ),
+    ] = False,
     plant: Annotated[
         str | None, typer.Option(help="Put this bug in the aggregators, to see it caught.")
     ] = None,
@@ -73,10 +80,12 @@ def chaos(
 
     from layerfold.sim.chaos import launch, network, plan, run
 
-    if cluster and (seeds > 1 or fault or plant or private or masked or storage_nodes or models > 1):
+    if cluster and (
+        seeds > 1 or fault or plant or private or masked or storage_nodes or models > 1 or upgrade
+    ):
         raise LayerfoldError(
             "--cluster goes with none of --seeds, --fault, --plant, --private, --masked, --storage-nodes, "
-            "--models"
+            "--models, --upgrade"
         )
     if init and not cluster:
         raise LayerfoldError("--init needs --cluster")
@@ -95,6 +104,7 @@ def chaos(
                 private=private,
                 masked=masked,
                 models=models,
+                upgrade=upgrade,
                 plant=plant,
             )
             for number in range(seed, seed + seeds)
@@ -115,7 +125,8 @@ def _tell(report: "Report") -> None:
     lines = [
         f"seed {report.seed} {'passed' if report.passed else 'FAILED'}: {report.acknowledged} acknowledged, "
         f"{report.versions} versions, {report.faults_fired} faults fired, {report.violations} violations, "
-        f"at most {report.longest_gap_s:.0f} s without a receipt",
+        f"at most {report.longest_gap_s:.0f} s without a receipt, "
+        f"and {report.longest_wait_s:.1f} s for one phone",
         *report.details,
     ]
     notes = {

@@ -20,10 +20,10 @@ from layerfold.holder.shelf import Shelf, Shelves, require_apart
 from layerfold.holder.voter import Voter
 from layerfold.masks import committee, plan, vouchers
 from layerfold.masks.terms import Round
-from layerfold.protocol import tokens
+from layerfold.protocol import records, tokens
 from layerfold.protocol.masking import MOST_STRANDS, TERMS_FORMAT
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support import logs
+from layerfold.support import logs, release
 from layerfold.support.threads import Pool
 from layerfold.trust import keys
 
@@ -110,6 +110,8 @@ class Holder:
             most_strands=MOST_STRANDS,
             knows_stand_ins=True,
             is_stopping=self.is_stopping,
+            release=release.own(),
+            newest_format=records.LEDGER_FORMAT,
         )
 
     def _accept(self, round: Round) -> None:

@@ -36,6 +36,9 @@ class Greeting(Struct, frozen=True):
     is_stopping: bool = False
     """The holder will stop as soon as no round holds it, so new terms must not count on it."""
     certificates: Annotated[tuple[Expiry, ...], Meta(max_length=2)] = ()
+    release: Annotated[str, Meta(pattern=r"^[\w.+!-]{0,64}$")] = ""
+    newest_format: int = 0
+    """Of the ledger: it can serve the masked rounds of that format."""
 
 
 class Certificate(Struct, frozen=True):

@@ -34,6 +34,7 @@ from layerfold.protocol.operator import Evaluation
 from layerfold.protocol.scores import Judged
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.shipping import Shipping
+from layerfold.storage import ledger_format
 from layerfold.storage.garbage import number_in
 from layerfold.support import drafts, files
 
@@ -51,6 +52,8 @@ class Index(Struct, frozen=True, kw_only=True):
     """The ledger without the open round's work."""
 
     format: int = BACKUP_FORMAT
+    ledger_format: int = 0
+    """That of the records in it. Releases up to 0.6.0 do not say."""
     taken_at: float
     sequence: int = 0
     """Above that of every backup that was in the folder before it. 0 up to release 0.3.0."""
@@ -89,6 +92,10 @@ class Index(Struct, frozen=True, kw_only=True):
     def base(self) -> records.VersionEntry:
         """A restore goes on from its weights."""
         return next((entry for entry in reversed(self.versions) if entry.has_weights), self.versions[-1])
+
+
+class _Stated(Struct):
+    ledger_format: int = 0
 
 
 class Summary(Struct, frozen=True):
@@ -269,7 +276,9 @@ def _by_version(listed: Iterable[str], kind: str) -> dict[int, list[str]]:
 
 def read_index(path: Path) -> Index:
     try:
-        return formats.decode(read_checked(path), Index, BACKUP_FORMAT, str(path))
+        data = read_checked(path)
+        ledger_format.require_known(json.decode(data, type=_Stated).ledger_format, f"the ledger in {path}")
+        return formats.decode(data, Index, BACKUP_FORMAT, str(path))
     except msgspec.DecodeError as error:
         raise LayerfoldError(f"{path} is not a backup's index: {error}") from None
 

@@ -15,7 +15,7 @@ from layerfold.operator.backup_folder import Folder, Index, Listing, Summary, su
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
 from layerfold.protocol.messages import FileRef, Manifest
 from layerfold.protocol.operator import Evaluation
-from layerfold.storage import garbage, paging
+from layerfold.storage import garbage, ledger_format, paging
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import files
 from layerfold.support.tasks import each
@@ -98,6 +98,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index | None:
         return None
     config = snapshot.required(records.CONFIG, records.Config)
     return Index(
+        ledger_format=ledger_format.stated(await ledger.read(records.FORMAT)),  # Last, so none is later.
         taken_at=time.time(),
         service_age_s=current.service_age_s,
         config=config,

@@ -22,8 +22,8 @@ def current_round(snapshot: Snapshot) -> records.Round:
 
 def round_to_configure(snapshot: Snapshot) -> records.Round:
     """An earlier release's aggregators cannot read today's config, and would all stop."""
-    if (opened := current_round(snapshot)).format < records.LEDGER_FORMAT:
-        raise LayerfoldError("no aggregator of this release has started yet: finish the upgrade first")
+    if (opened := current_round(snapshot)).format < records.OLDEST_WRITTEN_FORMAT:
+        raise LayerfoldError("no aggregator of this release has started yet: start one to finish the upgrade")
     return opened
 
 

@@ -31,6 +31,7 @@ class FirstRound:
     restore_revision: int = 0
     more_records: Mapping[str, bytes] = field(default_factory=dict)
     rooms: Sequence[records.Room] = ()
+    ledger_format: int = field(default_factory=lambda: records.LEDGER_FORMAT)
 
     async def open(self, ledger: Ledger, blobs: Blobs, patience_s: float) -> VersionRef:
         ref, deadline, conflicts = None, None, 0
@@ -48,9 +49,11 @@ class FirstRound:
                     )
                 storage, config = _storage(snapshot), early_makers.added_to(self.config, snapshot)
                 blobs.use(storage)
-                node_releases.require_this_one(await blobs.health())
+                node_releases.require(await blobs.health(), self.ledger_format)
                 ref = await self.write_files(storage)
-                puts = first_records(config, self.secrets, ref, self.service_age_s, self.first_version)
+                history = self.service_age_s, self.first_version
+                puts = first_records(config, self.secrets, ref, self.ledger_format, *history)
+                puts[records.FORMAT] = json.encode(self.ledger_format)
                 await room.require(self.rooms, ledger, blobs, snapshot, puts)
                 if rho := across_models.declared(None, config):
                     await blobs.put(garbage.declaration(ref.version + 1, rho), storage)
@@ -69,12 +72,14 @@ def first_records(
     config: records.Config,
     secrets: records.Secrets,
     ref: VersionRef,
+    ledger_format: int,
     age_s: float = 0.0,
     first_version: int = 0,
 ) -> dict[str, bytes]:
     now = time.time()
     puts = {
         records.ROUND: records.Round(
+            format=ledger_format,
             base=ref,
             settings=config.settings,
             maker_count=max(1, len(config.makers)),

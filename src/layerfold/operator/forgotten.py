@@ -67,6 +67,8 @@ class Found(NamedTuple):
     """By the declarations, and by the rounds that opened after the ledger's last one."""
     dropped: list[Unhonoured]
     """What earlier rescues listed, under versions that no node had marked yet."""
+    ledger_format: int
+    """The highest that a manifest states."""
 
 
 async def versions(
@@ -133,6 +135,7 @@ async def versions(
             if data[:1] == b"["
             for one in msgspec.json.decode(data, type=list[Unhonoured])
         ],
+        max((one.ledger_format or 0 for one in manifests.values()), default=0),
     )
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import aiohttp
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import deployment, settings, upgrading
+from layerfold.operator import deployment, settings, stranded
 from layerfold.support import config
 from layerfold.trust.authority import is_elsewhere
 from layerfold.trust.hosts import Hosts, address
@@ -98,7 +98,7 @@ async def _stop(folder: Path, hosts: Sequence[str], is_upgrade: bool) -> None:
 
     async def check() -> None:
         if is_upgrade:
-            await upgrading.require_none_stranded(settings.load(folder / "operator" / settings.FILE_NAME))
+            await stranded.require_none_stranded(settings.load(folder / "operator" / settings.FILE_NAME))
 
     await check()
     await _all(_run(host, _STOP.format("aggregator")) for host in hosts)

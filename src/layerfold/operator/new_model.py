@@ -26,7 +26,7 @@ from layerfold.protocol.channels import Channel
 from layerfold.protocol.messages import Manifest, VersionRef
 from layerfold.protocol.privacy import Budget, shown
 from layerfold.protocol.settings import check_seated
-from layerfold.storage import every_model, scopes, transactions
+from layerfold.storage import every_model, ledger_format, scopes, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 
 
@@ -232,7 +232,12 @@ class _Adding:
         scope = self._scope
         own_secrets = scopes.key_in(scope, records.SECRETS)
         seen, listed = await models.read(
-            self._ledger, records.CONFIG, records.STORAGE, records.SEAL, *{records.SECRETS, own_secrets}
+            self._ledger,
+            records.CONFIG,
+            records.STORAGE,
+            records.SEAL,
+            records.FORMAT,
+            *{records.SECRETS, own_secrets},
         )
         if scope not in listed.every_scope:
             raise LayerfoldError(f"the model {self._name} was deleted while it was being added")
@@ -247,7 +252,7 @@ class _Adding:
         if config.is_public and (why := worth.refusal(config.settings, manifest.privacy, manifest.layout)):
             raise LayerfoldError(why)
         self._ref, _ = weights.sign_manifest(manifest, secrets)
-        puts = first_records(config, secrets, self._ref)
+        puts = first_records(config, secrets, self._ref, ledger_format.to_write(seen))
         await room.require(rooms, *scopes.of(self._ledger, self._blobs, scope), seen, puts)
         if held := listed.holds.get(self._name):
             puts[records.CHANNELS] = json.encode(dict.fromkeys(held, Channel(is_held=True)))

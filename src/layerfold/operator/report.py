@@ -90,6 +90,7 @@ def status_lines(status: Status) -> list[str]:
         *_privacy(status),
         *_masks(status),
         *([f"Kit: {status.kit}"] if status.kit else []),
+        *([status.upgrade] if status.upgrade else []),
         *(f"Warning: {warning}" for warning in status.warnings),
     ]
     most = max(current.quorum, *current.by_layer)

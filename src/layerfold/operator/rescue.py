@@ -26,6 +26,7 @@ from layerfold.protocol.settings import check_reachable
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest, signing_key
 from layerfold.storage import (
     Cluster,
+    ledger_format,
     listing,
     membership,
     node_releases,
@@ -45,7 +46,8 @@ REPLACED_KEY = (
 )
 _ATTEMPTS = 10
 _PATIENCE_S = 120.0
-_KEYS = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS, *listing.KEYS
+_OF_A_MODEL = records.ROUND, records.CONFIG, records.SECRETS, records.RELEASE, records.CHANNELS
+_KEYS = *_OF_A_MODEL, records.FORMAT, *listing.KEYS
 
 
 async def declare_lost(
@@ -55,7 +57,7 @@ async def declare_lost(
 
     `above` is the highest number ever used, for when a clock has been wrong.
     """
-    node_releases.require_this_one(await cluster.blobs.health())
+    await _require_able(cluster.blobs)
     await membership.declare_lost(cluster, lost)
     deadline_s = time.monotonic() + _PATIENCE_S
     while True:
@@ -77,6 +79,15 @@ async def declare_lost(
             with contextlib.suppress(LayerfoldError):
                 await membership.declare_lost(cluster, lost)
             await asyncio.sleep(0.2)
+
+
+async def _require_able(blobs: Blobs, shown_format: int = 0) -> int:
+    """Returns the highest format that the ledger is known to have had, which no rescue takes back."""
+    nodes = await blobs.health()
+    highest = max(shown_format, records.OLDEST_WRITTEN_FORMAT, *(node.seen_format for node in nodes))
+    ledger_format.require_known(highest, "the lost ledger")
+    node_releases.require(nodes, highest)
+    return highest
 
 
 async def _take_newest_nodes(cluster: Cluster, seen: Snapshot, rescue: records.Rescue) -> None:
@@ -182,6 +193,10 @@ async def finish(
     require_own_keys(trusted(operator_key), config.makers, secrets.keyring)
     filed = {version: scored.filed(entry, config.comparison) for version, entry in listed.items()}
     found = await forgotten.versions(source, filed, opened, secrets)
+    highest = await _require_able(blobs, found.ledger_format)
+    if highest > max(ledger_format.stated(seen), records.FIRST_ROLLING_FORMAT):
+        await ledger.write(transactions.recall(seen, {records.FORMAT: json.encode(highest)}))
+        return
     if not (found.is_whole or is_needed):
         raise forgotten.NothingWhole(
             "the storage nodes hold no whole version, so restore a backup. Nothing changed"
@@ -239,6 +254,8 @@ async def _jump(
     }
     # The seal key may have been replaced since, and only the round that is dropped needed it.
     after, config = round_after(entry, opened, config), replace(config, kept_through=number)
+    if opened.format >= records.OLDEST_WRITTEN_FORMAT:  # Otherwise the first aggregator raises it.
+        after = replace(after, format=max(opened.format, ledger_format.stated(seen)))
     await ledger.write(transactions.jump(seen, entry, after, config, more, records.SEAL))
 
 

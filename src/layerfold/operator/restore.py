@@ -46,6 +46,12 @@ def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int
     return numbering.after_jump(max(used, above or 0), date_s)
 
 
+def _format_of(first: Backup) -> int:
+    """A restore finishes no upgrade. It takes settings from newer backups too, and so their format."""
+    indexes = (index for each_one in (first, *first.models.values()) for index in each_one.of_this_cluster())
+    return max(records.OLDEST_WRITTEN_FORMAT, *(index.ledger_format for index in indexes))
+
+
 def _replaced_key(backup: Backup) -> str:
     """The backup's manifest key, if the folder shows that another has taken its place."""
     secrets, indexes = backup.index.secrets, backup.of_this_cluster()
@@ -133,7 +139,7 @@ async def restore(
     for each_one in (backup, *backup.models.values()):
         require_own_keys(trusted(operator_key), each_one.index.config.makers, each_one.index.secrets.keyring)
         fresh_number(each_one, time.time(), above)
-    node_releases.require_this_one(await blobs.health())
+    node_releases.require(await blobs.health(), _format_of(backup))
     await backup.verify()
     await _take_over(ledger, act := _name_of_act(backup, operator_key))
     # The first model was copied last, so its makers and holders are the newest.
@@ -244,6 +250,7 @@ async def _restore_one(ledger: Ledger, blobs: Blobs, backup: Backup, whole: _Res
         write_files,
         service_age_s=index.service_age_s,
         first_version=first_version,
+        ledger_format=_format_of(whole.first),
         restore_revision=await _write_history(ledger, replace(index, verdicts=backup.verdicts()), whole.act),
         more_records={
             records.RELEASE: json.encode(shipping),

@@ -1,60 +1,121 @@
-"""Finds the open rounds that an upgrade would leave with no phone to fill them.
+"""Tells whether this release can join a running cluster, and finishes an upgrade."""
 
-Apps mask only under terms of their own release's format, and one round has one set of terms.
-See journal/bugs/upgraded-round.md.
-"""
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
-import msgspec
+from msgspec import Struct
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.operator.settings import OperatorSettings
-from layerfold.protocol import records
-from layerfold.protocol.masking import TERMS_FORMAT
-from layerfold.storage import connect, every_model
-from layerfold.storage.interfaces import Ledger, Snapshot, under
+from layerfold.operator.catalogue import current_round
+from layerfold.protocol import records, upgrades
+from layerfold.protocol.operator import NodeHealth, Status
+from layerfold.protocol.wording import listed
+from layerfold.storage import every_model, ledger_format, outage, transactions
+from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, under
+
+_ATTEMPTS = 10
+STOP_EVERY_SERVER = "The changelog says how to upgrade with every server stopped"
 
 
-class _Drawn(msgspec.Struct):
-    """What `records.TERMS` has in every release."""
+class Standing(Struct, frozen=True):
+    ledger_format: int
+    """0 before `init`."""
+    rounds: dict[str, int]
+    """The format of each model's open round, by the model's name."""
+    servers: list[upgrades.Server]
+    """Those that answer."""
 
-    terms: bytes
-
-
-class _Terms(msgspec.Struct):
-    format: int
-
-
-def _would_be_stranded(seen: Snapshot) -> bool:
-    """A sealed round takes no more phones anyway."""
-    opened = every_model.open_round(seen)
-    if not (
-        opened.settings.masking and opened.phase != "sealed" and seen.decoded_under(records.SEQUENCE, int)
-    ):
-        return False
-    drawn = msgspec.msgpack.decode(seen.entries[records.TERMS].value, type=_Drawn)
-    return msgspec.json.decode(drawn.terms, type=_Terms).format != TERMS_FORMAT
+    def behind(self, ledger_format: int) -> list[str]:
+        return [name for name, own in self.rounds.items() if own < ledger_format]
 
 
-async def stranded_rounds(ledger: Ledger) -> list[str]:
-    """In words: the masked rounds that have receipts under terms which this release's apps refuse."""
-    every = await every_model.read(ledger, records.ROUND, records.TERMS, under(records.SEQUENCE))
-    models = every.having(records.ROUND)
-    return [every.open_round_of(scope) for scope, seen in models.items() if _would_be_stranded(seen)]
+class _Seen(NamedTuple):
+    standing: Standing
+    every: every_model.EveryModel
+    nodes: list[NodeHealth]
 
 
-async def require_none_stranded(settings: OperatorSettings) -> None:
-    """A ledger that does not answer may have such a round."""
-    try:
-        async with connect(settings.storage, settings.cluster_tls) as cluster:
-            stranded = await stranded_rounds(cluster.ledger)
-    except Unavailable as error:
+def _latest_members(models: Iterable[Snapshot]) -> Iterable[records.Member]:
+    """One that was killed stays a member until it is fenced, beside the process that has taken its name."""
+    joined = {
+        (seen.revision_of(records.MEMBER + incarnation), incarnation): member
+        for seen in models
+        for incarnation, member in seen.decoded_under(records.MEMBER, records.Member).items()
+    }
+    return {joined[one].name: joined[one] for one in sorted(joined)}.values()
+
+
+async def _look(ledger: Ledger, blobs: Blobs, status: Status | None = None) -> _Seen:
+    """The ledger is read first, so a node that starts after it was asked has changed what is guarded."""
+    keys = records.FORMAT, records.ROUND, records.STORAGE, records.ROSTER, under(records.MEMBER)
+    every = await every_model.read(ledger, *keys)
+    if storage := every.cluster.decoded(records.STORAGE, records.StorageMap):
+        blobs.use(storage)
+    nodes, models = await blobs.health(), every.having(records.ROUND).values()
+    rounds = {every_model.name_in(seen): every_model.open_round(seen).format for seen in models}
+    servers = upgrades.answering(nodes, _latest_members(models), status.holders if status else ())
+    in_force = max([ledger_format.stated(every.cluster), *rounds.values()])
+    return _Seen(Standing(in_force, rounds, servers), every, nodes)
+
+
+def _require_no_old_format(standing: Standing) -> None:
+    oldest = records.OLDEST_WRITTEN_FORMAT
+    if 0 < standing.ledger_format < oldest:
+        first = "First upgrade to the release before this one, and finish that upgrade"
         raise LayerfoldError(
-            f"not upgraded, since nothing shows whether a masked round has receipts: {error}. "
-            "If the cluster cannot be mended first, stop every server yourself and run this again"
-        ) from None
-    if stranded:
-        raise LayerfoldError(
-            f"not upgraded: {', '.join(stranded)} is masked and has acknowledged updates, and apps of the "
-            "new release cannot add to it. With the running release's `layerfold`, `pause` just after it is "
-            "published, or `pause` and `end-round` now. Then run this again"
+            f"the ledger has format {standing.ledger_format}, and this release writes none below {oldest}. "
+            + (first if standing.ledger_format >= records.FIRST_ROLLING_FORMAT else STOP_EVERY_SERVER)
         )
+    if behind := standing.behind(oldest):
+        raise LayerfoldError(
+            f"the last upgrade has not reached the open round of {listed(behind)}. "
+            "Let that round be published, or end it with `layerfold end-round`"
+        )
+
+
+async def check(ledger: Ledger, blobs: Blobs) -> Standing:
+    """Raises unless servers of this release could run beside the cluster's."""
+    standing = (await _look(ledger, blobs)).standing
+    _require_no_old_format(standing)
+    if earlier := upgrades.lacking(standing.servers, records.OLDEST_WRITTEN_FORMAT):
+        raise LayerfoldError(f"this release cannot run beside {upgrades.named(earlier)}. {STOP_EVERY_SERVER}")
+    return standing
+
+
+def _silent(seen: _Seen, status: Status) -> list[str]:
+    heard = {(one.kind, one.name) for one in seen.standing.servers}
+    everyone = [("node", one.name) for one in seen.nodes] + [("aggregator", a.name) for a in status.absent]
+    everyone += [("key holder", one.name) for one in status.holders]
+    return [" ".join(one) for one in everyone if one not in heard]
+
+
+async def finish(
+    ledger: Ledger, blobs: Blobs, status: Status, approve: Callable[[list[str]], None]
+) -> Standing:
+    """Allow this release's format, for good. Safe to run again.
+
+    `status` tells of the key holders. `approve` gets the servers that are silent, and may raise.
+    """
+    wanted, approved = records.LEDGER_FORMAT, None
+    for _ in range(_ATTEMPTS):
+        seen = await _look(ledger, blobs, status)
+        standing, cluster = seen.standing, seen.every.cluster
+        current_round(cluster)
+        if records.is_being_rescued(cluster.decoded(records.RESCUE, records.Rescue)):
+            raise LayerfoldError(records.UNFINISHED_RESCUE)
+        _require_no_old_format(standing)
+        if standing.ledger_format == wanted:
+            if newer := [one for one in standing.servers if one.newest_format > wanted]:
+                raise LayerfoldError(f"{upgrades.named(newer)} run a newer release: finish with that one")
+            return standing
+        if behind := upgrades.lacking(standing.servers, wanted):
+            raise LayerfoldError(f"not finished, since these are not upgraded: {upgrades.named(behind)}")
+        if not outage.reaches_most(seen.nodes):
+            raise Unavailable("not finished, since most storage nodes do not answer")
+        silent = _silent(seen, status)
+        if approved is None or not approved.issuperset(silent):
+            approve(silent)  # That may take long, so everything is looked at again.
+            approved = set(silent)
+        else:
+            await ledger.write(transactions.finish_upgrade(cluster, wanted))
+    raise Unavailable("servers kept coming and going: try again")

@@ -408,6 +408,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     """The hash of weights that were loaded from an export -> the others that the export noted for them."""
     model: str | UnsetType = UNSET
     """Its id, unless that is empty."""
+    ledger_format: int | UnsetType = UNSET
+    """That of the servers' records when it was made, if above 7. Phones ignore it."""
 
     @property
     def is_private(self) -> bool:

@@ -81,6 +81,13 @@ class NodeHealth(Struct, frozen=True):
     """The inodes that are left, beyond the reserve for etcd. None if its file system has no limit."""
     is_starting: bool = False
     """It keeps the ledger, and waits to start its etcd member."""
+    release: str = ""
+    seen_format: int = 0
+    """The highest format that it has known the ledger to have."""
+
+    @property
+    def answers(self) -> bool:
+        return self.fault not in ("down", "stranger")
 
 
 class AggregatorHealth(Struct, frozen=True):
@@ -95,6 +102,9 @@ class AggregatorHealth(Struct, frozen=True):
     """A few of the aggregators that cannot reach it there."""
     failing: tuple[str, ...] = ()
     """The jobs of its own that have lately failed."""
+    release: str = ""
+    newest_format: int = 0
+    """Only the first model's status has these two."""
 
 
 class HolderHealth(Struct, frozen=True):
@@ -105,6 +115,8 @@ class HolderHealth(Struct, frozen=True):
     """Empty if it is ready."""
     certificate_expires_at: float | None = None
     certificates: tuple[Expiry, ...] = ()
+    release: str = ""
+    newest_format: int = 0
 
 
 class Absence(Struct, frozen=True):
@@ -147,6 +159,8 @@ class RoundStatus(Struct, frozen=True, kw_only=True):
     """Of each masked value. It can be more than the setting."""
     is_short: bool = False
     """A close now would not apply every update, or would leave a layer below Q."""
+    format: int = 0
+    """After an upgrade is finished, it is below the ledger's until the next round."""
 
 
 class DroppedLayer(Struct, frozen=True):
@@ -302,6 +316,9 @@ class Status(Struct, frozen=True, kw_only=True):
     absent: list[Absence] = []
     storage: list[NodeHealth]
     holders: list[HolderHealth] = []
+    ledger_format: int = 0
+    upgrade: str = ""
+    """Where an upgrade stands, in words, while one is under way."""
     backup: LastBackup | None = None
     answered_by: str = ""
     """The aggregator's name. Which nodes are down is its own view."""

@@ -22,6 +22,11 @@ from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
 LEDGER_FORMAT = 7
+"""The newest that this release reads, and writes once an operator has finished the upgrade."""
+OLDEST_WRITTEN_FORMAT = 7
+"""This release can write that one too, and so run beside its servers. The next release keeps this at 7."""
+FIRST_ROLLING_FORMAT = 7
+"""No earlier one has `FORMAT`, or ran beside another. See journal/rolling-upgrades.md."""
 
 # Small keys that a bookkeeper polls with one read. Other aggregators skip most of those of each incarnation.
 LIVE = "live/"
@@ -96,9 +101,10 @@ RESHAPED = "storage/reshaped"  # name -> URL of the last node to leave. Each cha
 CHANGING = "storage/changing"  # empty. A change of the nodes has begun, and no learner has asked for a vote.
 MODELS = "live/models"  # Models. Only the first model reads it with its live keys.
 VERDICTS = "verdict/"  # + weights/model: list[scores.Judged], what that model's phones found against them
+FORMAT = "format"  # the number of the format that servers may write. It only rises. Every read checks it.
 SCOPES = "model/"  # + scope/key: the keys of the models beside the first
 
-SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS, VERDICTS
+SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS, VERDICTS, FORMAT
 """Those that end in a slash stand for every key that begins so."""
 MOST_MODELS = 60
 """One call to the ledger can then name two keys of each."""
@@ -131,7 +137,8 @@ def verdict_key(weights: str, model: str = "") -> str:
 class Round(Struct, frozen=True, kw_only=True):
     """The round that will publish version `base.version + 1`."""
 
-    format: int = LEDGER_FORMAT
+    format: int = OLDEST_WRITTEN_FORMAT
+    """Of all that the round stores and sends. It follows `FORMAT` only as the next round opens."""
     base: VersionRef
     settings: RoundSettings
     maker_count: int = 1
@@ -183,7 +190,7 @@ class Round(Struct, frozen=True, kw_only=True):
 
 
 def decode_round(data: bytes) -> Round:
-    """Read this before any other key: its format is that of the whole ledger."""
+    """Read this before any other key: its format is that of the model's other records."""
     return formats.decode(data, Round, LEDGER_FORMAT, "the ledger")
 
 
@@ -385,6 +392,9 @@ class Member(Struct, frozen=True, omit_defaults=True):
     """Where phones reach this very server."""
     voucher: str = ""
     """The seal key's word for the addresses. Only the first model's members have these three."""
+    release: str = ""
+    newest_format: int = 0
+    """Nor has another model's member these two."""
 
 
 class Place(Struct, frozen=True, array_like=True):

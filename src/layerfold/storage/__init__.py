@@ -26,9 +26,10 @@ async def connect(
     from layerfold.storage.client.blobs import BlobClient
     from layerfold.storage.client.ledger import LedgerClient
     from layerfold.storage.client.peers import Peers
+    from layerfold.storage.ledger_format import CheckedLedger
 
     peers = Peers(urls, identity)
     try:
-        yield Cluster(LedgerClient(peers), BlobClient(peers, is_restoring=is_restoring), peers)
+        yield Cluster(CheckedLedger(LedgerClient(peers)), BlobClient(peers, is_restoring=is_restoring), peers)
     finally:
         await peers.close()

@@ -228,6 +228,8 @@ class NodeInfo(Struct, frozen=True, kw_only=True):
     uptime_s: float = 0.0
     etcd_version: str = ""
     newest_format: int = 0
+    release: str = ""
+    seen_format: int = 0
     """The newest format of the ledger that it reads. Releases up to 0.6.0 do not say."""
     follows: frozenset[str] = frozenset()
     """The rescues that its ledger has marked."""

@@ -1,9 +1,8 @@
-"""Keeps today's format out of a ledger whose nodes could not read it."""
+"""Keeps a format out of a ledger whose nodes could not read it."""
 
 from collections.abc import Iterable
 
 from layerfold.errors import Fatal
-from layerfold.protocol import records
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.wording import listed
 
@@ -15,8 +14,7 @@ def still_running(kind: str, names: Iterable[str]) -> Fatal:
     )
 
 
-def require_this_one(nodes: Iterable[NodeHealth]) -> None:
-    """Call this before writing a round. A silent node finds out when it returns."""
-    answering = (node for node in nodes if node.fault not in ("down", "stranger"))
-    if earlier := [node.name for node in answering if node.newest_format < records.LEDGER_FORMAT]:
+def require(nodes: Iterable[NodeHealth], ledger_format: int) -> None:
+    """Call this before a ledger first gets that format. A silent node finds out when it returns."""
+    if earlier := [node.name for node in nodes if node.answers and node.newest_format < ledger_format]:
         raise still_running("node", earlier)

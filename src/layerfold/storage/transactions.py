@@ -2,7 +2,8 @@
 
 | Transaction | Lands only while these are unchanged | Writes |
 |---|---|---|
-| upgrade | round; config | both in today's format; fences every member |
+| upgrade | round | the round in a format that this release writes, and that format; fences every member |
+| finish | the format; roster; storage; the rescue's mark | the format that rounds take from now on |
 | join | no such member; seal | member, beat, seal; fences its former ids |
 | unseal | round; seal; roster; each member's sequence | replaces or deletes the seal; fences every member |
 | beat | me | beat, at times traffic, and the leader's clock and digest. It rides on other calls. |
@@ -109,12 +110,22 @@ def joint(label: str, first: Transaction, other: Transaction) -> Transaction:
     return dataclasses.replace(together(first, other), label=label, deletes=deletes)
 
 
-def upgrade(seen: Seen, opened: records.Round) -> Transaction:
-    """An older aggregator exits when it reads the new format. What it committed stays."""
-    raised = replace(opened, format=records.LEDGER_FORMAT, opened_in=opened.first_format)
+def upgrade(seen: Seen, opened: records.Round, ledger_format: int) -> Transaction:
+    """An older aggregator exits when it reads the new format. What it committed stays.
+
+    It cannot lower the cluster's format, since nobody finishes an upgrade beside so old a round.
+    """
+    raised = replace(opened, format=ledger_format, opened_in=opened.first_format)
     puts = {records.ROUND: encode(replace(raised, was_sealed_at_upgrade=opened.phase == "sealed"))}
+    puts[records.FORMAT] = encode(ledger_format)
     deletes = [*_EVERY_MEMBER, under(records.REDUCED)]
     return Transaction("upgrade", unchanged(seen, records.ROUND), puts | _NEW_ROSTER, deletes, records.ROUND)
+
+
+def finish_upgrade(seen: Seen, ledger_format: int) -> Transaction:
+    """It fails if a server has come since, but only to spare that one, which could read nothing more."""
+    guards = unchanged(seen, records.FORMAT, records.ROSTER, records.STORAGE, records.RESCUE)
+    return Transaction("finish", guards, {records.FORMAT: encode(ledger_format)}, witness=records.FORMAT)
 
 
 def join(

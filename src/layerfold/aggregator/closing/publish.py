@@ -32,7 +32,7 @@ from layerfold.protocol.messages import (
 from layerfold.protocol.privacy import UNCHOSEN, Runs
 from layerfold.protocol.tickets import phone_key
 from layerfold.protocol.weights import decode_manifest, first_version, sign_manifest
-from layerfold.storage import paging, transactions
+from layerfold.storage import ledger_format, paging, transactions
 from layerfold.storage.interfaces import Blobs, Ledger
 from layerfold.support import logs
 from layerfold.support.clock import now_s
@@ -127,6 +127,7 @@ def version_files(
         taken_from=msgspec.UNSET,
         salt=book.base.salt or names.digest(b"salt" + view.secrets.first_key)[:16],  # 0.3.0 drew none.
         privacy=privacy,
+        ledger_format=ledger_format.in_a_manifest(view.round.format),
         layers=tuple(results[i].files if i in results else old for i, old in enumerate(book.base.layers)),
         learning=add("learning", msgspec.json.encode(learning)),
         round=RoundRecord(
@@ -229,6 +230,7 @@ async def publish(
     )
     is_steady = view.config.settings.budget == view.round.settings.budget and not (older or view.config.loss)
     next_round = records.Round(
+        format=await ledger_format.of_the_next_round(ledger, view.round),
         base=ref,
         settings=view.config.settings,
         maker_count=len(book.by_maker) or max(1, len(view.config.makers)),

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.peers.exchange import Answerer, Transport
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.protocol import records
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Member
+from layerfold.support import release
 from layerfold.trust.seal import SealKey
 
 
@@ -35,6 +37,7 @@ class Announcing:
     async def listen(self, name: str, answer: Answerer) -> Member:
         member = await self._transport.listen(name, answer)
         member = replace(member, site=self._settings.site, url=self._settings.url.rstrip("/"))
+        member = replace(member, release=release.own(), newest_format=records.LEDGER_FORMAT)
         return replace(member, voucher=_voucher(member, self._key))
 
     async def call(self, member: Member, request: Bytes) -> list[Bytes]:

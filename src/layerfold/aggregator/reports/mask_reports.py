@@ -39,8 +39,9 @@ def health_of(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -
         return HolderHealth(name, seat.url, seat.keys, heard.troubles.get(name, "no answer"))
     is_stricter = masks and greeting.least_phones > masks.least_phones
     trouble = f"it needs masks.least_phones to be {greeting.least_phones} at least" if is_stricter else ""
+    certificates = greeting.certificate_expires_at, greeting.certificates
     return HolderHealth(
-        name, seat.url, seat.keys, trouble, greeting.certificate_expires_at, greeting.certificates
+        name, seat.url, seat.keys, trouble, *certificates, greeting.release, greeting.newest_format
     )
 
 

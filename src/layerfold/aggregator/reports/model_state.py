@@ -30,6 +30,7 @@ class Footing(NamedTuple):
     """Why no model can train, and what helps."""
     is_cut_off: bool
     """Only this aggregator is known to miss most nodes, so the others may be training."""
+    members: Sequence[AggregatorHealth] = ()
 
 
 class Standing(NamedTuple):
@@ -48,7 +49,7 @@ def members_of(view: View, date_s: float) -> list[AggregatorHealth]:
         failing = view.traffic.get(key, records.Traffic()).failing
         ahead_s = beat.date and beat.date - date_s
         state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, failing
-        found.append(AggregatorHealth(member.name, key, leads, *state))
+        found.append(AggregatorHealth(member.name, key, leads, *state, member.release, member.newest_format))
     return found
 
 
@@ -73,8 +74,10 @@ class Lookout:
 
 def _footing(nodes: list[NodeHealth], members: Sequence[AggregatorHealth], my_id: str | None) -> Footing:
     if _is_cut_off([one for one in members if one.incarnation != my_id], nodes):
-        return Footing(nodes, None, is_cut_off=True)
-    return Footing(nodes, outage.cannot_store(nodes) or _none_ready(members), is_cut_off=False)
+        return Footing(nodes, None, is_cut_off=True, members=members)
+    return Footing(
+        nodes, outage.cannot_store(nodes) or _none_ready(members), is_cut_off=False, members=members
+    )
 
 
 def of_served(

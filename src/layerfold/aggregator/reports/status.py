@@ -29,7 +29,7 @@ from layerfold.aggregator.state.reads import State
 from layerfold.errors import Missing, Unavailable
 from layerfold.privacy import choice, worth
 from layerfold.privacy.record import unprotected
-from layerfold.protocol import model_ids, records, shipping_report, wording
+from layerfold.protocol import model_ids, records, shipping_report, upgrades, wording
 from layerfold.protocol.messages import Manifest, Origin, RoundRecord
 from layerfold.protocol.operator import (
     Absence,
@@ -44,7 +44,7 @@ from layerfold.protocol.operator import (
 from layerfold.protocol.settings import Retention
 from layerfold.protocol.turn_reports import Day, Turns, since_yesterday
 from layerfold.protocol.weights import decode_manifest
-from layerfold.storage import outage, paging
+from layerfold.storage import ledger_format, outage, paging
 from layerfold.storage.garbage import number_in
 from layerfold.storage.interfaces import Snapshot, Span, under
 from layerfold.support.clock import now_s
@@ -55,7 +55,14 @@ _WARNING_HISTORY = 20
 _READS_AT_ONCE = 16
 _RECENT_S = 600
 _FILES_S, _FILES_IN_OUTAGE_S = 6.0, 0.5
-_NOTES = absences.KEYS, under(records.STARTS), records.BACKUP, records.WATCH, under(records.TURNS)
+_NOTES = (
+    records.FORMAT,
+    absences.KEYS,
+    under(records.STARTS),
+    records.BACKUP,
+    records.WATCH,
+    under(records.TURNS),
+)
 _INCOMPLETE = "Storage has not given every recent version's record, so the history is incomplete."
 
 
@@ -185,6 +192,8 @@ class Reporter:
         name, revert = self._aggregator.settings.name, view.config.revert
         standing = model_state.of_served(state, footing, now_s(), members)
         held = {maker: one.own for maker, one in sorted(view.channels.items()) if one.is_held}
+        stated_format = ledger_format.stated(notes)
+        servers = upgrades.answering(storage, footing.members, holders)
         return Status(
             model=model_ids.name_of(view.model),
             version=book.base.version,
@@ -202,6 +211,7 @@ class Reporter:
                 first_layer=_first_layer(book.base) if book.is_spent else book.open_layers.start,
                 mask_bits=book.scheme.mask_bits,
                 is_short=not book.applies_all,
+                format=view.round.format,
             ),
             waiting_for=standing.obstacle or diagnosis.waiting_for(view, book, invited, now_s()),
             state=standing.state,
@@ -251,6 +261,8 @@ class Reporter:
             absent=absent,
             storage=storage,
             holders=holders,
+            ledger_format=stated_format,
+            upgrade=upgrades.in_words(servers, stated_format, view.round.format),
             backup=notes.decoded(records.BACKUP, LastBackup),
             date=date_s,
             certificates=certificates,

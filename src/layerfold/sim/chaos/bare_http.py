@@ -78,6 +78,7 @@ class Wire:
         self._waiting: Counter[str] = Counter()
         self.acknowledged: dict[str, float] = {}
         """Digest -> when its first receipt came, in that order."""
+        self.longest_wait_s = 0.0
 
     def server(self) -> str:
         """Any server, dead ones too. One with a long queue is passed over: it would soak up the crowd."""

@@ -3,17 +3,19 @@
 None of the checker's rules has a part in this, so they must find the first harm, with no second chance.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from itertools import pairwise
 from random import Random
 
-from layerfold.sim.chaos import model, planted
+from layerfold.sim.chaos import model, planted, upgrade
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.checker.history import History
 from layerfold.sim.chaos.faults.pieces import destroy_largest_holders
 from layerfold.sim.chaos.faults.steps import cause_replays
 from layerfold.sim.chaos.planted_in_masks import DOUBLED, OPENED_TWICE, SECOND_PLAN
 from layerfold.sim.chaos.stage import Stage
+from layerfold.sim.chaos.switches import EARLY_FORMAT
 from layerfold.storage.coding import pieces
 
 _TRIES = 20
@@ -25,6 +27,8 @@ async def cause(stage: Stage, bug: str) -> None:
     with switches.on(bug, "planted"):
         if bug == "double_replay":
             await cause_replays(stage, rng, bug)
+        if bug == EARLY_FORMAT:
+            await _upgrade_and_go_back(stage, rng)
         await load.until(lambda: switches.felt_by(bug), f"{bug} did not run")
         if bug in _ATTEMPTS:
             await _until_harmed(stage, bug)
@@ -32,6 +36,15 @@ async def cause(stage: Stage, bug: str) -> None:
             await load.until(lambda: switches.marks(OPENED_TWICE), "no second plan was opened")
         await load.progress()
         await load.progress()
+
+
+async def _upgrade_and_go_back(stage: Stage, rng: Random) -> None:
+    """In between, the next release writes the config."""
+    turns = {"aggregator": asyncio.Lock()}
+    await upgrade.roll(stage, turns, True, rng)
+    await stage.cluster.operator.pause()
+    await stage.cluster.operator.resume()
+    await upgrade.roll(stage, turns, False, rng)
 
 
 async def _until_harmed(stage: Stage, bug: str) -> None:
@@ -111,6 +124,7 @@ _ATTEMPTS: dict[str, Callable[[Stage], Awaitable[bool]]] = {
     **dict.fromkeys(planted.MISCOUNTS, _publishes_a_wrong_sum),
     "stale_update": _counts_a_stale_update,
     "skipped_quorum": _steps_below_quorum,
+    EARLY_FORMAT: _steps_below_quorum,
     "version_going_back": _goes_back,
     planted.STALE_VISITOR: _goes_back,
     planted.PIECE_TOO_FEW: _loses_a_blob,

@@ -90,6 +90,7 @@ def summary(reports: Sequence[Report]) -> dict[str, object]:
         "stalls": sum(report.stall is not None for report in reports),
         "failed_seeds": [report.seed for report in reports if not report.passed],
         "longest_gap_s": max(report.longest_gap_s for report in reports),
+        "longest_wait_s": max(report.longest_wait_s for report in reports),
         "slowest_recovery": max((*report.slowest_recovery, report.seed) for report in reports),
         "faults": dict(sorted(sum((Counter(report.faults) for report in reports), Counter[str]()).items())),
         "faults_unconfirmed": Counter(name for report in reports for name in report.faults_unconfirmed),

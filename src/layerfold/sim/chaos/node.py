@@ -14,7 +14,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
@@ -26,13 +26,14 @@ import msgspec
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
-from layerfold.sim.chaos import switches
+from layerfold.sim.chaos import next_release, switches
 from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Greeted, Mean, Swept
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
 T = TypeVar("T")
 
+_UNTIL_THE_END = ExitStack()
 _CLOCK_POLL_S = 0.1
 _WHOLE_BYTES = 100
 """So that nearly all of the tiny model's blobs are cut into pieces."""
@@ -305,6 +306,9 @@ def _put_step(blobs: Mapping[str, names.Bytes]) -> str:
 
 
 def wrap(role: str, config: Path) -> None:
-    wrapper = Wrapper(config.parent.name, switches.Switches(Path(os.environ[switches.VARIABLE])))
+    board = switches.Switches(Path(os.environ[switches.VARIABLE]))
+    wrapper = Wrapper(config.parent.name, board)
+    if board.runs_next(wrapper.name):
+        _UNTIL_THE_END.enter_context(next_release.running(partial(wrapper.read, switches.EARLY_FORMAT)))
     wrapper.wrap_clock()
     {"storage": wrapper.wrap_disk, "holder": wrapper.wrap_holder}.get(role, wrapper.wrap_aggregator)()

@@ -83,12 +83,14 @@ class Visit:
 
     async def _deliver(self, upload: Upload, server: str | None = None, ask: bool = False) -> None:
         """Follow the protocol's retry rules, with less patience than they ask for."""
+        began_s = self._wire.recorder.now_s()
         for attempt in range(_TRIES):
             server, answer = server or self._wire.server(), None
             if ask:
                 answer = await self._wire.lookup(server, upload)
             if answer is None or reason(answer) == "not_received":
                 answer = await self._wire.send(server, upload, offset=answer.held_bytes if answer else 0)
+            self._wire.longest_wait_s = max(self._wire.longest_wait_s, answer.ended_s - began_s)
             if is_settled(answer):
                 return
             server, ask = None, self._rng.random() < 0.6

@@ -21,6 +21,8 @@ class Plan(Struct, frozen=True, kw_only=True):
     masked: bool = False
     models: int = 1
     """That last the whole run. With several, one more comes and goes."""
+    upgrade: bool = False
+    """Between the faults, go to a made-up next release and back, and then finish that upgrade."""
     plant: str | None = None
     """A bug to put in the aggregators, which the checker must then find."""
 
@@ -55,6 +57,8 @@ class Report(Struct, kw_only=True):
     promises_broken: list[str] = []
     longest_gap_s: float = 0.0
     """The longest time without a new receipt."""
+    longest_wait_s: float = 0.0
+    """The longest that one phone tried until it had a receipt or a final refusal, in any lasting model."""
     slowest_recovery: tuple[float, str] = (0.0, "")
     """Seconds from healing a fault until every node was ready and a new round was published."""
     layers_stepped: int = 0

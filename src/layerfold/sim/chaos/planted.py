@@ -20,7 +20,7 @@ from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed
 from layerfold.protocol import records, tickets
 from layerfold.sim.chaos import planted_in_masks
-from layerfold.sim.chaos.switches import Mark, Switch
+from layerfold.sim.chaos.switches import EARLY_FORMAT, Mark, Switch
 from layerfold.storage.coding import rule
 from layerfold.storage.interfaces import Ledger, Snapshot, Span, Transaction
 
@@ -32,6 +32,7 @@ BUGS = {
     "dropped_update": "counted_once",
     "stale_update": "stale_refused",
     "skipped_quorum": "quorum",
+    EARLY_FORMAT: "quorum",
     "version_going_back": "versions_only_rise",
 }
 """Each bug, and the promise that it breaks."""

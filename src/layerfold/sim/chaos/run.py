@@ -14,7 +14,16 @@ from layerfold.errors import LayerfoldError
 from layerfold.operator import settings as operator_settings
 from layerfold.operator.client import OperatorClient
 from layerfold.operator.initialise import first_config, initialise
-from layerfold.sim.chaos import checker, harm, model, planted, planted_in_masks, switches
+from layerfold.sim.chaos import (
+    checker,
+    harm,
+    model,
+    next_release,
+    planted,
+    planted_in_masks,
+    switches,
+    upgrade,
+)
 from layerfold.sim.chaos.bare_http import Stall
 from layerfold.sim.chaos.cores import Cores
 from layerfold.sim.chaos.crowd import Load, open_load
@@ -76,17 +85,16 @@ def _deal(faults: Sequence[Fault], rng: Random) -> Iterator[Fault]:
 
 async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Report) -> None:
     """Aggregators, storage nodes and key holders each get their own series of faults, and those overlap."""
-    end_s, fired, aggregators = time.monotonic() + plan.seconds, Counter[str](), asyncio.Lock()
+    end_s, fired = time.monotonic() + plan.seconds, Counter[str]()
+    turns = {"storage": asyncio.Lock(), "aggregator": asyncio.Lock(), "holder": stage.holders_turn}
 
     async def series(role: str) -> None:
         own = [fault for fault in faults if role == ("storage" if fault.role == "all" else fault.role)]
         for index, fault in enumerate(_deal(own, Random(f"{plan.seed}/{role}"))):
             rng = Random(f"{plan.seed}/{role}/{index}")
             async with AsyncExitStack() as turn:
-                if fault.role in ("aggregator", "all"):
-                    await turn.enter_async_context(aggregators)
-                if fault.role == "holder":
-                    await turn.enter_async_context(stage.holders_turn)
+                for its in ("storage", "aggregator") if fault.role == "all" else turns.keys() & {fault.role}:
+                    await turn.enter_async_context(turns[its])
                 await asyncio.sleep(rng.uniform(0, 0.5))
                 if time.monotonic() > end_s:
                     return
@@ -113,7 +121,10 @@ async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Rep
         async with asyncio.TaskGroup() as group:
             for role in ("aggregator", "storage", "holder", "models"):
                 group.create_task(series(role))
-            await asyncio.sleep(plan.seconds)
+            if plan.upgrade:
+                await upgrade.go_through(stage, turns)
+                fired["upgrade"] += 1
+            await asyncio.sleep(end_s - time.monotonic())
     except* Stall as stalls:
         raise stalls.exceptions[0] from None
     finally:
@@ -135,6 +146,7 @@ async def _finish_a_round(load: Load, report: Report) -> None:
         await load.progress()
     await load.stop()
     report.longest_gap_s = round(load.longest_gap_s, 2)
+    report.longest_wait_s = round(max(one.wire.longest_wait_s for one in (load, *load.lasting)), 2)
 
 
 async def _read_everything(stage: Stage, report: Report) -> None:
@@ -196,6 +208,8 @@ async def run_local(isolated: bool, plan: Plan, directory: Path) -> Report:
     if not plan.logs:
         faults = [fault for fault in faults if not fault.name.endswith(("_log", "_replay"))]
     async with open_stage(directory, plan, isolated) as stage:
+        if plan.upgrade:  # An operator begins by taking the new release's commands.
+            stage.at_the_end.enter_context(next_release.running())
         stage.load.start(plan.check_ins_per_s)
         with _noting_a_stall(stage.load, report):
             await stage.load.progress()

@@ -14,6 +14,10 @@ LOGS = "commit_logs"
 ASK_TWICE = "ask_twice"
 HOLD = "hold_"
 """Before a call that holders are to leave waiting."""
+NEXT_RELEASE = "next_release"
+"""With a dash and a node's name, it is that node's. Unless it is empty, a start runs the made-up release."""
+EARLY_FORMAT = "early_format"
+"""The planted bug of that release."""
 
 
 class Switches:
@@ -24,11 +28,15 @@ class Switches:
     def on(self, name: str, value: object = "") -> Iterator[None]:
         for earlier in self.directory.glob(f"{name}@*"):
             earlier.unlink()
-        files.write(self.directory / name, str(value).encode(), synced=False)
+        self.leave(name, value)
         try:
             yield
         finally:
             (self.directory / name).unlink(missing_ok=True)
+
+    def runs_next(self, node: str) -> bool:
+        paths = self.directory / f"{NEXT_RELEASE}-{node}", self.directory / NEXT_RELEASE
+        return next((bool(path.read_text()) for path in paths if path.exists()), False)
 
     def felt_by(self, name: str) -> str | None:
         """The node that acted on the switch since it was last turned on."""
@@ -62,3 +70,7 @@ class Switches:
     def marks(self, prefix: str) -> set[str]:
         """The rest of each."""
         return {path.name.removeprefix(prefix) for path in self.directory.glob(f"{prefix}*")}
+
+    def leave(self, name: str, value: object) -> None:
+        """Set a switch until it is set again."""
+        files.write(self.directory / name, str(value).encode(), synced=False)

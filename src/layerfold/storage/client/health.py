@@ -63,6 +63,8 @@ def _described(
         cause=info.cause,
         etcd_version=info.etcd_version,
         newest_format=info.newest_format,
+        release=info.release,
+        seen_format=info.seen_format,
         certificates=info.certificates,
         free_files=info.free_files,
         is_starting=bool(info.report) and not info.running,

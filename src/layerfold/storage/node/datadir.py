@@ -13,6 +13,7 @@ from msgspec import Struct
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.names import digest
 from layerfold.protocol.records import StorageMap
+from layerfold.storage import ledger_format
 from layerfold.storage.listing import Listing, Newness
 from layerfold.storage.messages import Position
 from layerfold.storage.node.disk import MOVED
@@ -72,6 +73,8 @@ class Memory(Struct, frozen=True, kw_only=True):
     """Without one, a start waits for a node whose vote is suspended. See `etcd/suspension.py`."""
     cuts_ended_at: tuple[float, ...] = ()
     """The dates of the last few long cuts between nodes. They only time a suspension. See `etcd/grace.py`."""
+    seen_format: int = 0
+    """The highest that it has known the ledger to have."""
 
     @property
     def proven_removals(self) -> int:
@@ -166,6 +169,7 @@ class DataDir:
         if other_ledger.exists():
             raise LayerfoldError(f"ledger is {wanted.ledger!r}, but this node's ledger is in {other_ledger}")
         if found:
+            ledger_format.require_known(found.seen_format, f"the cluster of {self.path}")
             self.memory = found
         else:
             # A disk that has been used must never help to found a new cluster over its data.

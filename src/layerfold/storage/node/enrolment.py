@@ -11,6 +11,7 @@ from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Snapshot
+from layerfold.storage.ledger_format import CheckedLedger
 from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.state import NodeState
 
@@ -22,6 +23,18 @@ RETRY_S = 0.2
 _FOLLOWED = *listing.KEYS, records.ROUND
 
 
+async def hear_of_the_format(state: NodeState, peers: Peers) -> None:
+    """A node that has missed an upgrade should find out before it asks for its vote back.
+
+    One with an empty disk cannot tell its cluster from another yet, and finds out from the ledger.
+    """
+    while state.data.memory.formed and state.data.memory.cluster and not state.has_ledger:
+        for info in (await peers.survey(state.map.everyone)).values():
+            if info.seen_format > records.LEDGER_FORMAT:
+                state.note_format(info.seen_format)
+        await asyncio.sleep(FOLLOW_S)
+
+
 class Enrolment:
     """Good while the node's role stays the same. A voter reads only its own member."""
 
@@ -29,7 +42,8 @@ class Enrolment:
         self._state, self._peers, self._role = state, peers, self._role_of(state)
         self._sees_rescue = False
         own = state.settings.url if state.is_voter else None
-        self.ledger = MonotonicLedger(LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint))
+        client = LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint)
+        self.ledger = MonotonicLedger(CheckedLedger(client, state.note_format))
 
     def _own_endpoint(self) -> str:
         state = self._state

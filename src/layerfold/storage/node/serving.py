@@ -13,11 +13,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Unavailable
-from layerfold.protocol.records import StorageMap
+from layerfold.protocol import records
 from layerfold.storage import roles
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.listing import Listing
-from layerfold.storage.node import frozen, herald, scrub, server
+from layerfold.storage.node import enrolment, frozen, herald, scrub, server
 from layerfold.storage.node.copier import Copier
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import Disk
@@ -52,7 +52,7 @@ async def serve(settings: StorageSettings) -> None:
         listed = (await _serve_once(settings, listed)).listing
 
 
-def _as_listed(settings: StorageSettings, listed: StorageMap) -> StorageSettings:
+def _as_listed(settings: StorageSettings, listed: records.StorageMap) -> StorageSettings:
     """`nodes replace` gives the old node another name while the new one takes over its own."""
     name = settings.name
     if listed.everyone.get(roles.leaving(name)) != settings.url:
@@ -69,7 +69,7 @@ def _signs(state: NodeState, peers: Peers) -> object:
 
 
 async def _until_outdated(state: NodeState, peers: Peers) -> None:
-    """Return once all that the node knows is of another disk or another name. A start makes any safe."""
+    """Return once all that the node knows is of another disk, name or format. A start makes any safe."""
     is_over, loop = threading.Event(), asyncio.get_running_loop()
 
     def watch() -> None:
@@ -77,6 +77,8 @@ async def _until_outdated(state: NodeState, peers: Peers) -> None:
         while state.disk.is_in_place():
             if (name := _as_listed(state.settings, state.map).name) != state.settings.name:
                 return logs.event(log, "renamed", node=state.settings.name, to=name)
+            if state.data.memory.seen_format > records.LEDGER_FORMAT:
+                return logs.event(log, "release_too_old", logging.ERROR, node=state.settings.name)
             state.lull.note(_signs(state, peers), loop)
             every_s = SETTLED_POLL_S if state.is_settled else WATCH_S  # Every write has a look of its own.
             if is_over.wait(every_s - time.monotonic() % every_s):
@@ -139,6 +141,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             state.frozen_members = partial(_frozen_members, asyncio.get_running_loop(), peers, settings)
             loops["the care of etcd"] = Member(state, peers).run
             loops["the calls to the first nodes"] = partial(herald.keep_telling, state, peers)
+            loops["asking for the format"] = partial(enrolment.hear_of_the_format, state, peers)
             loops["the upkeep of etcd"] = partial(keep_up, state, peers)
             loops["the watch on etcd's files"] = partial(watch_files, state)
             loops["the watch on etcd's leader"] = partial(resign_when_slow, state, peers)

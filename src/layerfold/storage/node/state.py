@@ -28,7 +28,7 @@ from layerfold.storage.node.etcd import database, folder
 from layerfold.storage.node.lull import Lull
 from layerfold.storage.node.turns import ReadTurns, Turns
 from layerfold.storage.settings import StorageSettings, checked_url
-from layerfold.support import logs, tls
+from layerfold.support import logs, release, tls
 from layerfold.trust import expiry
 
 log = logging.getLogger(__name__)
@@ -230,6 +230,12 @@ class NodeState:
     def told_of(self, heard: Listing) -> None:
         if self.data.memory.formed and self.data.memory.cluster and heard.outgrows(self.listing):
             self.learn_nodes(heard)
+
+    def note_format(self, found: int) -> None:
+        """With one that this release does not know, the node ends, and never starts on this disk again."""
+        if found > self.data.memory.seen_format:
+            with contextlib.suppress(OSError):  # The next read tries again.
+                self.data.remember(seen_format=found)
 
     def require_membership(self) -> None:
         if not self.is_member:
@@ -437,6 +443,8 @@ class NodeState:
             uptime_s=time.monotonic() - self.listening_since_s,
             etcd_version=self.etcd_version,
             newest_format=records.LEDGER_FORMAT,
+            release=release.own(),
+            seen_format=memory.seen_format,
             follows=memory.follows,
             reached=self.reached,
             is_copy=self.is_copy,

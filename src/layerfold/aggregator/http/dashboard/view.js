@@ -24,7 +24,7 @@ export function headline({ version, on_trial, shipping: { number, target } }) {
 }
 
 export function draw(status) {
-  fill("warnings", banners(status.warnings));
+  fill("warnings", banners([...status.warnings, status.upgrade].filter(Boolean)));
   drawRound(status);
   drawFacts(status);
   drawCoverage(status);
