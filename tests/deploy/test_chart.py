@@ -43,8 +43,9 @@ class Release:
         self.kubernetes.run(CHART.parent / "secrets.sh", self.folder, "-n", self.namespace)
 
     def _helm(self, values):
+        """No Job runs here, so Helm would wait for the hooks for ever."""
         hosts = self.folder / "hosts.toml"
-        command = ["helm", "upgrade", "--install", "layerfold", CHART, "-n", self.namespace]
+        command = ["helm", "upgrade", "--install", "layerfold", CHART, "-n", self.namespace, "--no-hooks"]
         return [
             *command,
             "--set",
@@ -305,37 +306,61 @@ def test_servers_get_the_one_limit_that_stops_a_piped_core_dump(tmp_path):
     assert ["\nLimitCORE=1\n" in unit.read_text() for unit in ROOT.glob("deploy/*.service")] == [True] * 3
 
 
-def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path):
+def as_release_0_6_0(tmp_path):
+    """This chart, with that one's number, guard and lack of jobs."""
+    shutil.copytree(CHART, old := tmp_path / "old-chart")
+    (old / "Chart.yaml").write_text(
+        re.sub(r"ersion: [\d.]+\n", "ersion: 0.6.0\n", (old / "Chart.yaml").read_text())
+    )
+    (old / "templates/upgrade.yaml").unlink()
+    (old / "templates/upgrade-guard.yaml").write_text("""
+{{- if ne .Values.stop "all" }}
+{{- range list (dict) (dict "helm.sh/hook" "pre-rollback" "helm.sh/hook-delete-policy" "hook-failed") }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: layerfold-image-changes-only-with-stop-all, annotations: {{ toJson . }}}
+immutable: true
+data: {runs: "layerfold 0.6.0 from layerfold:0"}
+{{- end }}
+{{- end }}
+""")
+    return old
+
+
+def test_release_0_6_0_is_left_only_once_every_server_has_gone(kubernetes, tmp_path):
+    def install_the_old(stop):
+        values = f"--set=image=layerfold:0,stop={stop}", f"--set-file=hosts={release.folder}/hosts.toml"
+        kubernetes.run("helm", "upgrade", "--install", "layerfold", old, "-n=fl", *values)
+
     add_machines(kubernetes, "a", 2)
-    release = Release(kubernetes, "fl", certs(tmp_path, **hosts()))
-    release.install()
+    release, old = Release(kubernetes, "fl", certs(tmp_path, **hosts())), as_release_0_6_0(tmp_path)
+    install_the_old("none")
     release.pods(5)
     eventually(lambda: len(machines(release, "aggregator")) == 2)
     claims = {one["metadata"]["uid"] for one in release.get("pvc").values()}
     for stop in "none", "aggregators":
-        assert "stops every server first" in release.refusal(f"image=layerfold:2,stop={stop}")
+        assert "stops every server first" in release.refusal(f"stop={stop}")
 
-    release.install("stop=aggregators")
+    install_the_old("aggregators")
     assert [one["spec"]["replicas"] for one in release.get("statefulsets").values()] == [0, 0, 1, 1, 1]
     assert (backups := release.get("cronjobs")["layerfold-backup"]["spec"])["suspend"]
     assert backups["jobTemplate"]["spec"]["template"]["spec"]["containers"][0]["args"][3:] == ["--keep=8"]
-    release.install("stop=all")
+    install_the_old("all")
     draining = release.pods(2)  # Those on a machine stay until its kubelet says that they have ended.
-    assert "aggregator-1 still runs layerfold:1" in release.refusal("image=layerfold:2")
+    assert "aggregator-1 still runs layerfold:0" in release.refusal()
 
     assert kubernetes.attempt("kubectl", "delete", "pods", *draining, "--force", "-n", "fl").returncode == 0
-    release.install("image=layerfold:2")
-    assert {pod["spec"]["containers"][0]["image"] for pod in release.pods(5).values()} == {"layerfold:2"}
+    release.install()
+    assert {pod["spec"]["containers"][0]["image"] for pod in release.pods(5).values()} == {"layerfold:1"}
     for _ in range(2):
         assert (
             "only-with-stop-all" in kubernetes.attempt("helm", "rollback", "layerfold", "1", "-n=fl").stderr
         )
-    assert "layerfold:1" not in json.dumps(release.get("statefulsets"))
+    assert "layerfold:0" not in json.dumps(release.get("statefulsets"))
     assert release.get("configmaps"), "no server starts without it"
-    kubernetes.run("helm", "rollback", "layerfold", "4", "-n=fl")
+    kubernetes.run("helm", "rollback", "layerfold", "4", "-n=fl", "--no-hooks")
     assert release.get("configmaps")
-    release.install("image=layerfold:2,stop=all")
-    kubernetes.run("helm", "rollback", "layerfold", "1", "-n=fl")
     release.install("stop=all")
     assert not release.get("configmaps")
     kubernetes.run("helm", "uninstall", "layerfold", "-n", "fl")
@@ -343,7 +368,7 @@ def test_the_image_changes_only_once_every_server_has_gone(kubernetes, tmp_path)
     assert {one["uid"] for one in left if "deletionTimestamp" not in one} == claims and len(claims) == 4
 
 
-def test_no_server_starts_beside_another_release_however_its_pod_was_made(kubernetes, tmp_path):
+def test_no_server_starts_from_another_releases_image_or_beside_0_6_0(kubernetes, tmp_path):
     def start(path=PATH):
         (one,) = release.with_env(release.get("statefulsets")["storage-1"]["spec"]["template"]["spec"])[
             "containers"
@@ -352,23 +377,89 @@ def test_no_server_starts_beside_another_release_however_its_pod_was_made(kubern
         done = subprocess.run([*one["command"], "true"], env=env, capture_output=True, text=True)
         return done.stderr if done.returncode else "started"
 
-    (release := Release(kubernetes, "fl", folder := certs(tmp_path, **hosts()))).install()
+    def apply(chart):
+        options = (
+            "-n=fl",
+            "--no-hooks",
+            "--set=image=layerfold:1",
+            f"--set-file=hosts={release.folder}/hosts.toml",
+        )
+        text = kubernetes.run("helm", "template", "layerfold", chart, *options)
+        kubernetes.attempt("kubectl", "apply", "-n=fl", "-f", "-", text=text)
+
+    release = Release(kubernetes, "fl", certs(tmp_path, **hosts()))
+    apply(as_release_0_6_0(tmp_path))
+    apply(CHART)
+    assert "the cluster runs layerfold 0.6.0" in start()
+    kubernetes.attempt("kubectl", "delete", "configmaps", "--all", "-n=fl")
+    apply(CHART)
     assert start() == "started"
 
     (under_the_same_tag := tmp_path / "layerfold").write_text("#!/bin/sh\necho layerfold 99.0.0\n")
     under_the_same_tag.chmod(0o755)
-    assert "this is layerfold 99.0.0 from layerfold:1," in start(f"{tmp_path}:{PATH}")
+    assert "the image has layerfold 99.0.0," in start(f"{tmp_path}:{PATH}")
 
-    options = "-n=fl", f"--set-file=hosts={folder}/hosts.toml"
-    kubernetes.run("helm", "package", CHART, "--version=99.0.0", "--app-version=99.0.0", "-d", tmp_path)
-    later = "helm", "upgrade", "layerfold", tmp_path / "layerfold-99.0.0.tgz", "--set=image=layerfold:1"
-    assert "stops every server first" in kubernetes.attempt(*later, *options).stderr
 
-    text = kubernetes.attempt(
-        "helm", "template", "layerfold", CHART, "--set=image=layerfold:2", *options
-    ).stdout
-    kubernetes.attempt("kubectl", "apply", "-n=fl", "-f", "-", text=text)
-    assert "from layerfold:2, and the cluster runs" in start()
+def test_the_charts_job_replaces_one_pod_at_a_time_and_stops_at_a_broken_one(kubernetes, tmp_path):
+    release, broken = on_three_sites(kubernetes, tmp_path), {"layerfold:2"}
+    (account := tmp_path / "account").mkdir()
+    server = json.loads(kubernetes.kubeconfig.read_text())["clusters"][0]["cluster"]
+    shutil.copy(server["certificate-authority"], account / "ca.crt")
+    (account / "namespace").write_text("fl")
+    (account / "token").write_text(release.kubectl("create", "token", "layerfold-upgrade"))
+
+    def images():
+        return Counter(pod["spec"]["containers"][0]["image"] for pod in release.pods(5).values())
+
+    def as_a_kubelet():
+        """Ends and starts pods. Returns how many were not ready."""
+        pods, away = release.get("pods"), 0
+        for name, pod in pods.items():
+            if "deletionTimestamp" in pod["metadata"]:
+                kubernetes.attempt("kubectl", "delete", "pod", name, "--force", "-n=fl")
+            elif "nodeName" in pod["spec"] and pod["status"]["phase"] != "Running":
+                kubernetes.report(
+                    "fl", name, "198.51.100.1", pod["spec"]["containers"][0]["image"] not in broken
+                )
+            ready = [one["status"] for one in pod["status"].get("conditions", ()) if one["type"] == "Ready"]
+            away += ready != ["True"] or "deletionTimestamp" in pod["metadata"]
+        return away + 5 - len(pods)
+
+    def run_the_job(wait_s):
+        hooks = yaml.safe_load_all(kubernetes.run("helm", "get", "hooks", "layerfold", "-n=fl"))
+        jobs = {one["metadata"]["annotations"]["helm.sh/hook"]: one for one in hooks if one}
+        assert jobs.keys() == {"pre-upgrade,pre-rollback", "post-upgrade,post-rollback"}
+        for job in jobs.values():
+            kubernetes.run("kubectl", "create", "--dry-run=server", "-n=fl", "-f-", text=json.dumps(job))
+        (own,) = jobs["post-upgrade,post-rollback"]["spec"]["template"]["spec"]["containers"]
+        here = f"--account={account}", f"--api={server['server']}", f"--wait={wait_s}"
+        with subprocess.Popen(
+            [*own["args"], *here],
+            env={"PATH": PATH},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        ) as running:
+            try:
+                while running.poll() is None:
+                    assert as_a_kubelet() <= 1
+            finally:
+                running.kill()
+            return running.stdout.read()
+
+    eventually(lambda: not as_a_kubelet())
+    eventually(lambda: [one["status"]["disruptionsAllowed"] for one in release.get("pdb").values()] == [1, 1])
+    release.install("image=layerfold:2")
+    while "storage-1 is not ready again" not in (said := run_the_job(3)):
+        assert "has not taken up" in said
+    eventually(lambda: as_a_kubelet() and images() == {"layerfold:1": 4, "layerfold:2": 1})
+
+    kubernetes.run("helm", "rollback", "layerfold", "1", "-n=fl", "--no-hooks")
+    assert run_the_job(180).count("replaced") == 1 and images() == {"layerfold:1": 5}
+
+    release.install("image=layerfold:3")
+    assert run_the_job(180).count("replaced") == 5 and images() == {"layerfold:3": 5}
+    assert "replaced" not in run_the_job(180)
 
 
 def test_each_pod_has_only_its_own_keys(kubernetes, tmp_path):

@@ -1,12 +1,15 @@
 """`layerfold install`, on stand-in hosts."""
 
+import itertools
 import re
 import tomllib
 
+import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import deployment, installing
+from layerfold.operator import deployment, installing, rolling
 from layerfold.trust.hosts import Hosts
 from tests.kit import hosts
 
@@ -68,13 +71,16 @@ def test_a_failed_install_can_be_run_again_and_a_host_gets_only_its_own_keys(tmp
         assert all((source / name).exists() for name in module["sources"] + module.get("depends", []))
 
 
-def test_a_program_changes_only_under_stopped_servers_and_a_release_only_on_all_at_once(tmp_path):
+def test_a_program_changes_only_under_stopped_servers_and_release_0_6_0_only_on_all_at_once(tmp_path):
     clone = hosts.clone(tmp_path)
     script = """
+    sed -i.kept 's/^version = .*/version = "0.6.0"/' pyproject.toml
     layerfold install certs
     echo >> src/layerfold/errors.py
     step patched layerfold install certs
-    sed -i 's/^version = .*/version = "99.0"/' pyproject.toml
+    (cd "$HOSTS/two/opt/layerfold" && cp -r "programs/$(basename "$(dirname "$(readlink bin)")")/bin" real)
+    (cd "$HOSTS/two/opt/layerfold" && rm bin && mv real bin && touch pyvenv.cfg)  # As 0.6.0 left it.
+    mv pyproject.toml.kept pyproject.toml
     step newer layerfold install certs
     step half layerfold install certs two --restart
     step upgrade layerfold install certs --restart
@@ -82,14 +88,81 @@ def test_a_program_changes_only_under_stopped_servers_and_a_release_only_on_all_
     hosts.run(tmp_path, ["one", "two"], BEGIN + script)
 
     said, changes = outcome(clone, "patched")
-    assert said.count("stays as it is") == 2 and {change for _, change in changes} == {"enable"}
+    assert said.count("stays as it is") == 2 and not [change for _, change in changes if "stop" in change]
     for step in "newer", "half":
         said, changes = outcome(clone, step)
-        assert "this is layerfold 99.0, and" in said and "one runs layerfold 0." in said and not changes
+        assert "stops every server first" in said and "one runs layerfold 0.6.0" in said and not changes
     said, changes = outcome(clone, "upgrade")
-    order = [change for _, change in changes]
-    assert order[:3] == ["stop layerfold-aggregator"] * 2 + ["stop layerfold-storage"]
-    assert order.count("pip") == 2 and "Every server answers" in said
+    order = [change for _, change in changes if change != "apt-get install"]
+    assert order[:5] == ["pip"] * 2 + ["stop layerfold-aggregator"] * 2 + ["stop layerfold-storage"]
+    assert "Every server answers" in said and "stays as it is" not in said
+    assert {path.name for path in (tmp_path / "hosts/two/opt/layerfold").iterdir()} == {"bin", "programs"}
+    assert len([*(tmp_path / "hosts/one/opt/layerfold/programs").iterdir()]) == 2
+
+
+def test_an_upgrade_takes_one_host_at_a_time_and_can_be_undone_until_it_is_finished(tmp_path):
+    clone = hosts.clone(tmp_path)
+    save_file({f"blocks.{n}.weight": np.ones((8, 9), "f4") for n in range(2)}, clone / "model.safetensors")
+    script = f"""
+    layerfold certs certs --storage two,three
+    layerfold install certs
+    layerfold init model.safetensors --set privacy=off --yes
+    mkdir ../next && cp -r deploy phone scripts src pyproject.toml README.md ../next
+    sed -i 's/^version = .*/version = "99.0.0"/' ../next/pyproject.toml
+    next() {{ PYTHONPATH={hosts.ROOT} python -m tests.kit.next_release "$@"; }}
+    step old-command layerfold install certs --restart --source ../next
+    ssh three 'systemctl stop layerfold-storage'
+    step one-is-down next install certs one --restart --source ../next --wait 0
+    step forward next install certs --restart --source ../next
+    step back layerfold install certs two --restart
+    step too-soon next upgrade finish --yes
+    next install certs two --restart --source ../next
+    next upgrade finish --yes
+    step too-late layerfold install certs --restart
+    step all-too-late layerfold install certs --all-at-once
+    """
+    hosts.run(tmp_path, ["one", "two", "three"], BEGIN + script)
+
+    said, changes = outcome(clone, "old-command")
+    assert "use its command" in said and not changes
+    said, changes = outcome(clone, "one-is-down")
+    assert "stopping one would stop the rounds, since these are not ready: three." in said
+    assert {change for _, change in changes} == {"apt-get install", "pip"}
+    said, changes = outcome(clone, "forward")
+    assert "Every server answers" in said
+    assert sorted(changes[:4]) == [(h, c) for h in ("three", "two") for c in ("apt-get install", "pip")]
+    turns = [host for host, _ in itertools.groupby(host for host, _ in changes[4:])]
+    assert turns == ["three", "one", "two"]
+    said, changes = outcome(clone, "back")
+    assert "Every server answers" in said and ("two", "pip") not in changes
+    assert "not upgraded: node two, aggregator two" in outcome(clone, "too-soon")[0]
+    for step in "too-late", "all-too-late":
+        said, changes = outcome(clone, step)
+        assert "An upgrade has been finished" in said and not changes
+
+
+@pytest.mark.parametrize(
+    ("role", "count", "ready", "is_safe"),
+    [
+        ("storage", 3, "012", True),
+        ("storage", 3, "12", True),
+        ("storage", 3, "01", False),
+        ("ledger", 4, "012", False),
+        ("storage", 5, "0123", True),
+        ("storage", 6, "0123", False),
+        ("storage", 2, "01", True),
+        ("storage", 2, "0", False),
+        ("aggregator", 1, "0", True),
+        ("aggregator", 3, "0", False),
+        ("aggregator", 3, "02", True),
+        ("aggregator", 3, "", True),
+    ],
+)
+def test_a_server_stops_only_if_its_own_kind_can_spare_it(role, count, ready, is_safe):
+    fellows = [rolling.Server(str(number), role) for number in range(count)]
+    others = [rolling.Server(name, "storage" if role == "ledger" else "ledger") for name in "abcde"]
+    well = [one for one in fellows if one.name in ready] + others
+    assert (rolling.why_not_stop(fellows[0], fellows + others, well) is None) == is_safe
 
 
 @pytest.mark.parametrize(
@@ -109,4 +182,4 @@ async def test_a_mistake_is_named_before_any_host_is_called(
     deployment.write(tmp_path / "certs", listed)
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(LayerfoldError, match=cause):
-        await installing.install(tmp_path / folder, source, names, True, 0, print)
+        await installing.install(tmp_path / folder, source, names, "in_turn", 0, print)

@@ -27,7 +27,12 @@ case "${0##*/} $*" in
 "python3 -m venv "*) mkdir -p "$3/bin" && ln -sf "$(realpath "$0")" "$3/bin/pip" ;;
 "pip install --quiet .")
   cp -rT . "$HOSTS/$HOST/source"
-  ln -sf "$(command -v layerfold)" "$(command -v etcd)" "${0%/*}"
+  ln -sf "$(command -v etcd)" "${0%/*}"
+  # A checkout that says 99.0.0 is the made-up next release.
+  version=$(sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml) command=$(command -v layerfold)
+  [ "$version" != 99.0.0 ] || command="env PYTHONPATH=$(realpath "$(dirname "$(realpath "$0")")/../..") ${command%/*}/python -m tests.kit.next_release"
+  printf '#!/bin/sh\n[ "$1" != --version ] || exec echo layerfold %s\nexec %s "$@"\n' "$version" "$command" >"${0%/*}/layerfold"
+  chmod +x "${0%/*}/layerfold"
   ;;
 "systemctl daemon-reload") ;;
 "systemctl enable --quiet --now "*) for unit in "${@:4}"; do start "$unit"; done ;;

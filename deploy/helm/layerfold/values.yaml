@@ -6,9 +6,17 @@ imagePullSecrets: []
 # Its folder is the Secret layerfold-NAME, which ../secrets.sh makes. A namespace takes one cluster.
 hosts: ""
 
-# none, aggregators or all. The image can change only once all have stopped.
+# none, aggregators or all. An upgrade from release 0.6.0 needs all to have stopped.
 # A tool that applies `helm template` must delete the ConfigMap that `all` leaves out, and wait until the pods are gone.
 stop: none
+
+# The jobs of `helm upgrade` and `helm rollback`. They replace the servers' outdated pods one at a time, so give Helm
+# a --timeout for all of them. With --no-hooks a pod changes only when you delete it.
+upgrade:
+  waitSeconds: 900  # For each pod to be ready again. After that the job fails, and leaves the other pods alone.
+  resources: {requests: {cpu: 100m, memory: 256Mi}}
+  nodeSelector: {}
+  tolerations: []
 
 sites:
   label: topology.kubernetes.io/zone

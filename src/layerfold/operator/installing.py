@@ -2,17 +2,19 @@
 
 import asyncio
 import io
+import re
 import shutil
 import tarfile
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import aiohttp
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator import deployment, settings, stranded
-from layerfold.support import config
+from layerfold.operator import deployment, rolling, settings, stranded, upgrading
+from layerfold.support import config, release
 from layerfold.trust.authority import is_elsewhere
 from layerfold.trust.hosts import Hosts, address
 
@@ -21,6 +23,7 @@ _PATTERNS = (*_SOURCE, "deploy/*.service", "src/layerfold/**/*", "phone/shared/*
 _SSH = ("ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "-oServerAliveInterval=15")
 _COMMAND_PATIENCE_S = 1800
 _PROBE_PATIENCE_S = 10
+_FIRST_ROLLING_RELEASE = (0, 7)
 
 # What runs on a host, as root. No text of the user's is in any of them.
 _AS_ROOT = "$([ $(id -u) = 0 ] || echo sudo -n) sh -ec '{}'"
@@ -32,65 +35,134 @@ _STOP = "if [ -f /etc/systemd/system/layerfold-{0}.service ]; then systemctl sto
 _START_AGGREGATOR = _STOP.replace("stop", "start").format("aggregator")
 _INSTALL = (  # /tmp may forbid programs.
     'work=$(mktemp -d -p /opt); trap "rm -rf $work" EXIT; cd $work; tar -xz --no-same-owner; '
-    "source/deploy/install-host.sh host {}"
+    "source/deploy/install-host.sh {}host {}"
 )
+
+
+Restart = Literal["none", "in_turn", "all_at_once"]
 
 
 class Server(NamedTuple):
     host: str
     role: str
+    """Its unit's."""
     port: int
+    in_turns: rolling.Server
 
 
 def _servers(hosts: Hosts) -> list[Server]:
-    roles = {"storage": hosts.storage | hosts.ledger, "aggregator": hosts.aggregators}
-    return [Server(host, role, port) for role, ports in roles.items() for host, port in ports.items()]
+    roles: dict[rolling.Role, Mapping[str, int]]
+    roles = {"storage": hosts.storage, "ledger": hosts.ledger, "aggregator": hosts.aggregators}
+    return [
+        Server(host, "storage" if role == "ledger" else role, port, rolling.Server(host, role))
+        for role, ports in roles.items()
+        for host, port in ports.items()
+    ]
+
+
+class _Installer(NamedTuple):
+    folder: Path
+    source: Path
+    everyone: list[Server]
+    wait_s: float
+    tell: Callable[[str], None]
+
+    def on(self, hosts: Collection[str]) -> list[Server]:
+        return [server for server in self.everyone if server.host in hosts]
+
+    async def ready(self) -> set[rolling.Server]:
+        unready = await asyncio.gather(*(_failure(server, "/readyz") for server in self.everyone))
+        return {server.in_turns for server, why in zip(self.everyone, unready, strict=True) if not why}
+
+    async def put(self, host: str, only_builds: bool = False) -> None:
+        roles = " ".join(server.role for server in self.on([host]))
+        bundle = await asyncio.to_thread(_bundle, self.source, deployment.place_of(self.folder, host))
+        said = await _run(host, _INSTALL.format("--build " * only_builds, roles), bundle)
+        for line in (*said, "built" if only_builds else "installed"):
+            self.tell(f"{host}: {line}")
+
+    async def start(self, hosts: Sequence[str], due: Collection[rolling.Server]) -> None:
+        """The `due` must get ready. No aggregator can before `init`, nor a new node before `nodes add`."""
+        await _all(map(self.put, hosts))
+        paths = {server: "/readyz" if server.in_turns in due else "/healthz" for server in self.on(hosts)}
+        await _all(_wait_for(server, path, self.wait_s) for server, path in paths.items())
+
+    async def restart_in_turn(self, hosts: Sequence[str]) -> None:
+        """Those that are not ready go first, since they may be what keeps the others from stopping."""
+
+        async def replace(host: str) -> None:
+            due = await self.ready()
+            for role in "aggregator", "storage":
+                await _run(host, _STOP.format(role))
+            await self.start([host], due)
+
+        everyone, ready = [server.in_turns for server in self.everyone], await self.ready()
+        own = {host: [server.in_turns for server in self.on([host])] for host in hosts}
+        for host in sorted(hosts, key=lambda host: ready.issuperset(own[host])):
+            await rolling.restart(own[host], everyone, self.ready, partial(replace, host), self.wait_s)
 
 
 async def install(
     folder: Path,
     source: Path,
     names: Sequence[str],
-    restart: bool,
+    restart: Restart,
     wait_s: float,
     tell: Callable[[str], None],
 ) -> None:
-    """No host is changed before every chosen one has answered."""
-    hosts, release = deployment.read_hosts(folder), _release_of(source)
+    """No host is changed before every chosen one has answered, and no server stops before all have built."""
+    hosts, wanted = deployment.read_hosts(folder), _release_of(source)
     if not (everyone := _servers(hosts)):
         raise LayerfoldError(f"{folder} lists no hosts: name the folder that `layerfold certs` wrote")
-    chosen = hosts.chosen(names)
-    servers = [server for server in everyone if server.host in chosen]
-    for server in servers:
+    installer, chosen = _Installer(folder, source, everyone, wait_s, tell), hosts.chosen(names)
+    for server in installer.on(chosen):
         if not (path := deployment.place_of(folder, server.host) / f"{server.role}.toml").exists():
             raise LayerfoldError(f"{path} is missing: run `layerfold certs {folder}`")
 
     running = await _running_releases(hosts.chosen(()), chosen)
-    staying = {host: runs for host, runs in running.items() if not (restart and host in chosen)}
-    if others := [f"{host} runs {runs}" for host, runs in staying.items() if runs != release]:
+    others = {host: runs for host, runs in running.items() if runs != wanted}
+    if others and not all(map(_runs_beside_others, (wanted, *others.values()))):
+        if restart == "none" or others.keys() - chosen:
+            found = ", ".join(f"{host} runs {runs}" for host, runs in others.items())
+            raise LayerfoldError(
+                f"nothing was changed: this is {wanted}, and {found}. That upgrade stops every "
+                "server first: follow the changelog, and pass --restart with no host named"
+            )
+        restart = "all_at_once"
+    elif others:
+        await _require_room_beside(folder, wanted)
+
+    tell(f"Installing {wanted} on {', '.join(chosen)}. The first time takes a few minutes.")
+    if restart != "none" and running:
+        await _all(installer.put(host, only_builds=True) for host in chosen)
+    if restart == "in_turn" and running:
+        return await installer.restart_in_turn(chosen)
+    due = await installer.ready()
+    if installer.on(chosen) == everyone and (restart != "none" or not running):
+        due |= {server.in_turns for server in everyone if server.role == "storage"}
+    if restart != "none":
+        await _stop(folder, chosen, is_upgrade=bool(others))
+    await installer.start(chosen, due)
+
+
+def _runs_beside_others(named: str) -> bool:
+    return tuple(map(int, re.findall(r"\d+", named))) >= _FIRST_ROLLING_RELEASE
+
+
+def _operator_of(folder: Path) -> settings.OperatorSettings:
+    return settings.load(folder / "operator" / settings.FILE_NAME)
+
+
+async def _require_room_beside(folder: Path, wanted: str) -> None:
+    if wanted != (own := f"layerfold {release.own()}"):
         raise LayerfoldError(
-            f"nothing was changed: this is {release}, and {', '.join(others)}. An upgrade stops every "
-            "server first: follow the changelog, and pass --restart with no host named"
+            f"nothing was changed: the checkout is {wanted}, and this command is {own}. Only a release "
+            "itself knows which it can run beside, so run `make setup` there, and use its command"
         )
-    # No aggregator is ready before `init`, nor a new node before `nodes add`.
-    is_whole_start = servers == everyone and not staying
-    unready = await asyncio.gather(*(_failure(server, "/readyz") for server in servers))
-    paths = {
-        server: "/readyz" if not why or (is_whole_start and server.role == "storage") else "/healthz"
-        for server, why in zip(servers, unready, strict=True)
-    }
-
-    async def put(host: str) -> None:
-        roles = " ".join(server.role for server in servers if server.host == host)
-        bundle = await asyncio.to_thread(_bundle, source, deployment.place_of(folder, host))
-        for line in (*await _run(host, _INSTALL.format(roles), bundle), "installed"):
-            tell(f"{host}: {line}")
-
-    if restart:
-        await _stop(folder, chosen, is_upgrade=any(runs != release for runs in running.values()))
-    tell(f"Installing {release} on {', '.join(chosen)}. The first time takes a few minutes.")
-    await _all(map(put, chosen))
-    await _all(_wait_for(server, path, wait_s) for server, path in paths.items())
+    try:
+        await upgrading.check_if_running(_operator_of(folder))
+    except LayerfoldError as error:
+        raise LayerfoldError(f"nothing was changed: {error}") from None
 
 
 async def _stop(folder: Path, hosts: Sequence[str], is_upgrade: bool) -> None:
@@ -98,7 +170,7 @@ async def _stop(folder: Path, hosts: Sequence[str], is_upgrade: bool) -> None:
 
     async def check() -> None:
         if is_upgrade:
-            await stranded.require_none_stranded(settings.load(folder / "operator" / settings.FILE_NAME))
+            await stranded.require_none_stranded(_operator_of(folder))
 
     await check()
     await _all(_run(host, _STOP.format("aggregator")) for host in hosts)

@@ -11,7 +11,7 @@ from layerfold.storage.messages import majority
 Role = Literal["storage", "ledger", "aggregator"]
 """Without ledger nodes, the storage nodes keep the ledger, and their majority is its majority."""
 
-_POLL_S = 0.25
+_POLL_S = 0.5
 
 
 class Server(NamedTuple):
@@ -39,7 +39,7 @@ async def _until_none(objection: Callable[[], Awaitable[str | None]], wait_s: fl
     deadline_s = (clock := asyncio.get_running_loop().time)() + wait_s
     while why := await objection():
         if clock() > deadline_s:
-            raise LayerfoldError(f"after {wait_s:g} s, {why}. No other server was touched")
+            raise LayerfoldError(f"after {wait_s:g} s, {why}. No more servers were restarted")
         await asyncio.sleep(_POLL_S)
 
 

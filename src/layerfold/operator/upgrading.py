@@ -1,5 +1,6 @@
 """Tells whether this release can join a running cluster, and finishes an upgrade."""
 
+import contextlib
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -7,10 +8,11 @@ from msgspec import Struct
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator.catalogue import current_round
+from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol import records, upgrades
 from layerfold.protocol.operator import NodeHealth, Status
 from layerfold.protocol.wording import listed
-from layerfold.storage import every_model, ledger_format, outage, transactions
+from layerfold.storage import connect, every_model, ledger_format, outage, transactions
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, under
 
 _ATTEMPTS = 10
@@ -35,14 +37,11 @@ class _Seen(NamedTuple):
     nodes: list[NodeHealth]
 
 
-def _latest_members(models: Iterable[Snapshot]) -> Iterable[records.Member]:
-    """One that was killed stays a member until it is fenced, beside the process that has taken its name."""
-    joined = {
-        (seen.revision_of(records.MEMBER + incarnation), incarnation): member
-        for seen in models
-        for incarnation, member in seen.decoded_under(records.MEMBER, records.Member).items()
-    }
-    return {joined[one].name: joined[one] for one in sorted(joined)}.values()
+def _aggregators(first: Snapshot) -> Iterable[records.Member]:
+    """Each joins the first model. One that was killed stays until it is fenced, beside its name's heir."""
+    members = first.decoded_under(records.MEMBER, records.Member)
+    oldest_first = sorted(members, key=lambda one: first.revision_of(records.MEMBER + one))
+    return {members[one].name: members[one] for one in oldest_first}.values()
 
 
 async def _look(ledger: Ledger, blobs: Blobs, status: Status | None = None) -> _Seen:
@@ -53,7 +52,7 @@ async def _look(ledger: Ledger, blobs: Blobs, status: Status | None = None) -> _
         blobs.use(storage)
     nodes, models = await blobs.health(), every.having(records.ROUND).values()
     rounds = {every_model.name_in(seen): every_model.open_round(seen).format for seen in models}
-    servers = upgrades.answering(nodes, _latest_members(models), status.holders if status else ())
+    servers = upgrades.answering(nodes, _aggregators(every.cluster), status.holders if status else ())
     in_force = max([ledger_format.stated(every.cluster), *rounds.values()])
     return _Seen(Standing(in_force, rounds, servers), every, nodes)
 
@@ -76,10 +75,19 @@ def _require_no_old_format(standing: Standing) -> None:
 async def check(ledger: Ledger, blobs: Blobs) -> Standing:
     """Raises unless servers of this release could run beside the cluster's."""
     standing = (await _look(ledger, blobs)).standing
-    _require_no_old_format(standing)
+    if upgrades.lacking(standing.servers, records.LEDGER_FORMAT):  # Otherwise an aggregator raises it.
+        _require_no_old_format(standing)
     if earlier := upgrades.lacking(standing.servers, records.OLDEST_WRITTEN_FORMAT):
         raise LayerfoldError(f"this release cannot run beside {upgrades.named(earlier)}. {STOP_EVERY_SERVER}")
     return standing
+
+
+async def check_if_running(operator: OperatorSettings) -> Standing | None:
+    """None if the ledger does not answer. A change may be what mends that, and each server checks too."""
+    with contextlib.suppress(Unavailable):
+        async with connect(operator.storage, operator.cluster_tls) as cluster:
+            return await check(cluster.ledger, cluster.blobs)
+    return None
 
 
 def _silent(seen: _Seen, status: Status) -> list[str]:

@@ -1,3 +1,16 @@
+{{/* Every later chart must keep these words. */}}
+{{- define "layerfold.rolling" }}layerfold 0.7.0 or later{{ end }}
+
+{{/* Neither the operator's key nor the seal key. */}}
+{{- define "layerfold.storageKeys" -}}
+secretName: layerfold-operator
+defaultMode: 0440
+items:
+  {{- range list "operator.toml" "ca.crt" "cluster.crt" "cluster.key" }}
+  - {key: {{ . }}, path: {{ . }}}
+  {{- end }}
+{{- end }}
+
 {{/* Each of these takes a dict with `top`, the chart's context, and `role`. */}}
 
 {{- define "layerfold.labels" -}}
@@ -48,9 +61,13 @@ command:
   - |
     {{- if .program }}
     {{- /* The upgrade guard sees neither what a tag holds, nor anything under `helm template`. */}}
-    own="`layerfold --version` from "{{ squote .top.Values.image }}
-    if [ "$own" != "$OTHERS_RUN" ]; then
-      echo "Not started: this is $own, and the cluster runs $OTHERS_RUN. An upgrade needs stop=all first, and the chart of its release." >&2
+    own=`layerfold --version`
+    if [ "$own" != {{ printf "layerfold %s" .top.Chart.AppVersion | squote }} ]; then
+      echo "Not started: the image has $own, and the chart is of {{ .top.Chart.AppVersion }}. An image needs the chart of its release." >&2
+      exit 1
+    fi
+    if [ "$OTHERS_RUN" != {{ include "layerfold.rolling" . | squote }} ]; then
+      echo "Not started: the cluster runs $OTHERS_RUN. An upgrade from that release needs stop=all first." >&2
       exit 1
     fi
     {{- end }}

@@ -29,8 +29,8 @@ spec:
   replicas: {{ ternary 0 1 $isStopped }}
   serviceName: {{ quote .name }}
   podManagementPolicy: Parallel
-  {{- /* Otherwise a change of values would restart every server at once. */}}
-  updateStrategy: {type: OnDelete}
+  {{- /* Otherwise a change of values would restart every server at once. upgrade.yaml takes them in turn. */}}
+  updateStrategy: {type: {{ ternary "RollingUpdate" "OnDelete" (eq .role "holder") }}}
   selector:
     matchLabels: {{- include "layerfold.labels" . | nindent 6 }}
   template:

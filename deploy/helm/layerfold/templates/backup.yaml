@@ -46,14 +46,7 @@ spec:
               {{- end }}
           volumes:
             - name: keys
-              secret:
-                secretName: layerfold-operator
-                defaultMode: 0440
-                {{- /* Neither the operator's key nor the seal key. */}}
-                items:
-                  {{- range list "operator.toml" "ca.crt" "cluster.crt" "cluster.key" }}
-                  - {key: {{ . }}, path: {{ . }}}
-                  {{- end }}
+              secret: {{- include "layerfold.storageKeys" . | nindent 16 }}
             - {name: tmp, emptyDir: {}}
             - {name: data, persistentVolumeClaim: {claimName: layerfold-backup}}
 {{- end }}

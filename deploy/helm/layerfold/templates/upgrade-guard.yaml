@@ -1,4 +1,4 @@
-{{- /* Servers of two releases must never meet. A pod that is still draining counts, and so does one yet to be made. */}}
+{{- /* Releases before 0.7.0 run beside no other. A pod that is still draining counts, and so does one yet to be made. */}}
 {{- if ne .Values.stop "all" }}
   {{- $pods := (lookup "v1" "Pod" .Release.Namespace "").items | default list }}
   {{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
@@ -7,21 +7,17 @@
     {{- end }}
   {{- end }}
   {{- range $pods }}
-    {{- $image := dig "metadata" "annotations" "layerfold/image" $.Values.image . }}
-    {{- $release := dig "metadata" "annotations" "layerfold/release" $.Chart.AppVersion . }}
-    {{- if or (ne $image $.Values.image) (ne $release $.Chart.AppVersion) }}
-      {{- fail (printf "%s still runs %s, and an upgrade stops every server first. With that image and its chart, --set stop=aggregators and then stop=all, and wait until the pods are gone" (get .metadata.labels "layerfold/server") $image) }}
+    {{- $image := dig "metadata" "annotations" "layerfold/image" "" . }}
+    {{- if and $image (semverCompare "<0.7.0-0" (dig "metadata" "annotations" "layerfold/release" "0.0.0" .)) }}
+      {{- fail (printf "%s still runs %s, and an upgrade from that release stops every server first. With that image and its chart, --set stop=aggregators and then stop=all, and wait until the pods are gone" (get .metadata.labels "layerfold/server") $image) }}
     {{- end }}
   {{- end }}
-  {{- /* A rollback renders nothing. Its hook first writes its image over the running one's, which is refused if they differ. */}}
-  {{- range list (dict) (dict "helm.sh/hook" "pre-rollback" "helm.sh/hook-delete-policy" "hook-failed") }}
+  {{- /* The chart of 0.6.0 has other data under this name. So neither `helm template` nor a rollback can mix the two. */}}
 ---
 apiVersion: v1
 kind: ConfigMap
 metadata:
   name: layerfold-image-changes-only-with-stop-all
-  annotations: {{ toJson . }}
 immutable: true
-data: {runs: {{ printf "layerfold %s from %s" $.Chart.AppVersion $.Values.image | quote }}}
-  {{- end }}
+data: {runs: {{ include "layerfold.rolling" . | quote }}}
 {{- end }}

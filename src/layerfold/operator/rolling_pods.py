@@ -1,0 +1,119 @@
+"""Replaces the Helm chart's outdated pods in turn. Kubernetes cannot roll across StatefulSets by itself."""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from functools import partial
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import aiohttp
+
+from layerfold.errors import LayerfoldError, Unavailable, describe
+from layerfold.operator import rolling
+
+_CALL_S = 30
+_RETRY_S = 1.0
+Item = dict[str, Any]
+
+
+class _Pod(NamedTuple):
+    name: str
+    uid: str
+    is_ready: bool
+    is_outdated: bool
+
+
+def _pod_of(found: Item | None, its_set: Item) -> _Pod:
+    """One that is ending, or not made yet, comes back with the present values."""
+    if found is None or "deletionTimestamp" in found["metadata"]:
+        return _Pod("", "", False, False)
+    own, conditions = found["metadata"], found["status"].get("conditions", ())
+    is_ready = any((one["type"], one["status"]) == ("Ready", "True") for one in conditions)
+    is_outdated = own["labels"]["controller-revision-hash"] != its_set["status"]["updateRevision"]
+    return _Pod(own["name"], own["uid"], is_ready, is_outdated)
+
+
+class _Api:
+    def __init__(
+        self, session: aiohttp.ClientSession, url: str, account: Path, helm_release: str, wait_s: float
+    ) -> None:
+        self._session = session
+        self._url = url
+        self._token = account / "token"
+        self._place = f"namespaces/{(account / 'namespace').read_text().strip()}"
+        self._servers = f"?labelSelector=layerfold/server,app.kubernetes.io/instance={helm_release}"
+        self._wait_s = wait_s
+
+    async def _once(self, method: str, path: str, body: Item | None) -> Item:
+        headers = {"Authorization": f"Bearer {self._token.read_text().strip()}"}  # It is renewed in place.
+        try:
+            async with self._session.request(method, self._url + path, json=body, headers=headers) as answer:
+                said: Item = await answer.json()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise Unavailable(f"Kubernetes did not answer: {describe(error)}") from None
+        is_gone = body and answer.status in (HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT)
+        if not (answer.ok or is_gone):
+            is_for_now = answer.status == HTTPStatus.TOO_MANY_REQUESTS or answer.status >= 500
+            raise (Unavailable if is_for_now else LayerfoldError)(f"{path}: {said.get('message')}")
+        if any(_is_unseen(one) for one in said.get("items", ())):
+            raise Unavailable("Kubernetes has not taken up the chart's new values")
+        return said
+
+    async def _call(self, method: str, path: str, body: Item | None = None) -> Item:
+        deadline_s = (clock := asyncio.get_running_loop().time)() + self._wait_s
+        while True:
+            try:
+                return await self._once(method, path, body)
+            except Unavailable:
+                if clock() > deadline_s:
+                    raise
+            await asyncio.sleep(_RETRY_S)
+
+    async def pods(self) -> dict[rolling.Server, _Pod]:
+        sets = await self._call("GET", f"/apis/apps/v1/{self._place}/statefulsets{self._servers}")
+        listed = await self._call("GET", f"/api/v1/{self._place}/pods{self._servers}")
+        by_name, found = {one["metadata"]["name"]: one for one in listed["items"]}, {}
+        for one in sets["items"]:
+            name, role = one["metadata"]["name"], one["metadata"]["labels"]["app.kubernetes.io/component"]
+            found[rolling.Server(name, role)] = _pod_of(by_name.get(f"{name}-0"), one)
+        return found
+
+    async def ready(self) -> set[rolling.Server]:
+        return {server for server, pod in (await self.pods()).items() if pod.is_ready}
+
+    async def end(self, pod: _Pod) -> None:
+        """The disruption budget keeps this apart from a drain, but would spare even a broken pod."""
+        path, only_this = f"/api/v1/{self._place}/pods/{pod.name}", {"preconditions": {"uid": pod.uid}}
+        if pod.is_ready:
+            eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod.name}}
+            await self._call("POST", f"{path}/eviction", eviction | {"deleteOptions": only_this})
+        else:
+            await self._call("DELETE", path, only_this)
+
+
+def _is_unseen(item: Item) -> bool:
+    """A StatefulSet's `updateRevision` is that of the values which its controller has seen."""
+    is_set = "serviceName" in item["spec"]
+    return is_set and item["status"].get("observedGeneration", 0) < item["metadata"]["generation"]
+
+
+async def roll(
+    url: str, account: Path, helm_release: str, wait_s: float, tell: Callable[[str], None]
+) -> None:
+    """Safe to run again. Pods that are not ready go first, since they may keep the others from stopping."""
+    try:
+        trust = ssl.create_default_context(cafile=account / "ca.crt")
+    except OSError as error:
+        raise LayerfoldError(f"cannot read {account / 'ca.crt'}: {error}") from None
+    connector, timeout = aiohttp.TCPConnector(ssl=trust), aiohttp.ClientTimeout(_CALL_S)
+    async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
+        api = _Api(session, url, account, helm_release, wait_s)
+        while True:
+            pods = await api.pods()
+            if not (outdated := [server for server, pod in pods.items() if pod.is_outdated]):
+                return
+            server = min(outdated, key=lambda one: (pods[one].is_ready, one.role == "aggregator"))
+            await rolling.restart([server], pods, api.ready, partial(api.end, pods[server]), wait_s)
+            tell(f"{server.name}: replaced")
