@@ -45,7 +45,7 @@ test-new-seeds: setup
 # Real servers under faults, for longer than CI has. `OLD_RELEASE=FOLDER` adds upgrades from that built checkout.
 test-faults: JOBS ?= $(shell echo $$((($(TEST_WORKERS) + 1) / 4)))
 test-faults: setup
-	status=0; for kind in '' --private --masked '--masked --private' '--masked --models 2' '--models 7'; do \
+	status=0; for kind in '' --private --masked '--masked --private' '--masked --models 2' '--models 7' --upgrade; do \
 		.venv/bin/layerfold chaos $$kind --seed $(SEED) --seeds 12 --jobs $(JOBS) || status=1; done; \
 	LAYERFOLD_COMMIT_SEEDS=40 .venv/bin/pytest -q -n $(TEST_WORKERS) tests/simulation/test_capacity.py || status=1; \
 	.venv/bin/python -m tests.audit.run --seeds $(SEED) $$(($(SEED) + 1)) --jobs $(JOBS) \

@@ -77,6 +77,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The width of the sums, and the passes over an update](fold-arithmetic.md)
 - [Making every close finish, with all that had arrived](finishing-every-close.md)
 - [Upgrading a running cluster's ledger](ledger-format-2.md)
+- [Upgrading one server at a time](rolling-upgrades.md)
 - [Shares as records, and a close from live sums](live-sums.md)
 - [Counting what had arrived before the close](arrived-work.md)
 - [Closes in turn](closes-in-turn.md)

@@ -17,9 +17,9 @@ Three kinds of bug were the commonest when the ledger last grew, and each row an
 |---|---|---|---|---|---|
 | `live/traffic/ID` | A model's | That incarnation, with a beat | Only admission's hints and `status` | Deleted with the members | Yes |
 | `live/overdue` | A model's | An inviting aggregator, and then the leader | How long a round waits for comparisons | It names a round, and numbers are never reused, so it means nothing | Yes |
-| `server/NAME` | The cluster's | Each aggregator process, seldom | Only placement and the gate on upgrades | Deleted. Servers write theirs again. | No |
-| `placement` | The cluster's | Any aggregator, guarded by its revision | Only where phones are sent | Deleted. With none, every model is on every server, as today. | No |
-| `upgrade` | The cluster's | The operator's command that finishes an upgrade | When the format rises | A backup states its own format. A rescue takes the highest of any round that it finds. | No |
+| `server/NAME` | The cluster's | Each aggregator process, seldom | Only placement and the gate on upgrades | | No. The first model's members have its fields. |
+| `placement` | The cluster's | The first model's leader, guarded by its revision | Only where phones are sent | No backup has it, and a rescue [deletes it](bugs/a-rescue-kept-the-table-of-placement.md). With none, every model is on every server. | As `live/placement` |
+| `upgrade` | The cluster's | `init`, and the operator's command that finishes an upgrade | When the format rises, and who may read | A backup states its ledger's format. A rescue takes the highest that a node or a manifest shows. | As `format` |
 | Suspended votes | | | | Nothing is stored in the ledger | |
 
 **`server/NAME`** has what is true of a process and not of a model: its site, the address at which phones reach it, its memory, its load by model, and the newest format that it can write.
@@ -37,6 +37,7 @@ A server joins a model by the same transaction as today, and leaves by draining.
 **Suspended votes** need no record, against our first plan. etcd's own list of members already says who votes, and a node reads that list from its disk at a start. The suspended node stays in `live/storage`, so blobs keep their protection against any minority of all nodes.
 
 **What was built differs.** [Placement](placement.md#the-table) needed no `server/NAME`: the first model's members have the site and the addresses, and the table is that model's `live/placement`.
+Nor did [upgrades](rolling-upgrades.md#options), which keep the three rules above.
 
 ## Options
 
