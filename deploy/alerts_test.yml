@@ -93,3 +93,13 @@ tests:
       - {series: layerfold_cluster_backup_time_seconds, values: 0x1700}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 28h, exp_samples: [{value: 20}]}
+
+  - name: aggregators that stay full open a ticket, and one that is full beside idle ones does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="layerfold"}', values: 1x90}
+      - {series: 'layerfold_load{instance="a"}', values: 0.9x90}
+      - {series: 'layerfold_load{instance="b"}', values: 0.1x45 0.8x45}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 45m}
+      - {expr: 'count(ALERTS{alertname="LayerfoldAggregatorsFull", alertstate="firing"})', eval_time: 80m, exp_samples: [{value: 1}]}

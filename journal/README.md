@@ -254,6 +254,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A Helm chart, tested without a pod](helm-chart.md)
 - [A first cluster in eleven commands](first-cluster.md)
 - [An aggregator that drains leaves no record](aggregators-that-leave.md)
+- [A pool of aggregators that follows the load](elastic-pool.md)
 - [Pruning backups](pruning-backups.md)
 - [Backups in an object store](backups-in-an-object-store.md)
 - [One new format of the ledger, for placement, voters and upgrades](ledger-format-7.md)

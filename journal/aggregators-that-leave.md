@@ -23,4 +23,4 @@ That delete does not touch the note of a namesake that was lost beside it, which
 
 - A host that shuts down in good order and never comes back no longer pages by name. `layerfold status` still warns of each address in the operator's settings that does not answer, and `LayerfoldNoAggregator` pages when none is left.
 - An aggregator that drains while the ledger is down cannot say so. It is fenced later, and pages as lost.
-- Joining without the offline authority, and a figure to scale by, are not part of this.
+- Joining without the offline authority, and a figure to scale by, came later, with [pools](elastic-pool.md).

@@ -60,7 +60,7 @@ class Kubernetes:
 
 
 @contextlib.asynccontextmanager
-async def control_plane(folder):
+async def control_plane(folder, controllers=CONTROLLERS):
     kubernetes, ports, token = Kubernetes(folder), Ports(), secrets.token_hex()
     port, tls = ports.reserve(), Authority.open_or_create(folder / "authority").issue("api", [])
     etcd, peer = (f"http://127.0.0.1:{port + offset}" for offset in (1, 2))
@@ -105,6 +105,7 @@ async def control_plane(folder):
         )
         eventually(lambda: kubernetes.attempt("kubectl", "get", "--raw=/readyz").returncode == 0)
         client = {"kubeconfig": kubernetes.kubeconfig, "secure_port": 0, "leader_elect": "false"}
-        start("kube-controller-manager", controllers=CONTROLLERS, kube_api_qps=500, **client)
+        quick = {"kube_api_qps": 500, "horizontal_pod_autoscaler_sync_period": "1s"}
+        start("kube-controller-manager", controllers=controllers, **quick, **client)
         start("kube-scheduler", pod_max_in_unschedulable_pods_duration="5s", **client)
         yield kubernetes

@@ -12,11 +12,11 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from safetensors.numpy import save_file
 
-from layerfold.aggregator import absences
 from layerfold.errors import LayerfoldError
 from layerfold.operator import models, rekey
 from layerfold.operator.new_model import add_model
 from layerfold.protocol import keyring, model_ids, records, tokens
+from layerfold.protocol.operator import Absence
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage import connect, every_model, scopes, transactions
 from layerfold.storage.interfaces import Transaction, under
@@ -295,7 +295,7 @@ async def test_an_aggregator_is_forgotten_in_every_model(cli, start_cluster, tin
     async with connect(cluster.storage_urls) as storage:
         for scope in ("", model_ids.scope_of(de.model)):
             await scopes.ledger_of(storage.ledger, scope).write(
-                transactions.leave([], absences.of("gone", "stopped"))
+                transactions.leave([], Absence("gone", time.time(), "stopped"))
             )
     assert (await cli.json("status", "--name=de"))["absent"]
     await cli.text("nodes", "forget", "gone")

@@ -1,15 +1,16 @@
 """A cluster that nobody calls polls seldom, and no phone or operator can tell."""
 
 import asyncio
+import time
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from layerfold.aggregator import absences
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.operator.rekey import with_new_keys
 from layerfold.protocol import records, tickets
+from layerfold.protocol.operator import Absence
 from layerfold.protocol.reasons import Refusal
 from layerfold.storage.interfaces import Entry, Snapshot
 from tests.kit import senders
@@ -185,7 +186,7 @@ async def test_an_idle_models_status_misses_an_aggregator_as_soon_as_the_first_d
     name, tracker = dead.core.settings.name, server.core.tracker
 
     async def missing(revision):
-        entry = Entry(msgspec.json.encode(absences.of(name, "it fell silent")), revision)
+        entry = Entry(msgspec.json.encode(Absence(name, time.time(), "it fell silent")), revision)
         missed = Snapshot(revision, {records.ABSENT + name: entry})
         status = await Reporter(server.core).status(tracker.state, 0, missed=missed)
         return [one.name for one in status.absent], len(status.aggregators)

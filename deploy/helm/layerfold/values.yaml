@@ -50,6 +50,17 @@ aggregator:
   nodeSelector: {}
   tolerations: []
 
+# The size of each pool that `layerfold certs --pool` made. Its pods take the values of `aggregator`.
+# The autoscaler reads their metric layerfold_load, so it needs prometheus.enabled and an adapter for custom metrics,
+# such as prometheus-adapter with its default rules. Without those, a pool stays at `least`.
+pool:
+  least: 1
+  most: 9
+  # The mean to keep. This leaves room for the loss of one site in three at a crest.
+  load: 0.4
+  # Longer than a round, so that the lull between two rounds stops no pod.
+  shrinkAfterSeconds: 900
+
 # In a maker's own Kubernetes, in place of `hosts`. Its folder is the Secret layerfold-holder.
 holder:
   enabled: false

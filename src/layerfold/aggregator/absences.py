@@ -1,6 +1,7 @@
 """The aggregators that were lost. The ledger remembers each for a week, so that an operator sees it.
 
-One that drains on a signal leaves no record: journal/aggregators-that-leave.md.
+One that drains on a signal leaves no record: journal/aggregators-that-leave.md. One of a pool is remembered
+only for a short while.
 """
 
 import contextlib
@@ -9,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable
 
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Unavailable
 from layerfold.protocol import records
@@ -20,6 +22,12 @@ KEYS = under(records.ABSENT)
 EXITED = "it exited after an error, so look at its log and start it"
 _FORGOTTEN_A_WRITE = 100
 _REMEMBERED_S = 7 * 86_400
+_OF_A_POOL_REMEMBERED_S = 1800
+"""Less than the hour of warnings that opens a ticket. So one loss opens none, and a string of them does."""
+
+
+def _is_remembered(absence: Absence, date_s: float) -> bool:
+    return date_s - absence.since < (_OF_A_POOL_REMEMBERED_S if absence.in_pool else _REMEMBERED_S)
 
 
 def _twins(view: View, incarnation: str) -> int:
@@ -33,9 +41,9 @@ def _twins(view: View, incarnation: str) -> int:
     return sum(ran_after(one, incarnation) and ran_after(incarnation, one) for one in named)
 
 
-def of(name: str, why: str) -> Absence:
+def of(settings: AggregatorSettings, why: str) -> Absence:
     """Of an aggregator that says itself why it cannot serve. Any other of its name stands in for it."""
-    return Absence(name, time.time(), why)
+    return Absence(settings.name, time.time(), why, in_pool=settings.in_pool)
 
 
 def of_silent(view: View, incarnation: str) -> Absence:
@@ -44,7 +52,9 @@ def of_silent(view: View, incarnation: str) -> Absence:
     named = (one for one, member in view.members.items() if member.name == name)
     is_replaced = any(view.revision_of(records.MEMBER + one) > joined for one in named)
     among = 1 if is_replaced else _twins(view, incarnation)
-    return Absence(name, time.time(), "it fell silent, so look at its log and start it", max(1, among))
+    in_pool = view.members[incarnation].in_pool
+    why = "it fell silent" if in_pool else "it fell silent, so look at its log and start it"
+    return Absence(name, time.time(), why, max(1, among), in_pool)
 
 
 def shared_names(view: View) -> list[str]:
@@ -69,7 +79,7 @@ def _of_those_not_among(
     return [
         absence
         for absence in snapshot.decoded_under(records.ABSENT, Absence).values()
-        if present[absence.name] < absence.among and date_s - absence.since < _REMEMBERED_S
+        if present[absence.name] < absence.among and _is_remembered(absence, date_s)
     ]
 
 
@@ -78,7 +88,7 @@ async def forget_old(ledger: Ledger) -> None:
     with contextlib.suppress(Unavailable):
         seen = await ledger.read(KEYS)
         known = seen.decoded_under(records.ABSENT, Absence)
-        old = [name for name, absence in known.items() if time.time() - absence.since >= _REMEMBERED_S]
+        old = [name for name, absence in known.items() if not _is_remembered(absence, time.time())]
         for start in range(0, len(old), _FORGOTTEN_A_WRITE):
             some = old[start:][:_FORGOTTEN_A_WRITE]
             not_lost_again = transactions.unchanged(seen, *(records.ABSENT + name for name in some))

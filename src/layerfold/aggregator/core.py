@@ -177,7 +177,9 @@ class Aggregator:
                 if self is not self._first and not self.residence.is_wanted(now_s()):
                     await self._visit()
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
-                member = replace(member, memory_bytes=self.settings.memory_bytes)
+                member = replace(
+                    member, memory_bytes=self.settings.memory_bytes, in_pool=self.settings.in_pool
+                )
                 await self._live(await self._presence.join(self._seal_key.fingerprint, member))
             except Unavailable as error:
                 self._report(error)
@@ -215,6 +217,12 @@ class Aggregator:
             logs.event(logger, "moved_out", incarnation=me.id)
             self._free_since_s = math.inf
             me.retired.set()
+
+    def depart(self) -> None:
+        """Have the server's models moved. It goes on serving until `drain`."""
+        self.fitness.note(Ailment.DEPARTING, "this server is leaving its pool")
+        self.tracker.rouse()
+        self._presence.beat_now.set()
 
     def drain(self) -> None:
         self.fitness.note(Ailment.DRAINING, "this server is stopping; use another")
@@ -464,6 +472,7 @@ class Aggregator:
             is_leaving=self._free_since_s < math.inf and not self.entrance.open,
             trouble=self.fitness.told,
             is_stalling=bool(self.fitness.of(Ailment.STALLING)),
+            is_departing=bool(self.fitness.of(Ailment.DEPARTING)),
             awaits_turn=self._turns.is_waiting,
             date=time.time(),
         )

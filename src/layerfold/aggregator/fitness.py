@@ -21,6 +21,8 @@ class Ailment(enum.IntEnum):
     SCRATCH_FAILED = enum.auto()
     """Only slow uploads need that disk, so a server without it is better than none."""
     SCRATCH_HANGS = enum.auto()
+    DEPARTING = enum.auto()
+    """It will drain as soon as its models have other homes."""
     DRAINING = enum.auto()
 
 

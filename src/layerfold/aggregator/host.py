@@ -24,6 +24,7 @@ from layerfold.storage.client.joint_calls import JointCalls
 from layerfold.storage.client.joint_puts import JointPuts
 from layerfold.storage.interfaces import Blobs, Ledger, Snapshot
 from layerfold.support import logs
+from layerfold.support.clock import now_s
 from layerfold.support.sharing import SharedRead, wait_for_event
 from layerfold.trust.seal import SealKey
 
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 Equip = Callable[[str, Aggregator], contextlib.AbstractContextManager[object]]
 _AN_HOUR_S = 3600
+_HANDING_OVER_IN_POLLS, _NEWS_TRAVELS_IN_POLLS = 12, 5
 _TICK_S, _DOZING_TICK_S = 1.0, 3.0
 
 
@@ -94,6 +96,18 @@ class Host:
     def tick_s(self) -> float:
         """Between the server's chores, which share a wake-up."""
         return _DOZING_TICK_S if all(one.tracker.is_dozing for one in self.served.values()) else _TICK_S
+
+    async def hand_over(self) -> None:
+        """Serve on until the table has moved this server's models, and every server has read that."""
+        poll_s = self.settings.poll_s
+        if not self.steward.has_a_model_here:
+            return
+        self.first.depart()
+        logs.event(logger, "handing_over")
+        until_s = now_s() + _HANDING_OVER_IN_POLLS * poll_s
+        while self.steward.has_a_model_here and now_s() < until_s:
+            await asyncio.sleep(poll_s / 4)
+        await asyncio.sleep(_NEWS_TRAVELS_IN_POLLS * poll_s)
 
     def drain(self) -> None:
         """Models that begin later follow the first."""

@@ -180,7 +180,7 @@ class Presence:
         if self._fitness.of(Ailment.DRAINING):
             leaving = transactions.leave_drained(self._former_ids, self._settings.name)
         else:
-            leaving = transactions.leave(self._former_ids, absences.of(self._settings.name, why))
+            leaving = transactions.leave(self._former_ids, absences.of(self._settings, why))
         with contextlib.suppress(Unavailable):
             await self._tracker.ledger.write(leaving)
 

@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from layerfold.aggregator import absences, metrics
+from layerfold.aggregator import absences, busyness, metrics
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.aggregator.core import Aggregator
@@ -175,6 +175,8 @@ def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> No
 async def _drain(host: Host, passing: PassingOn) -> None:
     """Take no new upload, and give those under way the time to get their receipts."""
     served = host.served.values()
+    if host.settings.in_pool:  # Any other is probably restarting, and keeps its models.
+        await host.hand_over()
     host.drain()
     logs.event(logger, "draining", open_uploads=sum(one.entrance.open for one in served))
 
@@ -287,6 +289,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     loops: dict[str, Callable[[], Awaitable[None]]] = {
         "watching the load and the certificate": lambda: door.watch(lambda: host.tick_s),
         "watching the scratch disk": lambda: _watch_scratch(outfitter.scratch, host),
+        "measuring the load": lambda: busyness.watch(host),
         "batching requests": lambda: quick.run(door),
         "collecting garbage": lambda: _collect_by_the_clock(host),
         "trimming the heap": heap.keep_trimmed,

@@ -49,6 +49,11 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     site: Annotated[str, Meta(max_length=64)] = ""
     """The name of its site or zone. A model's standby is in another site than its home. With none, the server
     is taken to be alone in its site."""
+    in_pool: bool = False
+    """It is one of [a pool](docs/operations.md#a-pool-that-follows-the-load), which a scaler starts and
+    stops. It hands its models over before it leaves, and its loss pages nobody. `certs --pool` writes it."""
+    link_gbit_s: Annotated[float, Meta(gt=0, le=10_000)] = 10.0
+    """What its network link carries each way. Only `layerfold_load` and the warnings of `status` go by it."""
     scratch_dir: str | None = None
     """For slow and cut uploads. The default is the system's temporary folder."""
     files_url: Annotated[

@@ -22,6 +22,12 @@ def certs(
     aggregator: Annotated[
         list[str] | None, typer.Option(metavar="HOST[:PORT],...", help="Aggregator hosts to add (port 8443).")
     ] = None,
+    pool: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NAME[:PORT],...", help="Pools to add: one folder for any number of aggregators."
+        ),
+    ] = None,
     holder: Annotated[
         list[str] | None,
         typer.Option(metavar="HOST[:PORT],...", help="Key holders' hosts to add (port 7500)."),
@@ -53,6 +59,7 @@ def certs(
         storage=storage or (),
         ledger=ledger or (),
         aggregators=aggregator or (),
+        pools=pool or (),
         holders=holder or (),
         public_names=public_name or (),
         forget=forget or (),

@@ -28,6 +28,7 @@ _APPLIED_FILE = "applied.toml"
 _AGGREGATOR_FILE = "aggregator.toml"
 PROXIES = "Give the new ca.crt to any load balancer or CDN that checks the aggregators, and reload it."
 _HOLDERS_FILES = "Give the holder {} the new ca.crt, holder.crt and holder.key."
+_POOLS_FILES = "`install` does not know a pool's machines: give {} to them, and to whatever starts them."
 
 Table = dict[str, Any]
 
@@ -56,12 +57,13 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         )
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        places = {host: place_of(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators}
+        places = {host: place_of(folder, host) for host in hosts.with_folders}
         holders = {host: folder / "holders" / node_name(host) for host in hosts.holders}
         before = {
             place: _contents(place) for place in (*places.values(), *holders.values(), folder / "operator")
         }
         old = read_hosts(folder, _APPLIED_FILE if (folder / _APPLIED_FILE).exists() else HOSTS_FILE)
+        _refuse_a_change_of_kind(places, hosts)
         seal_key = _seal_key(folder, hosts)
         authority = (Authority.replace if new_authority else Authority.open_or_create)(folder / "authority")
         _write_hosts(folder / _APPLIED_FILE, old)
@@ -69,7 +71,8 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         notes = []
         for host, place in places.items():
             _write_host(place, host, old, hosts, authority)
-            notes += _give_seal_key(place, seal_key) if host in hosts.aggregators else _take_keys(place, host)
+            is_aggregator = host in hosts.with_aggregators
+            notes += _give_seal_key(place, seal_key) if is_aggregator else _take_keys(place, host)
         for host, place in holders.items():
             notes += _write_holder(place, host, old, hosts, authority)
         _write_operator(folder / "operator", old, hosts, authority)
@@ -77,7 +80,9 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         notes += [f"{path} is yours to renew or replace, with its key." for path in _foreign(folder, hosts)]
         notes += _authorities_elsewhere(folder)
         notes += _cautions_on_sites(old, hosts)
-        return Written([place for place, contents in before.items() if _contents(place) != contents], notes)
+        changed = [place for place, contents in before.items() if _contents(place) != contents]
+        notes += [_POOLS_FILES.format(places[pool]) for pool in hosts.pools if places[pool] in changed]
+        return Written(changed, notes)
     except OSError as error:
         raise LayerfoldError(f"cannot write to {folder}: {error}") from None
 
@@ -86,13 +91,27 @@ def left_to_replace(folder: Path) -> list[str]:
     """After a leak: the keys that are not in this folder's keeping."""
     hosts = read_hosts(folder)
     seal_key = folder / "operator" / seal.FILE_NAME
-    elsewhere = (host for host in hosts.aggregators if not _uses_own_seal_file(place_of(folder, host)))
+    elsewhere = (host for host in hosts.with_aggregators if not _uses_own_seal_file(place_of(folder, host)))
     return [
         *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
         *_authorities_elsewhere(folder),
         *map(_HOLDERS_FILES.format, hosts.holders),
+        *(_POOLS_FILES.format(place_of(folder, pool)) for pool in hosts.pools),
         *(f"Put {seal_key} where the settings of {host} name it." for host in elsewhere),
     ]
+
+
+def _refuse_a_change_of_kind(places: Mapping[str, Path], hosts: Hosts) -> None:
+    """A forgotten host keeps its folder, and with it a key that must not go to a pool's machines."""
+    for host, place in places.items():
+        path = place / _AGGREGATOR_FILE
+        is_a_pools = path.exists() and config.read_toml(path).get("in_pool", False)
+        if host in hosts.pools and not is_a_pools and any(place.glob("*.toml")):
+            raise LayerfoldError(
+                f"{place} is a single host's folder: delete it, or give the pool another name"
+            )
+        if is_a_pools and host not in hosts.pools:
+            raise LayerfoldError(f"{place} is a pool's folder, so {host} cannot be a host: use another name")
 
 
 def _cautions_on_sites(old: Hosts, hosts: Hosts) -> list[str]:
@@ -110,7 +129,7 @@ def _authorities_elsewhere(folder: Path) -> list[str]:
 
 
 def _foreign(folder: Path, hosts: Hosts) -> list[Path]:
-    places = [place_of(folder, host) for host in hosts.storage | hosts.ledger | hosts.aggregators]
+    places = [place_of(folder, host) for host in hosts.with_folders]
     issued = (
         place / f"{name}.crt" for place in (*places, folder / "operator") for name in ("cluster", "phones")
     )
@@ -122,7 +141,8 @@ def place_of(folder: Path, host: str) -> Path:
 
 
 def _write_hosts(path: Path, hosts: Hosts) -> None:
-    listed = {role: own for role, own in msgspec.to_builtins(hosts).items() if own or role != "holders"}
+    every = msgspec.to_builtins(hosts)
+    listed = {role: own for role, own in every.items() if own or role not in ("holders", "pools")}
     files.write(path, tomli_w.dumps(listed).encode())
 
 
@@ -136,11 +156,12 @@ def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Aut
         return {"listen": listen_address(host, port), "nodes": _urls(listed.storage), **ledger}
 
     def of_an_aggregator(listed: Hosts) -> Table:
-        if not (port := listed.aggregators.get(host)):
+        if not (port := listed.with_aggregators.get(host)):
             return {}
+        own = {"in_pool": True} if host in listed.pools else {"peer_address": address(host, peer_port(port))}
         return {
             "listen": listen_address(host, port),
-            "peer_address": address(host, peer_port(port)),
+            **own,
             "storage": list(_urls(listed.storage | listed.ledger).values()),
         }
 
@@ -151,16 +172,20 @@ def _write_host(place: Path, host: str, old: Hosts, hosts: Hosts, authority: Aut
             "cluster_tls": cluster_tls,
         }
         _write_settings(place / "storage.toml", {"name": name, **first}, of_a_node, old, hosts)
-    if host in hosts.aggregators:
-        tls = authority.issue("phones", [host, *hosts.public_names], folder=place, for_phones=True)
+    if host in hosts.with_aggregators:
+        is_pool = host in hosts.pools
+        names = [host, *[f"*.{host}"] * is_pool, *hosts.public_names]
+        tls = authority.issue("phones", names, folder=place, for_phones=True)
         first = {
-            "name": name,
+            **({} if is_pool else {"name": name}),
             "scratch_dir": _data_folder(hosts, "aggregator", name),
             "seal_key": seal.FILE_NAME,
             "tls": _relative(tls),
             "cluster_tls": cluster_tls,
         }
-        if not hosts.public_names:  # Behind a balancer, phones may be unable to reach the host itself.
+        if not (
+            is_pool or hosts.public_names
+        ):  # Behind a balancer, phones may be unable to reach the host itself.
             first["url"] = f"https://{address(host, hosts.aggregators[host])}"
         _write_settings(place / _AGGREGATOR_FILE, first, of_an_aggregator, old, hosts)
 
@@ -204,7 +229,7 @@ def _seal_key(folder: Path, hosts: Hosts) -> Path | None:
     """A copy of the cluster's. The operator gets one, so that it outlives the aggregators."""
     places = [
         folder / "operator",
-        *filter(_uses_own_seal_file, (place_of(folder, h) for h in hosts.aggregators)),
+        *filter(_uses_own_seal_file, (place_of(folder, h) for h in hosts.with_aggregators)),
     ]
     copies = [path for place in places if (path := place / seal.FILE_NAME).exists()]
     if not copies:

@@ -125,10 +125,10 @@ async def _enough_answers(clients: Mapping[str, OperatorClient], history: int) -
 
 
 def _have_all_spoken(statuses: Sequence[Status]) -> bool:
+    """Apart from those of a pool, whose addresses are not in the settings."""
     heard = Counter(status.answered_by for status in statuses)
-    return any(
-        status.aggregators and heard >= Counter(one.name for one in status.aggregators) for status in statuses
-    )
+    listed = (Counter(one.name for one in status.aggregators if not one.in_pool) for status in statuses)
+    return any(names and heard >= names for names in listed)
 
 
 def merged(statuses: Sequence[Status]) -> Status:

@@ -105,6 +105,7 @@ class AggregatorHealth(Struct, frozen=True):
     release: str = ""
     newest_format: int = 0
     """Only the first model's status has these two."""
+    in_pool: bool = False
 
 
 class HolderHealth(Struct, frozen=True):
@@ -127,6 +128,8 @@ class Absence(Struct, frozen=True):
     why: str
     among: int = 1
     """How many had that name then. It is missed while fewer have it."""
+    in_pool: bool = False
+    """Then a scaler replaces it under another name, so it pages nobody and is soon forgotten."""
 
 
 class LastBackup(Struct, frozen=True):

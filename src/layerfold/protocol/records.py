@@ -387,6 +387,8 @@ class Member(Struct, frozen=True, omit_defaults=True):
     certified_name: str = ""
     """A name in the certificate that it shows there."""
     memory_bytes: int = 0
+    in_pool: bool = False
+    """A scaler starts and stops it."""
     site: str = ""
     url: str = ""
     """Where phones reach this very server."""
@@ -476,6 +478,8 @@ class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What is wrong with the aggregator's machine."""
     is_stalling: bool = False
     """Its process keeps stopping for a moment. If that is its `trouble` too, it has stepped aside."""
+    is_departing: bool = False
+    """It is leaving its pool, and serves only until its models have other homes."""
 
     # What a close waits for.
     invited: dict[str, int] = {}

@@ -32,6 +32,8 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     ledger: Ports = {}
     """The ledger's own machines, if it has any."""
     aggregators: Ports = {}
+    pools: Ports = {}
+    """Names under each of which any number of aggregators run, all from one folder."""
     holders: Ports = {}
     """Makers' machines, which are no part of the cluster."""
     public_names: list[str] = []
@@ -44,6 +46,7 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         storage: Iterable[str] = (),
         ledger: Iterable[str] = (),
         aggregators: Iterable[str] = (),
+        pools: Iterable[str] = (),
         holders: Iterable[str] = (),
         public_names: Iterable[str] = (),
         forget: Iterable[str] = (),
@@ -57,6 +60,7 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             storage=_changed(self.storage, storage, gone, STORAGE_PORT),
             ledger=_changed(self.ledger, ledger, gone, STORAGE_PORT),
             aggregators=_changed(self.aggregators, aggregators, gone, AGGREGATOR_PORT),
+            pools=_changed(self.pools, pools, gone, AGGREGATOR_PORT),
             holders=_changed(self.holders, holders, gone, HOLDER_PORT),
             public_names=sorted(names - gone),
             data_dir=data_dir or self.data_dir,
@@ -72,8 +76,30 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise LayerfoldError(f"{', '.join(unknown)}: not among the cluster's hosts, {', '.join(listed)}")
         return [host for host in listed if host in named or not named]
 
+    @property
+    def with_aggregators(self) -> Ports:
+        """The hosts and pools whose folders have an aggregator's settings and keys."""
+        return self.aggregators | self.pools
+
+    @property
+    def with_folders(self) -> Ports:
+        return self.storage | self.ledger | self.with_aggregators
+
     def _all(self) -> tuple[str, ...]:
-        return *self.storage, *self.ledger, *self.aggregators, *self.holders, *self.public_names
+        return *self.with_folders, *self.holders, *self.public_names
+
+    def _check_pools(self) -> None:
+        """A pool's keys go to many machines, so its certificates must pass for no server outside it."""
+        servers = [*self.storage, *self.ledger, *self.aggregators, *self.holders]
+        for pool in self.pools:
+            if not _HOST_NAME.fullmatch(pool) or pool == "localhost":
+                raise LayerfoldError(f"a pool needs a name of its own, such as pool.example.com, not {pool}")
+            for host in (*servers, *self.pools.keys() - {pool}):
+                if pool in (host, host.partition(".")[2]):
+                    raise LayerfoldError(
+                        f"the pool {pool} could pass for {host}, since its certificates name {pool} and "
+                        f"*.{pool}: give the pool a name of its own"
+                    )
 
     def _check(self) -> None:
         if not (self.storage and self.aggregators):
@@ -82,12 +108,15 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             _checked(host)
         if both := sorted(self.storage.keys() & self.ledger.keys()):
             raise LayerfoldError(f"{both[0]} cannot be both a --storage host and a --ledger host")
+        self._check_pools()
         paths.refuse_url(self.data_dir, "--data-dir")
         servers = self.storage | self.ledger | self.aggregators
         if both := sorted(self.holders.keys() & servers.keys()):
             raise LayerfoldError(f"{both[0]} is a host of the cluster, and a holder must be its maker's own")
         if twice := [
-            name for name, count in Counter(map(node_name, servers | self.holders)).items() if count > 1
+            name
+            for name, count in Counter(map(node_name, self.with_folders | self.holders)).items()
+            if count > 1
         ]:
             raise LayerfoldError(f"two hosts would both be called {twice[0]}")
         users: dict[tuple[str, int], str] = {}
@@ -101,7 +130,7 @@ class Hosts(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 users[place] = f"the {user} on {host}"
 
     def _ports(self) -> Iterator[tuple[str, str, Sequence[int]]]:
-        for host, port in self.aggregators.items():
+        for host, port in self.with_aggregators.items():
             yield host, "aggregator", (port, peer_port(port))
         for host, port in (self.storage | self.ledger).items():
             yield host, "storage node", range(port, port + STORAGE_PORT_COUNT)

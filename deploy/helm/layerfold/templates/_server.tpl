@@ -1,3 +1,20 @@
+{{- define "layerfold.probes" -}}
+startupProbe:
+  httpGet: {scheme: HTTPS, port: main, path: /healthz}
+  periodSeconds: 2
+  timeoutSeconds: 5
+  failureThreshold: 300
+livenessProbe:
+  httpGet: {scheme: HTTPS, port: main, path: /healthz}
+  timeoutSeconds: 10
+  failureThreshold: 6
+readinessProbe:
+  httpGet: {scheme: HTTPS, port: main, path: /readyz}
+  periodSeconds: 5
+  timeoutSeconds: 5
+  failureThreshold: 2
+{{- end }}
+
 {{/* One server. Takes `top`, `role`, `program`, `name`, `host`, `ports`, `data`, and the sites that are `barred`. */}}
 {{- define "layerfold.server" }}
 {{- $values := .top.Values }}
@@ -84,20 +101,7 @@ spec:
             {{- range $name, $port := .ports }}
             - {name: {{ $name }}, containerPort: {{ $port }}}
             {{- end }}
-          startupProbe:
-            httpGet: {scheme: HTTPS, port: main, path: /healthz}
-            periodSeconds: 2
-            timeoutSeconds: 5
-            failureThreshold: 300
-          livenessProbe:
-            httpGet: {scheme: HTTPS, port: main, path: /healthz}
-            timeoutSeconds: 10
-            failureThreshold: 6
-          readinessProbe:
-            httpGet: {scheme: HTTPS, port: main, path: /readyz}
-            periodSeconds: 5
-            timeoutSeconds: 5
-            failureThreshold: 2
+          {{- include "layerfold.probes" . | nindent 10 }}
       volumes:
         - {name: keys, secret: {secretName: layerfold-{{ .name }}, defaultMode: 0440}}
         - {name: tmp, emptyDir: {}}

@@ -45,6 +45,7 @@ spec:
   minAvailable: {{ sub (len $listed) 1 }}
   selector:
     matchLabels: {{- include "layerfold.labels" (dict "top" $ "role" $role) | nindent 6 }}
+    matchExpressions: [{key: layerfold/pool, operator: DoesNotExist}]
     {{- end }}
   {{- end }}
 {{- end }}

@@ -77,6 +77,11 @@ class Steward:
     def is_placing(self) -> bool:
         return bool(self._table)
 
+    @property
+    def has_a_model_here(self) -> bool:
+        """As a home or a standby."""
+        return any(self.name in place.servers for place in self._table.values())
+
     def follow(self, table: records.Placement, read_at_revision: int) -> None:
         if read_at_revision >= self._table_revision:
             self._table, self._table_revision = table, read_at_revision
@@ -116,7 +121,9 @@ class Steward:
             names = [self.name, *names]
         members, servers = {one.name for one in state.view.members.values()}, self.servers
         members |= {place.standby} if (place := self._table.get(scope)) else set()
-        urls = (servers[name].url for name in names if name in members and name in servers)
+        urls = [servers[name].url for name in names if name in members and name in servers]
+        if not all(urls[:1]):  # The next in line would get all of that server's phones.
+            return ()
         return tuple(dict.fromkeys(filter(None, urls)))[:MOST_SERVERS]
 
     def glance(self, scope: str) -> None:
@@ -157,12 +164,17 @@ class Steward:
     def _replanned(self, view: View) -> records.Placement | None:
         """None if the table should stay."""
         at_s, settling_s = now_s(), _SETTLING_IN_POLLS * self._poll_s
-        sites = self._sites(view) | {name: site for name, (site, _) in self._away.items()}
         placed = [set(self._table[one].servers) if one in self._table else set() for one in self._served]
+        awaited = {name: site for name, (site, _) in self._away.items() if any(name in one for one in placed)}
+        sites = self._sites(view) | awaited
         if is_stranded := any(names.isdisjoint(self.servers) for names in placed if names):
             sites = self._sites(view)
-        is_short = any(len(names) < min(2, len(self.servers)) for names in placed)
-        is_urgent = is_short or (is_stranded and not self._are_returning)
+        departing = {view.members[one].name for one, beat in view.beats.items() if beat.is_departing}
+        staying = {name: site for name, site in sites.items() if name not in departing}
+        is_handing_over = bool(staying) and any(names & departing for names in placed)
+        sites = staying or sites
+        is_short = any(len(names) < min(2, len(self.servers.keys() - departing)) for names in placed)
+        is_urgent = is_short or is_handing_over or (is_stranded and not self._are_returning)
         if not is_urgent and at_s - self._planned_s < _PLANS_APART_IN_POLLS * self._poll_s:
             return None
         loads = {scope: demand.load_of(one.tracker.state) for scope, one in self._served.items()}

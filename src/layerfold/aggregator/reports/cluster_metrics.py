@@ -62,9 +62,10 @@ def _models(statuses: Sequence[Status], are_all_wanted: bool) -> Iterator[Metric
 
 
 def _servers(status: Status) -> Iterator[Metric]:
-    known = [one.name for one in status.absent] + [one.name for one in status.aggregators]
-    up = dict.fromkeys(known, False) | {one.name: True for one in status.aggregators if not one.trouble}
-    yield _by("aggregator", "aggregator_up", "1 if an aggregator of this name is ready.", up)
+    fixed = [one for one in status.aggregators if not one.in_pool]
+    known = [one.name for one in status.absent if not one.in_pool] + [one.name for one in fixed]
+    up = dict.fromkeys(known, False) | {one.name: True for one in fixed if not one.trouble}
+    yield _by("aggregator", "aggregator_up", "1 if an aggregator of this name is ready. Not for pools.", up)
     ready = {one.name: not one.trouble for one in status.holders}
     yield _by("holder", "key_holder_ready", "1 if it answers, and would take part.", ready)
     starts = {node.name: node.recent_starts for node in status.storage}

@@ -49,7 +49,8 @@ def members_of(view: View, date_s: float) -> list[AggregatorHealth]:
         failing = view.traffic.get(key, records.Traffic()).failing
         ahead_s = beat.date and beat.date - date_s
         state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, failing
-        found.append(AggregatorHealth(member.name, key, leads, *state, member.release, member.newest_format))
+        kind = member.release, member.newest_format, member.in_pool
+        found.append(AggregatorHealth(member.name, key, leads, *state, *kind))
     return found
 
 

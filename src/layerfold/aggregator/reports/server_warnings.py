@@ -8,6 +8,7 @@ from layerfold.storage import etcd_releases, outage, roles
 
 RESTARTS = 4
 WRONG_CLOCK_S = 30.0
+_OF_A_POOL = "It is one of a pool, so its scaler should replace it."
 
 
 def warnings(
@@ -26,7 +27,7 @@ def warnings(
     ]
     found += [
         f"Aggregator {one.name} is not serving: {one.why}. "
-        f"If it is gone for good, run `layerfold nodes forget {one.name}`."
+        + (_OF_A_POOL if one.in_pool else f"If it is gone for good, run `layerfold nodes forget {one.name}`.")
         for one in absent
     ]
     if cut_off:
