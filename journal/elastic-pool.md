@@ -52,7 +52,15 @@ An aggregator that stops keeps its models for 30 s, since [it is usually restart
 
 So one of a pool says in its beat that it is departing, and serves on. The leader moves its models at once. It drains 2.5 s after it has read a table without its name, or after 8.5 s in all.
 
-RESULTS
+In virtual time, with 32 models and nine of twelve servers stopped at once (one run each, with no phones):
+
+| | Models with neither home nor standby left | Until all have a serving home again, s |
+|---|---|---|
+| No hand-over, and the drain takes 1 s | 26 | 2.8 |
+| No hand-over, and it takes 20 s | 26 | 23.5 |
+| A hand-over, which took 5 s, and then the same drain | 0 | 0 |
+
+Phones would have made other servers stand in after 5 s, so the second row is a wait of that length and then a crowd of members.
 
 A lost one pages nobody, since its heir has another name, and the page would last a week. It is a warning for half an hour. So one loss opens no ticket, and a string of them does.
 
