@@ -1,17 +1,21 @@
 #include "curl.h"
 
 #include <curl/curl.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 
 namespace {
 
 struct Link {
     CURL* curl = curl_easy_init();
-    /// The newest. An update goes on a connection of its own, so that this is the one to watch.
-    curl_socket_t socket = CURL_SOCKET_BAD;
+    /// curl keeps an idle connection for 118 s, so an update usually goes on that of its download.
+    std::set<curl_socket_t> sockets;
+    curl_socket_t socket = CURL_SOCKET_BAD;  ///< Of the request under way.
 };
 
 struct Transfer {
@@ -54,8 +58,31 @@ int on_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
 }
 
 int on_socket(void* link, curl_socket_t socket, curlsocktype) {
-    static_cast<Link*>(link)->socket = socket;
+    static_cast<Link*>(link)->sockets.insert(socket);
     return CURL_SOCKOPT_OK;
+}
+
+int on_close(void* link, curl_socket_t socket) {
+    static_cast<Link*>(link)->sockets.erase(socket);
+    return close(socket);
+}
+
+template <auto get_address>
+int port_of(curl_socket_t socket) {
+    sockaddr_in6 address{};  // IPv4's has its port in the same place.
+    socklen_t size_bytes = sizeof address;
+    get_address(socket, reinterpret_cast<sockaddr*>(&address), &size_bytes);
+    return ntohs(address.sin6_port);
+}
+
+/// curl names the connection that it has chosen only by its addresses.
+int on_connection(void* context, char*, char*, int peers_port, int own_port) {
+    auto& link = *static_cast<Link*>(context);
+    link.socket = CURL_SOCKET_BAD;
+    for (curl_socket_t socket : link.sockets)
+        if (port_of<getsockname>(socket) == own_port && port_of<getpeername>(socket) == peers_port)
+            link.socket = socket;
+    return CURL_PREREQFUNC_OK;
 }
 
 lf_link exchange(void* link, const lf_request* request, lf_exchange* exchange) {
@@ -78,10 +105,12 @@ lf_link exchange(void* link, const lf_request* request, lf_exchange* exchange) {
     set(CURLOPT_WRITEFUNCTION, on_write), set(CURLOPT_WRITEDATA, &it);
     set(CURLOPT_XFERINFOFUNCTION, on_progress), set(CURLOPT_XFERINFODATA, &it), set(CURLOPT_NOPROGRESS, 0L);
     set(CURLOPT_SOCKOPTFUNCTION, on_socket), set(CURLOPT_SOCKOPTDATA, link);
+    set(CURLOPT_CLOSESOCKETFUNCTION, on_close), set(CURLOPT_CLOSESOCKETDATA, link);
+    set(CURLOPT_PREREQFUNCTION, on_connection), set(CURLOPT_PREREQDATA, link);
     if (request->body_bytes) {
         set(CURLOPT_UPLOAD, 1L), set(CURLOPT_INFILESIZE_LARGE, curl_off_t(request->body_bytes));
         set(CURLOPT_READFUNCTION, on_read), set(CURLOPT_READDATA, &it);
-        set(CURLOPT_EXPECT_100_TIMEOUT_MS, 2000L), set(CURLOPT_FRESH_CONNECT, 1L);
+        set(CURLOPT_EXPECT_100_TIMEOUT_MS, 2000L);
     }
     std::string pem = request->authorities ? request->authorities : "";
     curl_blob authorities{pem.data(), pem.size(), CURL_BLOB_COPY};

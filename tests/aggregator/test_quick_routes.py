@@ -13,8 +13,9 @@ from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import quick_routes
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.settings import AggregatorSettings
-from layerfold.protocol.messages import CheckIn
+from layerfold.protocol.messages import CheckIn, ComeBack
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support.wire import connection as wire
 from layerfold.support.wire.hearing import Hearing
 from tests.aggregator.connection import Connection, connect
 from tests.kit.ports import free_address
@@ -121,6 +122,19 @@ async def test_the_connection_is_closed_when_idle_or_asked(phones, more):
         assert await connection.is_closed_by_the_server()
 
 
+@pytest.mark.parametrize(
+    ("answer", "open_files", "idles"), [({}, 1 << 20, 5), ({}, 16, 1), (ComeBack("paused", 1, 2), 1 << 20, 1)]
+)
+async def test_a_connection_waits_longer_in_a_turn_while_descriptors_are_plenty(answer, open_files, idles):
+    settings = AggregatorSettings(storage=["unused"])
+    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), phones := mock.Mock(), None, open_files)
+    phones.route.return_value.got = mock.AsyncMock(return_value=answer)
+    door = mock.Mock(idle_s=30)
+    routes.welcome(wire.Connection(mock.Mock(fd=100), check_in("token"), door))
+    await routes.close()
+    assert int(door.greetings.native.answer.call_args.args[2]) == 30 * idles
+
+
 async def test_in_batches_a_peer_waits_for_the_next_one_and_a_crowd_ends_them():
     hearing, heard, pairs = Hearing(), asyncio.Queue(), [socket.socketpair() for _ in range(200)]
     for _, own in pairs:
@@ -208,7 +222,7 @@ async def test_a_token_that_holds_half_a_character_is_a_bad_token_on_both_paths(
 async def test_an_error_in_a_refusal_ends_its_connection(monkeypatch, caplog, fails_in):
     settings = AggregatorSettings(storage=["unused"])
     door = Door(settings, Load(settings), 1000)
-    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), phones := mock.Mock(), None)
+    routes = quick_routes.QuickRoutes(mock.Mock(settings=settings), phones := mock.Mock(), None, 1000)
     failing = mock.AsyncMock(
         side_effect=asyncio.CancelledError if fails_in == "cancelled" else Refusal(Reason.BAD_TOKEN, "no")
     )

@@ -37,6 +37,18 @@ async def test_it_needs_only_the_root_key_for_tls(phone_in):
     assert done.next_turn_s >= 0
 
 
+async def test_its_update_goes_on_a_connection_that_it_already_has(phone_in):
+    (cluster, phone), by_connection = await phone_in(), defaultdict(list)
+
+    async def note(data, writer):
+        by_connection[writer].extend(filter(None, [request_in(data)]))
+
+    async with watched_link(cluster.urls[0], note) as url:
+        await phone.check_round(await phone.turn(urls=[url]))
+    (requests,) = [some for some in by_connection.values() if "PUT updates" in some]
+    assert requests[0] != "PUT updates"
+
+
 async def test_it_is_counted_once_over_a_bad_link(phone_in):
     (cluster, phone), events = await phone_in(), []
     async with bad_link(cluster.urls[0], events) as url:

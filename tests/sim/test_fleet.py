@@ -4,7 +4,7 @@ import asyncio
 import importlib.util
 import json
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 import pytest
@@ -20,6 +20,7 @@ from layerfold.sim.phones.population import Population
 from layerfold.support import config
 from tests.kit.bodies import encode_update
 from tests.kit.clients import phone as client_of
+from tests.kit.links import request_in, watched_link
 
 EVERY_FATE = Churn(vanish=0.3, late=0.1, cut=0.15, lost_receipt=0.15, duplicate=0.15)
 
@@ -59,6 +60,21 @@ async def test_rounds_with_every_kind_of_churn_count_each_receipt_once(start_clu
     assert {one.downloaded_bytes for one in outcomes if one.receipt} == {
         sum(file.size_bytes for file in files)
     }
+
+
+async def test_a_phone_with_connections_of_its_own_uploads_on_that_of_its_check_in(start_cluster):
+    cluster, by_connection = await start_cluster(), defaultdict(list)
+
+    async def note(data, writer):
+        by_connection[writer].extend(filter(None, [request_in(data)]))
+
+    calm = Churn(vanish=0, late=0, cut=0, lost_receipt=0, duplicate=0)
+    async with watched_link(cluster.urls[0], note) as url:
+        settings = FleetSettings(churn=calm, shares_lines=False)
+        fleet = Fleet([url], cluster.maker_keys, Population(layers=4), Trainers(), settings)
+        assert [report.problems async for report in fleet.rounds(1)] == [[]]
+    assert {some.count("POST check-in") for some in by_connection.values()} == {0, 1}
+    assert any(some[:1] == ["POST check-in"] and "PUT updates" in some for some in by_connection.values())
 
 
 async def test_simulate_plays_rounds_of_a_population_smaller_than_its_workers(start_cluster):

@@ -27,7 +27,8 @@ typedef struct {
 typedef enum { LF_LINK_DONE = 0, LF_LINK_BROKEN = 1, LF_LINK_UNKNOWN_CERTIFICATE = 2 } lf_link;
 
 typedef struct {
-    /* Makes the request once, with no time limit of its own, and returns when the answer has ended. */
+    /* Makes the request once, with no time limit of its own, and returns when the answer has ended.
+     * Keep an idle connection for about two minutes, or to the turn's end: the upload then needs no handshake. */
     lf_link (*exchange)(void* context, const lf_request* request, lf_exchange* exchange);
     void* context;
 } lf_http;

@@ -28,6 +28,8 @@ import okio.BufferedSink;
 /** HTTP by OkHttp. An app that has other HTTP leaves out this file, Addresses.java and Trust.java. */
 public final class OkHttp implements Http {
     private static final int PIECE_BYTES = 16 << 10, SEND_BUFFER_BYTES = 64 << 10, POLL_MILLIS = 250;
+    /** An idle connection outlasts the usual training, so that the upload needs no handshake. */
+    private static final int KEPT_SECONDS = 115;
 
     /** By their authorities. Each has its own connections. */
     private final Map<String, OkHttpClient> clients = new HashMap<>();
@@ -67,6 +69,11 @@ public final class OkHttp implements Http {
         }
     }
 
+    @Override
+    public synchronized void rest() {
+        for (OkHttpClient client : clients.values()) client.connectionPool().evictAll();
+    }
+
     /** Its waits do not go by the date. Only the library ends them, so an interrupt is kept for the app. */
     private static boolean endsInTime(FutureTask<Void> work, Exchange exchange) throws IOException {
         boolean wasInterrupted = false;
@@ -103,7 +110,7 @@ public final class OkHttp implements Http {
             OkHttpClient.Builder builder = new OkHttpClient.Builder()
                     .connectTimeout(0, SECONDS).readTimeout(0, SECONDS).writeTimeout(0, SECONDS)
                     .dns(addresses)
-                    .connectionPool(new ConnectionPool(2, 5, SECONDS))
+                    .connectionPool(new ConnectionPool(3, KEPT_SECONDS, SECONDS))
                     .protocols(Collections.singletonList(Protocol.HTTP_1_1))
                     .addNetworkInterceptor(new Once());
             if (!"".equals(authorities)) new Trust(authorities).applyTo(builder);

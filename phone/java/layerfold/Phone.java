@@ -170,7 +170,7 @@ public final class Phone implements Closeable {
         if (isClosed) return Result.ofAClosedPhone();
         Object[] packed = new Object[tasks.length];
         for (int i = 0; i < packed.length; i++) packed[i] = tasks[i].packed();
-        return new Result(turn(handle, bytes(token), packed));
+        return ended(turn(handle, bytes(token), packed));
     }
 
     /** {@code precision} may be null. */
@@ -180,7 +180,7 @@ public final class Phone implements Closeable {
 
     public synchronized Result fetchReleaseOf(String token, String model, String precision) {
         if (isClosed) return Result.ofAClosedPhone();
-        return new Result(release(handle, bytes(token), bytes(model), bytes(precision)));
+        return ended(release(handle, bytes(token), bytes(model), bytes(precision)));
     }
 
     /** Call it once the app uses that result's files and no earlier ones. {@code model} may be null. */
@@ -206,6 +206,11 @@ public final class Phone implements Closeable {
                 isClosed = true;
             }
         }
+    }
+
+    private Result ended(byte[][] parts) {
+        http.rest();
+        return new Result(parts);
     }
 
     /** The library calls this. */

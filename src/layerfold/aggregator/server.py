@@ -281,7 +281,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     _collect_less()
     workers.least_for_a_thread_bytes = 1 << 20
     assert runner.server
-    quick = QuickRoutes(host, outfitter.phones, runner.server)
+    quick = QuickRoutes(host, outfitter.phones, runner.server, open_files)
     _listen(door, settings.listen, quick, is_plain=False)
     if settings.plain_listen:
         _listen(door, settings.plain_listen, quick, is_plain=True)

@@ -335,7 +335,9 @@ def one_slice(
         int | None, typer.Option(min=1, help="Play the models of `bench add-models`, with its defaults.")
     ] = None,
     seconds: Seconds = _ROUND_S,
-    reconnect: Annotated[bool, typer.Option("--reconnect", help="A connection for each request.")] = False,
+    reconnect: Annotated[
+        bool, typer.Option("--reconnect", help="Each phone has its own connections.")
+    ] = False,
 ) -> None:
     """Send one machine's share of a round to an existing test cluster, whose goal must be --phones.
 

@@ -31,6 +31,8 @@ _FRAMING_IDLES = 4
 """Bytes that decode to nothing are no silence to aiohttp, so they have this many times its limit."""
 _CONTINUE_S = 2.0
 """Some proxies drop "100 Continue". After this long the body goes without it."""
+KEPT_S = 115.0
+"""An idle connection outlasts the usual training. Some gateways forget one in silence after four minutes."""
 
 
 class ProxiedRequest(aiohttp.ClientRequest):
@@ -56,7 +58,7 @@ def open_session(
         except OSError as error:
             raise LayerfoldError(f"cannot load the CA certificate {ca}: {error}") from None
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, ssl=ca or True),
+        connector=aiohttp.TCPConnector(limit=0, ssl=ca or True, keepalive_timeout=KEPT_S),
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         headers={"Accept-Encoding": "identity"},

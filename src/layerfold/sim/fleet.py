@@ -6,9 +6,10 @@ import itertools
 import random
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import AbstractAsyncContextManager, ExitStack, nullcontext
 from typing import NamedTuple
 
+import aiohttp
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct, field
 
@@ -56,7 +57,7 @@ class FleetSettings(Struct, frozen=True, kw_only=True):
     waves: Waves = Waves()
     """Of paced phones' check-ins, and again of their uploads, since admission evens the first out."""
     shares_lines: bool = True
-    """Without this every request has a connection and a handshake of its own."""
+    """Without this each phone makes its own connections, and keeps them for its turn as real ones do."""
     downloads: Precision | None = None
     """Fetch and discard the whole model for each phone. A source that trains does its own downloading."""
     slice_index: int = 0
@@ -148,14 +149,19 @@ class Fleet:
             for number in self._numbers:
                 report(await self._finish(number))
 
-    def _client(self, phone: Phone) -> Client:
+    def _client(self, phone: Phone, session: aiohttp.ClientSession | None = None) -> Client:
         token = tokens.sign(
             self._keys[phone.maker], "phone", maker=phone.maker, subject=phone.name, valid_s=1e7
         )
-        client = self._clients(token)
+        client = self._clients(token, session)
         kind = HastyMasking if isinstance(self._source, PayloadSource) else Masking
         client.masking = masking(self._holders, self._keys[phone.maker], phone.maker, phone.name, kind)
         return client
+
+    def _session_of_a_phone(self) -> AbstractAsyncContextManager[aiohttp.ClientSession]:
+        if self._settings.shares_lines:
+            return nullcontext(self._session)
+        return connector.open_session(self._dialler)
 
     def _log(self, number: int) -> RoundLog:
         if number not in self._logs:
@@ -235,7 +241,7 @@ class Fleet:
             held.callback(free_worker)
             if delay_s := settings.waves.delay_s(time.time()):
                 await asyncio.sleep(delay_s)
-            async with self._client(phone) as client:
+            async with self._session_of_a_phone() as session, self._client(phone, session) as client:
                 fleets = {one._settings.model: one for one in (self, *self.neighbours(phone)) if one._numbers}
                 answer = await client.check_in(phone.profile, list(fleets) or [settings.model])
                 self.check_ins += 1

@@ -30,6 +30,10 @@ _MOST_PIECES, _PIECES_S = 4, 1.0
 """Many clients send a head and its body apart."""
 _BATCHED_PER_S, _BATCHED_IF_PACED_PER_S = range(8, 400), range(2, 400)
 """Phones turned away. With fewer, phones are scarce or a batch is empty. With more, the loop is warm."""
+_IDLES_IN_A_TURN = 5
+"""A phone that trains keeps its connection for its upload: journal/one-connection-a-turn.md."""
+_MOST_KEPT, _KEPT_SHARE = 8192, 1 / 16
+"""Of the descriptors. The kernel gives out the lowest that is free, so only those below both are kept so."""
 
 
 def _date() -> bytes:
@@ -37,8 +41,11 @@ def _date() -> bytes:
 
 
 class QuickRoutes:
-    def __init__(self, host: Host, phones: Switchboard, make_full: Callable[[], asyncio.Protocol]) -> None:
+    def __init__(
+        self, host: Host, phones: Switchboard, make_full: Callable[[], asyncio.Protocol], open_files: int
+    ) -> None:
         self._host, self._phones, self._make_full = host, phones, make_full
+        self._kept_descriptors = min(_MOST_KEPT, _KEPT_SHARE * open_files)
         self._needs_certificate = bool(host.settings.tls and host.settings.tls.ca)
         self._tasks = set[asyncio.Task[None]]()
         self._date, self._is_closed, self._turned_away = _date(), False, 0
@@ -108,8 +115,7 @@ class QuickRoutes:
             self._refuse(connection, error, bool(call and call.keeps_alive))
         else:
             if isinstance(got := routed.got, ComeBack):
-                self._turned_away += 1
-                connection.answer(plain.message(got, self._date, call.keeps_alive), call.keeps_alive)
+                self._turn_away(connection, got, call.keeps_alive)
             else:
                 self._start(connection, self._answer(connection, got, call.keeps_alive, routed.refusals))
         return True
@@ -146,20 +152,27 @@ class QuickRoutes:
         refusals: Counter[str],
         is_head: bool = False,
     ) -> None:
+        idles = _IDLES_IN_A_TURN if keeps_alive and connection.descriptor < self._kept_descriptors else 1
         try:
-            if not isinstance(found := await work(), Found):
-                self._turned_away += isinstance(found, ComeBack)
-                return connection.answer(plain.message(found, self._date, keeps_alive), keeps_alive)
+            if isinstance(found := await work(), ComeBack):
+                return self._turn_away(connection, found, keeps_alive)
+            if not isinstance(found, Found):
+                return connection.answer(plain.message(found, self._date, keeps_alive), keeps_alive, idles)
             lines = plain.lines_of(found.headers) + self._date
             head = plain.head(found.status, lines, found.size_bytes, keeps_alive)
             if found.is_small or is_head:
-                return connection.answer(head if is_head else b"".join([head, *found.parts]), keeps_alive)
+                whole = head if is_head else b"".join([head, *found.parts])
+                return connection.answer(whole, keeps_alive, idles)
             self._phones.first.downloads.require_room(found, connection)
         except Exception as error:
             return self._refuse(connection, error, keeps_alive, refusals)
         connection.say(head)
         await self._phones.first.downloads.send(found, connection)
-        connection.answer(b"", keeps_alive)
+        connection.answer(b"", keeps_alive, idles)
+
+    def _turn_away(self, connection: Connection, come_back: ComeBack, keeps_alive: bool) -> None:
+        self._turned_away += 1
+        connection.answer(plain.message(come_back, self._date, keeps_alive), keeps_alive)
 
     def _refuse(
         self,

@@ -60,13 +60,14 @@ class Clients:
             pins = {"root_key": info.keyring.root_key, "keyring": msgspec.json.encode(info.keyring).decode()}
         return cls(urls, {"session": session, "timeouts": timeouts, **pins})
 
-    def __call__(self, token: str) -> Client:
-        return _Sharing(self, token)
+    def __call__(self, token: str, session: aiohttp.ClientSession | None = None) -> Client:
+        """`session` is the phone's own, in place of the one that all share."""
+        return _Sharing(self, token, {"session": session} if session else {})
 
 
 class _Sharing(Client):
-    def __init__(self, shared: Clients, token: str) -> None:
-        super().__init__(shared.urls, token, **shared.options)
+    def __init__(self, shared: Clients, token: str, own_options: dict[str, Any]) -> None:
+        super().__init__(shared.urls, token, **shared.options | own_options)
         self._shared = shared
 
     async def manifest(self, source: Invitation | VersionRef) -> Manifest:

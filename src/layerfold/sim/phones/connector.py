@@ -7,6 +7,7 @@ from typing import Any
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
+from layerfold.client.servers import KEPT_S
 from layerfold.sim.phones.line import Dialler, Line
 
 _INBOX = memoryview(bytearray(256 << 10))
@@ -108,8 +109,10 @@ class _Transport(asyncio.Transport):
 
 
 class _Connector(aiohttp.BaseConnector):
-    def __init__(self, dialler: Dialler, shares_lines: bool) -> None:
-        super().__init__(limit=0, force_close=not shares_lines)
+    def __init__(self, dialler: Dialler, keeps_lines: bool) -> None:
+        super().__init__(
+            limit=0, force_close=not keeps_lines, keepalive_timeout=KEPT_S if keeps_lines else None
+        )
         self._dialler = dialler
 
     async def _create_connection(self, req: aiohttp.ClientRequest, *_: Any, **__: Any) -> ResponseHandler:
@@ -118,9 +121,9 @@ class _Connector(aiohttp.BaseConnector):
         return protocol
 
 
-def open_session(dialler: Dialler, shares_lines: bool = True) -> aiohttp.ClientSession:
+def open_session(dialler: Dialler, keeps_lines: bool = True) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        connector=_Connector(dialler, shares_lines),
+        connector=_Connector(dialler, keeps_lines),
         timeout=aiohttp.ClientTimeout(),
         cookie_jar=aiohttp.DummyCookieJar(),
         headers={"Accept-Encoding": "identity"},

@@ -90,6 +90,10 @@ class Connection(asyncio.Transport):
             return ""
 
     @property
+    def descriptor(self) -> int:
+        return self._link.fd
+
+    @property
     def has_ended(self) -> bool:
         """Whether the peer will send no more."""
         return self._is_closing or self._link.has_ended
@@ -265,15 +269,18 @@ class Connection(asyncio.Transport):
         else:
             self._link.say(data)
 
-    def answer(self, data: bytes, keeps_alive: bool) -> None:
-        """Ends a connection that has no protocol. If it is kept alive, its next request makes a new one."""
+    def answer(self, data: bytes, keeps_alive: bool, idles: int = 1) -> None:
+        """Ends a connection that has no protocol. If it is kept alive, its next request makes a new one.
+
+        That request must come within `idles` times the owner's `idle_s`.
+        """
         if self._is_closing or self._flushing or self._linger_until_s or self.on_drained:
             self.write(data)
             return self.close()
         self._is_closing, self._has_descriptor, owner = True, False, self._owner
         if "_socket" in vars(self):
             self._socket.detach()
-        patience_s = owner.idle_s + len(data) / _SLOWEST_BYTES_S
+        patience_s = idles * owner.idle_s + len(data) / _SLOWEST_BYTES_S
         is_by_loop = owner.hearing.is_in_batches  # Waking a thread for each request would undo them.
         owner.greetings.native.answer(self._link, data, patience_s, not keeps_alive, is_by_loop)
 
