@@ -43,6 +43,7 @@ App app_of(const lf_config& config) {
     require(config.max_epsilon >= 0 && config.max_delta >= 0 && config.patience_s >= 0, LF_BAD_ARGUMENT,
             "max_epsilon, max_delta and patience_s must be 0 or more");
     App app{{}, hex_of(config.root_key, 64, "root_key"), hex_of(config.cluster, 16, "cluster")};
+    app.keeps_order = config.keeps_order;
     for (size_t i = 0; i < config.url_count; i++) {
         std::string url = trimmed(config.urls[i]);
         require(is_address(url), LF_BAD_ARGUMENT,

@@ -4,13 +4,17 @@ import asyncio
 import re
 import socket
 from contextlib import AsyncExitStack
+from unittest import mock
 
 import pytest
-from msgspec import json
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
+from layerfold.aggregator.admission.offers import Offered
+from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import model_ids, records
+from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.sim import shapes
 from layerfold.storage import connect, scopes
 from layerfold.storage.interfaces import Transaction, under
@@ -281,6 +285,28 @@ async def test_a_check_in_that_offers_models_on_different_servers_gets_the_one_t
         offers = [{"model": "idle"}, {"model": "de"}]
         invitation = await de.phones.invitation(de.phones.token(f"p{server}"), server, models=offers)
         assert invitation["base"]["model"] == de.phones.model
+
+
+async def test_every_server_tells_a_phone_the_home_and_serves_one_that_was_told_another(start):
+    de = await start()
+    phones, homes = de.phones, [de.cluster.urls[de.home]]
+    for server in range(3):
+        token = phones.token(f"p{server}")
+        assert (await phones.invitation(token, server, homes=["http://gone.test"]))["homes"] == homes
+    await de.cluster.operator_of("de").pause()
+
+    async def come_back():
+        answer = (await phones.check_in(phones.token("late"), de.visitor)).json
+        return answer.get("status") == "come_back" and answer
+
+    assert (await until(come_back))["homes"] == homes
+
+
+@pytest.mark.parametrize(("told", "is_passed_on"), [(UNSET, False), (("b", "a"), False), (("a",), True)])
+def test_a_home_shares_out_the_phones_that_do_not_know_of_a_new_one(told, is_passed_on):
+    host = mock.MagicMock(**{"steward.homes.return_value": ("a", "b")})
+    here = Offered("de", CheckIn(Profile(2), homes=told), None, None, None)
+    assert bool(PassingOn(host, None).offered("scope", mock.Mock(), here).away) == is_passed_on
 
 
 async def test_a_table_that_names_only_strangers_costs_time_and_nothing_else(start):

@@ -402,6 +402,25 @@ def an_invitations_servers_come_first_for_its_turn(stage, phone):
 
 
 @scene
+def a_check_in_goes_to_the_last_answers_home_if_the_app_knows_them_all(stage, phone):
+    def check_in(*homes):
+        stage.cue("check-in", said(ComeBack("not_sampled", 1, 2, homes)))
+        phone("open", **APP)
+        assert phone("check_in") == "not_sampled"
+        request = phone.lines[-2]["request"]
+        return request["url"].split("//")[1][0], "homes" in request["json"]
+
+    stage.invited_with = {"homes": ("https://b.test", "https://a.test")}
+    phone("check_in")
+    assert check_in("https://b.test") == ("b", True)
+    stage.cue("b.test", CUT)
+    assert check_in("https://b.test", "https://x.test") == ("a", True)
+    assert check_in("https://b.test") == ("a", False)
+    assert check_in() == ("b", True)
+    assert check_in() == ("a", False)
+
+
+@scene
 def named_servers_that_are_unfit_are_passed_over(stage, phone):
     unfit = (
         "http://x.test",

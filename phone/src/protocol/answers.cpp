@@ -88,6 +88,7 @@ Invited::Invited(const std::string& given) : Invitation(given), text(given) {
         if (const Json& told = optional(json, "budget"); !told.is_null()) budget = budget_in(told);
         counted_in = counted_in_of(json);
         if (json.contains("servers")) json.at("servers").get_to(source.named);
+        if (json.contains("homes")) json.at("homes").get_to(homes);
         if (const Json& told = optional(json, "kit"); !told.is_null())
             kit = FileRef::of(told), kit_signature = told.at("signature");
     });
@@ -96,7 +97,9 @@ Invited::Invited(const std::string& given) : Invitation(given), text(given) {
 std::variant<ComeBack, Invited> check_in_answer(const std::string& text) {
     return answer_in(text, [&](const Json& json) -> std::variant<ComeBack, Invited> {
         if (json.at("status") != "come_back") return Invited(text);
-        return ComeBack{json.at("reason"), seconds(json.at("after_s")), seconds(json.at("before_s"))};
+        ComeBack told{json.at("reason"), seconds(json.at("after_s")), seconds(json.at("before_s"))};
+        if (json.contains("homes")) json.at("homes").get_to(told.homes);
+        return told;
     });
 }
 

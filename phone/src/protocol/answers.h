@@ -39,6 +39,7 @@ struct Invited : Invitation {
     std::optional<Budget> budget;
     using Budgets = std::map<std::string, Budget>;  ///< By the model's name.
     Budgets counted_in;
+    std::vector<std::string> homes;
     std::optional<FileRef> kit;
     std::string kit_signature;
 
@@ -50,6 +51,7 @@ struct Invited : Invitation {
 struct ComeBack {
     std::string reason;
     double after_s, before_s;
+    std::vector<std::string> homes{};
 };
 
 struct Release {

@@ -50,6 +50,14 @@ void Failover::go_back_to(const std::string& url) {
     current = std::find(urls.begin(), urls.end(), url) - urls.begin();
 }
 
+bool Failover::start_at(const Urls& homes) {
+    auto is_own = [&](const std::string& url) { return std::count(urls.begin(), urls.end(), url) > 0; };
+    if (homes.empty() || homes.size() > MOST_SERVERS || !std::all_of(homes.begin(), homes.end(), is_own))
+        return false;
+    go_back_to(homes[0]);
+    return true;
+}
+
 Aggregators::Aggregators(const Urls& urls, World& world, const Timeouts& timeouts)
     : world(world),
       timeouts(timeouts),

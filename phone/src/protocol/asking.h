@@ -29,6 +29,8 @@ struct Failover {
     /// The named servers that are fit to ask, and then these, from the one that served last.
     Failover after(const Urls& named) const;
     void go_back_to(const std::string& url);
+    /// At the first of them. False unless all are among its own, or one would get the others' phones.
+    bool start_at(const Urls& homes);
 };
 
 class Aggregators {

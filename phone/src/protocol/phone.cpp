@@ -60,11 +60,14 @@ Json Phone::message_for(const Profile& profile, const std::vector<Offer>& offers
 std::variant<ComeBack, Invited> Phone::check_in(const Profile& profile, const std::vector<Offer>& offers) {
     Json message = message_for(profile, offers);
     if (app_.required && !has_account) message["lacks_account"] = true;
+    Urls& homes = kept_.seen.homes;
+    if (!app_.keeps_order && servers.failover({})->start_at(homes)) message["homes"] = homes;
     std::variant<ComeBack, Invited> answer;
     servers.call("/v1/check-in", token_, text_of(message), [&](const std::string& body) {
         answer = check_in_answer(body);
         if (auto* invited = std::get_if<Invited>(&answer)) check(*invited, offers);
     });
+    homes = std::visit([](const auto& told) { return told.homes; }, answer);
     World& world = servers.world;
     if (auto* invited = std::get_if<Invited>(&answer)) {
         kept_.next_check_in_at = world.unix_s() + invited->next_check_in_s, kept_.last_turn = {};

@@ -12,6 +12,7 @@ struct App {
     std::optional<Invited::Budget> required;
     Timeouts timeouts;
     std::optional<Masking> masking{};
+    bool keeps_order = false;
 };
 
 struct Profile {

@@ -27,6 +27,7 @@ struct Seen {
     /// By the id of each model that gave a release: the hash of the token under which a namesake then gave
     /// one, or nothing. A release is signed for its token, so one for a later token is no replay.
     std::map<std::string, std::string> left_under;
+    std::vector<std::string> homes;  ///< Those that the last check-in's answer named.
 
     bool has_left(const std::string& model_id, const std::string& token_hash, uint64_t release) const;
     void follow(const std::string& model_id, const std::string& token_hash);

@@ -73,6 +73,8 @@ class CheckIn(Struct, frozen=True):
     later format answers `forbidden`."""
     lacks_account: bool | UnsetType = UNSET
     """The app bounds its epsilon, and has no record of what it has spent. It is told `counted_in`."""
+    homes: Annotated[tuple[str, ...], Meta(max_length=MOST_SERVERS)] | UnsetType = UNSET
+    """Those of the last answer, if the phone has followed them."""
 
 
 class FileRef(Struct, frozen=True):
@@ -114,6 +116,9 @@ class ComeBack(Struct, frozen=True, tag_field="status", tag="come_back"):
     reason: ComeBackReason
     after_s: float
     before_s: float
+    homes: tuple[str, ...] | UnsetType = UNSET
+    """Up to 8 base URLs, which say [where to check in next time](docs/protocol.md#which-server-to-ask). A
+    phone may ignore them."""
 
 
 class Compare(Struct, frozen=True):
@@ -184,6 +189,8 @@ class Invitation(Struct, frozen=True, tag_field="status", tag="invited"):
     servers: tuple[str, ...] | UnsetType = UNSET
     """Up to 8 base URLs, best first, of [the aggregators that serve this
     model](docs/protocol.md#which-server-to-ask). A phone may ignore them."""
+    homes: tuple[str, ...] | UnsetType = UNSET
+    """As in `ComeBack`."""
 
     @property
     def model(self) -> str:

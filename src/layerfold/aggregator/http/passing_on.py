@@ -143,7 +143,9 @@ class PassingOn:
         if not self._steward.is_placing:
             return here
         self._steward.glance(scope)
-        if self._host.served[scope].residence.is_home:
+        # Phones that go by older homes would leave a new one without its share of them.
+        is_misled = here.request.homes and {*here.request.homes} != {*self._steward.homes(scope)}
+        if self._host.served[scope].residence.is_home and not is_misled:
             return here
         away = Away(
             lambda caller: routes.promptly(self._need, scope, here, caller),

@@ -5,12 +5,13 @@
 
 from collections import Counter
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from layerfold.aggregator.admission import lots, offers
-from layerfold.aggregator.admission.offers import Offered
+from layerfold.aggregator.admission.offers import Answer, Later, Offered
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import decoded
 from layerfold.aggregator.http.download import caller_of
@@ -18,11 +19,14 @@ from layerfold.aggregator.http.file_cache import not_found
 from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
 from layerfold.aggregator.http.plain_requests import Call
+from layerfold.aggregator.placement import routes
 from layerfold.protocol import model_ids, tickets
 from layerfold.protocol.messages import CheckIn, ComeBack, DeletedModel, Invitation
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.wire.connection import Connection
+
+_Answer = TypeVar("_Answer", bound=Answer)
 
 
 class Routed(NamedTuple):
@@ -85,12 +89,7 @@ class Switchboard:
                 return None
             case "POST", "", "v1", "check-in":
                 """For a phone's token: takes a `CheckIn`, and gives an `Invitation` or a `ComeBack`."""
-                routed = self._check_in(token, decoded(call.body, CheckIn), has_read)
-                if isinstance(routed.got, ComeBack):
-                    return routed
-                return Routed(
-                    partial(self._noting_its_address, routed.got, call, connection), routed.refusals
-                )
+                return self._check_in(call, connection, has_read)
             case "PUT" | "PATCH", "", "v1", "updates", digest if digest:
                 """For a ticket: takes an update, or with `PATCH` the rest of one, and gives its `Receipt`."""
                 its = self.models[scope := self._of_ticket(token)]
@@ -132,13 +131,6 @@ class Switchboard:
                 return None
         return Routed(work, its.refusals)
 
-    async def _noting_its_address(self, check_in: Work, call: Call, connection: Connection | None) -> object:
-        if isinstance(answer := await check_in(), Invitation):
-            self._host.first.load.downloads.expect(
-                lots.claimed(call.token), caller_of(connection, call.headers)
-            )
-        return answer
-
     async def _deleted(self, scope: str) -> DeletedModel:
         if scope not in (listed := self._host.listed).deleted:
             raise Refusal(Reason.NOT_FOUND, "no model of that scope is known to have been deleted")
@@ -165,23 +157,42 @@ class Switchboard:
     def _offered(self, scope: str, name: str, request: CheckIn) -> Offered:
         return self._passing.offered(scope, self.models[scope], self.models[scope].offered(name, request))
 
-    def _answered(self, token: str, offered: dict[str, Offered]) -> Routed:
+    def _check_in(self, call: Call, connection: Connection | None, has_read: bool) -> Routed:
         """The server that refuses a check-in counts that itself."""
+        offered = self._offers(call.token, decoded(call.body, CheckIn), has_read)
         scope, first = next(iter(offered.items()))
         refusals = Counter[str]() if first.away else self.models[scope].refusals
-        return Routed(offers.answer(token, list(offered.values())), refusals)
+        if isinstance(got := offers.answer(call.token, list(offered.values())), ComeBack):
+            return Routed(self._with_homes(got, scope, call.token), refusals)
+        return Routed(partial(self._answer_later, got, scope, call, connection), refusals)
 
-    def _check_in(self, token: str, request: CheckIn, has_read: bool) -> Routed:
+    async def _answer_later(
+        self, later: Later, scope: str, call: Call, connection: Connection | None
+    ) -> Answer:
+        if isinstance(answer := await later(), Invitation):
+            self._host.first.load.downloads.expect(
+                lots.claimed(call.token), caller_of(connection, call.headers)
+            )
+        return self._with_homes(answer, scope, call.token)
+
+    def _with_homes(self, answer: _Answer, scope: str, token: str) -> _Answer:
+        """A check-in that comes to one is not passed on: journal/one-connection-a-turn.md."""
+        if len(homes := self._host.steward.homes(scope)) > 1:
+            homes = tuple(routes.by_phone(homes, tickets.phone_key(*lots.claimed(token) or ("", ""))))
+        return replace(answer, homes=homes) if homes else answer
+
+    def _offers(self, token: str, request: CheckIn, has_read: bool) -> dict[str, Offered]:
+        """By scope. The request's `homes` are those of the first."""
         if not request.models:
-            return self._answered(token, {FIRST_SCOPE: self._offered(FIRST_SCOPE, "", request)})
-        offered, known = {}, {self._host.known(offer.model or model_ids.UNNAMED) for offer in request.models}
+            return {FIRST_SCOPE: self._offered(FIRST_SCOPE, "", request)}
+        offered: dict[str, Offered] = {}
+        known = {self._host.known(offer.model or model_ids.UNNAMED) for offer in request.models}
         others = request.models if len(known - {None}) > 1 else ()
         for offer in request.models:
             if (scope := self._host.known(offer.model or model_ids.UNNAMED)) is not None:
                 seen = 0 if _is_replaced(offer.model, scope) else offer.seen_version
-                alone = replace(
-                    request, profile=offer.profile or request.profile, seen_version=seen, models=others
-                )
+                profile, homes = offer.profile or request.profile, UNSET if offered else request.homes
+                alone = replace(request, profile=profile, seen_version=seen, models=others, homes=homes)
                 offered[scope] = self._offered(scope, offer.model, alone)
         if None in known and not offers.allows_any(token, list(offered.values())):
             unknown = (
@@ -192,4 +203,4 @@ class Switchboard:
             refusal = min(map(self._host.refusal, unknown), key=lambda one: one.reason.final)
             if not (offered and has_read and refusal.reason.final):
                 raise _Unserved(refusal)
-        return self._answered(token, offered)
+        return offered

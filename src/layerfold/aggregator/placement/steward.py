@@ -126,6 +126,16 @@ class Steward:
             return ()
         return tuple(dict.fromkeys(filter(None, urls)))[:MOST_SERVERS]
 
+    def homes(self, scope: str) -> tuple[str, ...]:
+        """Their addresses, for a phone's next check-in. None of them unless it could reach each."""
+        place, servers = self._table.get(scope), self.servers
+        urls = (
+            [one.url.rstrip("/") if (one := servers.get(name)) else "" for name in place.homes]
+            if place
+            else []
+        )
+        return tuple(urls) if all(urls) and len(urls) <= MOST_SERVERS else ()
+
     def glance(self, scope: str) -> None:
         """A phone has asked for that model. Whoever writes the table must soon know how many do."""
         tracker = self._served[scope].tracker

@@ -97,6 +97,12 @@ class Failover:
     def go_back_to(self, url: str) -> None:
         self._current = self._urls.index(url)
 
+    def start_at(self, homes: Named) -> bool:
+        """At the first of them. False unless all are among its own, or one would get the others' phones."""
+        if are_known := 0 < len(homes) <= MOST_SERVERS and {*homes} <= {*self._urls}:
+            self.go_back_to(homes[0])
+        return are_known
+
     async def persist(self, attempt: Callable[[str], Awaitable[T]], patience_s: float) -> T:
         """Call `attempt(url)` until it raises no `Setback`."""
         backoff, causes, unsound = Backoff(len(self._urls), patience_s), {}, {}

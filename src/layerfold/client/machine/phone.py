@@ -202,6 +202,7 @@ class Phone:
             offers or UNSET,
             TERMS_FORMAT if self.masking else UNSET,
             lacks_account=bool(self._required and not self._seen.has_account) or UNSET,
+            homes=self._seen.homes if self._servers.failover().start_at(self._seen.homes) else UNSET,
         )
         try:
             answer: Invitation | ComeBack = await self._servers.call(
@@ -216,6 +217,7 @@ class Phone:
             self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
         self._seen.checked_in_at = self._world.unix_s()
         self.next_check_in_at = self._seen.checked_in_at + wait_s(answer, self._world.draw)
+        self._seen.homes = answer.homes or ()
         self._seen.offered = offered or [model_ids.name_of(self._seen.first_id)]
         await self._settle_unused(answer)
         if isinstance(answer, Invitation):

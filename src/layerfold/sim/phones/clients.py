@@ -9,11 +9,12 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.client import Client, Masking, Timeouts
+from layerfold.client.machine.phone import Models
 from layerfold.client.servers import Servers
 from layerfold.masks import vouchers
 from layerfold.masks.terms import Round
 from layerfold.protocol.masking import Seat
-from layerfold.protocol.messages import Invitation, Manifest, ServerInfo, VersionRef
+from layerfold.protocol.messages import ComeBack, Invitation, Manifest, Profile, ServerInfo, VersionRef
 from layerfold.protocol.names import Bytes
 
 _MANIFESTS_KEPT = 4
@@ -50,6 +51,8 @@ class Clients:
         self.urls, self.options = urls, options
         self.manifests: dict[VersionRef, Manifest] = {}
         self.fetching = asyncio.Lock()
+        self.homes: tuple[str, ...] = ()
+        """Of the last answer. A real phone has saved them at its own last check-in, before the run began."""
 
     @classmethod
     async def of(cls, urls: Sequence[str], session: aiohttp.ClientSession, timeouts: Timeouts) -> Self:
@@ -69,6 +72,12 @@ class _Sharing(Client):
     def __init__(self, shared: Clients, token: str, own_options: dict[str, Any]) -> None:
         super().__init__(shared.urls, token, **shared.options | own_options)
         self._shared = shared
+
+    async def check_in(self, profile: Profile, models: Models = ()) -> Invitation | ComeBack:
+        self._seen.homes = self._shared.homes
+        answer = await super().check_in(profile, models)
+        self._shared.homes = self._seen.homes or self._shared.homes  # Real phones do not hear of an outage.
+        return answer
 
     async def manifest(self, source: Invitation | VersionRef) -> Manifest:
         shared, ref = self._shared, source.base if isinstance(source, Invitation) else source
