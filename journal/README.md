@@ -279,6 +279,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [TLS records of our own, over a library's cipher](own-records.md)
 - [The passes over a commit's bytes](passes-over-a-commit.md)
 - [The cost of a handshake](cost-of-a-handshake.md)
+- [One connection for a turn, at the model's home](one-connection-a-turn.md)
 - [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)
 - [Sealed pieces outside TLS](bare-pieces.md)

@@ -132,6 +132,17 @@ Commit `d64c7ebd`, on the EPYC, in one run: `--models 32 --dark --seconds 300 --
 Phones now set the time, and aggregators wait for them half of it. Of the slowest 1% of receipts, half only waited for their commit, and 42% overlapped the kill.
 The cost is still ten times its floor, and four fifths of it is loops and handshakes. A counted phone makes 3.4 connections.
 
+### The customer's round
+
+`layerfold bench --paced --tls --lean --processes 12`, on a quiet Zen 3 of 32 cores with Python 3.11.7. The two commits ran in turns, and every round was verified.
+
+| | Core-s | Receipt p99, s | Close, s |
+|---|---|---|---|
+| 0.6.0, `cdf463cc` | 349.6, 372.5, 344.6 | 1.76, 1.79, 1.77 | 2.47, 2.28, 2.31 |
+| `f8abe97c` | 245.4, 242.0, 247.9 | 1.67, 1.69, 1.68 | 2.99, 3.19, 3.33 |
+
+That is 0.70, where the aim is 0.6, and the close is slower. Of the 245, aggregators took 190, of which downloads were about 80. Storage nodes took 32, and etcd 22.
+
 ## On separate machines
 
 **The answer to [the question](#the-question-for-separate-machines) is no.** We asked a smaller one, with updates a tenth the size and no downloads. Six aggregators of two cores and three storage nodes stood in three sites, of which one was cut off before the round.

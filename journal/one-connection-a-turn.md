@@ -1,0 +1,42 @@
+# One connection for a turn, at the model's home
+
+## The problem
+
+With many phones, [four fifths of the cost is event loops and handshakes](where-the-time-goes.md#after-placement-quicker-closes-and-the-cheaper-wire). A counted phone made 3.4 connections, at 0.5 ms each.
+With one model on four aggregators, handshakes were 35% of all core-seconds. [They cannot be made much cheaper](cost-of-a-handshake.md), so there had to be fewer.
+
+With 32 models on four aggregators, three check-ins of four also came to a server that had to pass them on. That and asking other models' homes was about a fifth of the loops, by a sampler on their stacks.
+
+## Keeping the connection
+
+A phone trains for about 45 s. The servers closed an idle connection after 30 s, the Python client after 15 and OkHttp after 5. The curl example asked for a new one for each body.
+
+| Choice | Why |
+|---|---|
+| Clients keep one for 115 s | curl's own limit is 118. Training seldom takes longer, and some gateways forget a connection in silence after four minutes. |
+| Servers keep one for 150 s, after any answer but "come back" or a refusal | The phone then closes first, so no request races the close. A download carries no token, so the server cannot tell whose it is. |
+| Only while its descriptor is among the lowest 8,192, and the lowest sixteenth | The kernel gives out the lowest that is free, so this bounds them with no count to keep. A stranger who takes them all costs each phone one handshake. |
+| The Java binding drops its connections when a call ends | Or each phone that was turned away would hold one for 30 s. |
+
+A connection that has died in silence costs what a frozen server does: the phone [leaves it after 1 s](impatient-phones.md), before any byte of the body.
+
+## Checking in at a home
+
+The server that invites a phone also takes its upload, if it is a home. So the connection is of use only if the check-in came to one.
+
+| Option | Verdict |
+|---|---|
+| A redirect | It costs a second handshake, which is more than passing on does. |
+| Phones hash the model's name over their addresses, and the planner prefers the same order | It needs no memory. But the planner could no longer even out the load, and apps' lists differ. |
+| **Each answer names the homes, and the phone begins there next time** | Chosen. Both clients already save what they have seen. |
+
+Three rules keep the hint from doing harm:
+
+- A phone follows it only to addresses that its app shipped with. A saved address may be days old, and its name may be a stranger's by then.
+- It follows it only if it knows *all* the homes. Otherwise one home would get the phones of the others.
+- It sends the list back. If that is out of date, even a home shares the phone out by its name, as a visitor does. Without this, a new home would get no phones until the whole fleet had been round, which takes most of a day.
+
+Behind a load balancer an app has one address, and gains only the kept connection.
+
+**The simulated phones are given the hint.** Each comes once in a run, so it takes the last list that its process heard for its model. That stands for a fleet whose models have not moved since its last check-in.
+It flatters the time after a move, when a real fleet's check-ins are passed on as before.
