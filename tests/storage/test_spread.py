@@ -28,7 +28,7 @@ class Node:
         self.is_caught_up = self.reaches_others = True
         self.is_unplugged = False
         """From the other nodes, whose packets vanish."""
-        self.copies = 0
+        self.copies = self.bytes_per_s = 0
 
     async def _wait(self):
         if self.fault == "refuses":
@@ -419,6 +419,18 @@ def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, c
         assert {len(node.files) for node in cluster.nodes} == {24}
         assert sum(node.writes for node in cluster.nodes) == 24
         assert max(node.copies for node in cluster.nodes) <= 2 * 24
+
+    run(main, count)
+
+
+@pytest.mark.parametrize(("count", "gbit", "is_relayed"), [(5, 1, True), (5, 25, False), (15, 25, True)])
+def test_a_version_is_relayed_only_if_the_link_is_slower_than_all_the_disks(run, count, gbit, is_relayed):
+    async def main(cluster):
+        for node in cluster.nodes:
+            node.bytes_per_s = gbit * 125e6
+        await cluster.client.put(a_version(1)[0], cluster.map)
+        assert {len(node.files) for node in cluster.nodes} == {1}
+        assert sum(node.writes for node in cluster.nodes) == (1 if is_relayed else count)
 
     run(main, count)
 

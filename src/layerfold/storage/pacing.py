@@ -45,6 +45,7 @@ _TCP_INFO = struct.Struct("=68x I 48x Q 20x I 16x Q 24x Q Q")
 """Of Linux's `tcp_info`, since 4.19."""
 _RECEIVED, _OUTSTANDING = struct.Struct("=128x Q"), struct.Struct("=24x I 116x I")
 """The latter is the packets in flight, and the bytes not yet sent."""
+_DELIVERY_RATE = struct.Struct("=160x Q")
 
 
 class Counts(NamedTuple):
@@ -72,6 +73,11 @@ def received_bytes(connection: socket.socket) -> int:
 
 def acknowledged_bytes(connection: socket.socket) -> int:
     return counts_of(connection).acknowledged_bytes
+
+
+def delivered_bytes_per_s(connection: socket.socket) -> int:
+    """In the last round trip. Unlike a write's time, this leaves out the other end's disk."""
+    return _read(connection, _DELIVERY_RATE)[0]
 
 
 def drain(connection: socket.socket, limit_s: float) -> None:

@@ -106,7 +106,7 @@ class BlobClient:
 
         free_lane = functools.cache(self._version_lanes.release)
         try:
-            if len(peers) >= relay.LEAST_NODES:
+            if relay.is_worthwhile(peers):
                 hop_s = max(PATIENCE_S, LATE * paces.usual_s(size_bytes))
                 passing_on = relay.Relay(copy, hop_s, free_lane)
             await spread(batch, peers, True, paces, True, passing_on)

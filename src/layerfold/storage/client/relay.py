@@ -6,8 +6,9 @@ changes who sends the bytes, and nothing of when a write is done: journal/relaye
 
 import asyncio
 import contextlib
+import statistics
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from layerfold.errors import Unavailable
 from layerfold.storage.client.peer import Peer, Transfer
@@ -17,10 +18,18 @@ Copy = Callable[[Peer, Peer], Awaitable[object]]
 """Has the first node fetch the batch from the second, and store it."""
 Send = Callable[[], Awaitable[None]]
 
-LEAST_NODES = 4
+_LEAST_NODES = 4
 """With fewer, the writer sends three copies at most, and no node has to read its disk for another."""
 _COPIES_AT_ONCE = 2
 """From each node that has the batch, so those triple with each hop."""
+_DISK_BYTES_PER_S = 250e6
+"""About what a node stores while it also reads for others."""
+
+
+def is_worthwhile(peers: Sequence[Peer]) -> bool:
+    """Not if the writer's link can keep every disk busy. The hops then only add their reads and waits."""
+    link_bytes_per_s = statistics.median_low(peer.link.bytes_per_s for peer in peers)
+    return len(peers) >= _LEAST_NODES and link_bytes_per_s < len(peers) * _DISK_BYTES_PER_S
 
 
 class Relay:

@@ -29,6 +29,7 @@ MAX_IDLE = 12
 CONNECTION_BYTES = 64 << 30
 """It is not used again after this. TLS allows one AES-GCM key 389 GB, and OpenSSL never changes it."""
 LARGE_BYTES = 1 << 20
+_RATES_KEPT = 16
 _REASON_BYTES = 4096
 
 
@@ -66,6 +67,12 @@ class Link:
         self._idle: list[Channel] = []
         self._threads = Pool(MAX_TRANSFERS, "blob-link")
         self._crowding = pacing.Crowding()
+        self._rates: tuple[int, ...] = ()
+
+    @property
+    def bytes_per_s(self) -> int:
+        """The way to the node is at least this fast, by the last few large writes. 0 before any."""
+        return max(self._rates, default=0)
 
     async def put(self, blobs: Mapping[str, memoryview], doomed: Sequence[str]) -> None:
         def send(channel: Channel) -> None:
@@ -105,6 +112,8 @@ class Link:
             else:
                 self._ask(channel, f"POST {messages.BLOBS}", headers, *body)
         _words(channel, _accepted(channel, channel.read_head(is_request=False)))
+        if sum(map(len, body)) >= LARGE_BYTES:
+            self._rates = *self._rates[1 - _RATES_KEPT :], pacing.delivered_bytes_per_s(channel.stream)
         if before:
             self._crowding.observe(before, pacing.counts_of(channel.stream), waited_s)
 
