@@ -51,3 +51,18 @@ async def test_results_that_share_a_write_with_one_that_another_has_recorded_sti
     assert found == [second, first, second]
     assert results.standing == world.ledger.read(under(records.REDUCED)).entries
     assert server.link.calls["reduce"] == 3
+
+
+@simulated
+async def test_a_write_that_is_a_round_late_takes_no_later_result_for_its_own(world):
+    [server] = await world.start(servers=1, goal=1)
+    view, book = await server.core.tracker.fresh()
+    await counted(server, world.update("a"))
+    await world.published(1)
+    publishing = server.link.trap("publish")
+    await counted(server, world.update("b"))
+    await publishing.sprung.wait()
+    assert f"{records.REDUCED}0" in world.ledger.entries
+    await (late := Results(server.link, view)).offer(0, records.Reduced(0, "", book.base.layers[0], 1.0))
+    assert not late.standing
+    await publishing.release()

@@ -40,8 +40,9 @@ class Results:
                 self._next = None
             while results:
                 writing = transactions.reduce(self._view, results)
-                seen = await self._ledger.read(*writing.puts, after=writing)
+                seen = await self._ledger.read(records.ROUND, *writing.puts, after=writing)
+                if seen.revision_of(records.ROUND) != self._view.revision_of(records.ROUND):
+                    return  # It is published, and any results are a later round's.
                 self.standing |= {key: seen.entries[key] for key in writing.puts if key in seen.entries}
                 left = {one: results[one] for one in results if f"{records.REDUCED}{one}" not in seen.entries}
-                # If none stands, the round has been published.
                 results = left if len(left) < len(results) else {}
