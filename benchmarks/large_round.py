@@ -30,6 +30,7 @@ from layerfold.protocol.weights import decode_state
 from layerfold.sim.bench import figures, local, noised_totals, private_totals, slices
 from layerfold.sim.bench.load import Load, Record, RunningLoad, prepare
 from layerfold.sim.bench.meter import Meter
+from layerfold.sim.bench.timeline.counters import Counters
 from layerfold.sim.fleet import FleetSettings
 from layerfold.sim.phones.arrivals import Waves
 from layerfold.sim.phones.masked_payloads import MaskedPool
@@ -155,6 +156,12 @@ def waits(record: Record, times: Times) -> figures.Figures:
     ]
     uploads = [(one.began_at, min(one.ended_at, times.full_at) - one.began_at) for one in before]
 
+    # A phone whose server is killed must send its body again, so its link may be needed twice.
+    excess = [
+        min(one.ended_at, times.full_at) - one.began_at - one.sending_s * one.sent_bytes / one.size_bytes
+        for one in before
+    ]
+
     def near(at: float) -> figures.Figures:
         """Of the uploads that were open then, and of those begun in the next five seconds."""
         caught = [seconds for began_at, seconds in uploads if at - seconds < began_at < at]
@@ -171,6 +178,9 @@ def waits(record: Record, times: Times) -> figures.Figures:
         "receipt_p99_seconds": figures.percentile(receipts, 0.99),
         "upload_p99_seconds": figures.percentile((seconds for _, seconds in uploads), 0.99),
         "longest_wait_seconds": max(seconds for _, seconds in uploads),
+        "slowest_link_seconds": max(one.sending_s for one in before),
+        "beyond_the_link_p99_seconds": figures.percentile(excess, 0.99),
+        "beyond_the_link_longest_seconds": max(excess),
         "upload_seconds_at_the_freeze": near(times.frozen_at),
         "upload_seconds_at_the_kill": near(times.killed_at),
         "restart_seconds": min(anew) - times.full_at if anew else None,
@@ -228,13 +238,18 @@ async def play(options: argparse.Namespace, is_private: bool) -> figures.Figures
             local.in_time(bench, cluster),
             asyncio.TaskGroup() as group,
         ):
-            meter = Meter(cluster)
+            meter, counters = (
+                Meter(cluster),
+                Counters([one.url for one in cluster.aggregators], cluster.ssl_context),
+            )
+            counting = group.create_task(counters.watch())
             watching, running = group.create_task(meter.watch()), group.create_task(load.run())
             group.create_task(local.narrate(load, bench.phones, say))
             await (strike_masked if options.masked else strike)(cluster, load, options.phones, times)
             await load.published.wait()
             used = meter.read()
             watching.cancel()
+            counting.cancel()
         record = running.result()
         close_s = await local.close_seconds(cluster, record.manifest.version)
         say("Recomputing the totals from what was sent")
@@ -250,6 +265,7 @@ async def play(options: argparse.Namespace, is_private: bool) -> figures.Figures
         "seal_to_published_seconds": close_s,
         **{name: whole[name] for name in ("round_seconds", "check_ins", "results", "generator")},
         **used,
+        "at_the_servers": {name: total for name, total in counters.totals.items() if total},
     }
 
 

@@ -105,7 +105,7 @@ class Masked(Training):
                 for one in opened.buckets:
                     self.fates[period][one.fate] += one.bucket.size
                 if opened.phones:
-                    total += opened.total
+                    total += self.frames[layer].restore(opened.total)
                     weight += opened.weight
             total *= trained.weights[:, layer].sum() / max(1, weight)
             if weight:

@@ -75,7 +75,7 @@ async def test_holders_are_first_called_with_the_last_sound_certificate(tmp_path
     identity, ports = Authority.open_or_create(tmp_path).issue("aggregator", []), Ports()
     Transport(identity)
     Path(identity.key).write_text("half copied")
-    link = Link("holder", f"https://127.0.0.1:{ports.reserve()}", of_a_later_model := Transport(identity))
+    link = Link("holder", f"https://127.0.0.1:{ports.reserve()}", of_a_later_model := Transport(identity), {})
     with contextlib.suppress(Refusal):
         await link.call("greeting", None, bool)
     await of_a_later_model.close()

@@ -207,5 +207,5 @@ async def test_whatever_a_holder_answers_is_read_or_becomes_a_refusal(asked):
     (holder, found), rng, read = asked, random.Random(0), 0
     for sound in [holder.greet(), *(found[route][1] for route in ("hear", "vote", "release"))] * 10 * RUNS:
         with contextlib.suppress(Refusal):
-            read += isinstance(await Link("h0", "", Transport()).call("", None, type(sound)), type(sound))
+            read += isinstance(await Link("h0", "", Transport(), {}).call("", None, type(sound)), type(sound))
     assert 0 < read < 40 * RUNS

@@ -188,10 +188,15 @@ class Operator:
                 arithmetic.fold(total, self.sums[index, bucket.maker, name], self.round.terms.bits)
             return total
 
-        return {
-            maker: opener.open([bucket for bucket in buckets if bucket.maker == maker], total_of)
-            for maker in {bucket.maker for bucket in buckets}
-        }
+        def restored(maker):
+            found = opener.open([bucket for bucket in buckets if bucket.maker == maker], total_of)
+            return (
+                found._replace(total=self.frames[index].restore(found.total.copy()))
+                if found.phones
+                else found
+            )
+
+        return {maker: restored(maker) for maker in {bucket.maker for bucket in buckets}}
 
     def due(self, index, opened):
         """One maker's total as the manual states it: each delta at its bucket's mean norm and weight."""

@@ -73,4 +73,4 @@ def test_one_pass_gives_the_hashes_and_the_checks_that_the_ledger_has_always_hel
 
     checksums = b"".join(map(body.checksum, codes.values()))
     due = xxh3_128(data).hexdigest(), checksums, {layer: check(own) for layer, own in codes.items()}
-    assert checks.read(data, codes, bits) == due
+    assert checks.read(data, body.Upload(None, None, codes, None), bits)[1:] == due

@@ -28,6 +28,9 @@ INLINE uint64_t load64(const void *bytes) {
 /* Only a hint, so it may point past the end. */
 INLINE void fetch(const void *base, size_t bytes) { __builtin_prefetch((const void *)((uintptr_t)base + bytes)); }
 
+/* A page ahead, into the second cache, which can await more lines at once than the first. */
+INLINE void fetch_far(const void *base) { __builtin_prefetch((const void *)((uintptr_t)base + 4096), 0, 2); }
+
 /* All ones if the top bit is set. A compiler that sees that this chooses may branch on it, and Clang does.
  * So `top` is what `hidden_top` gave, of which it knows nothing. */
 INLINE uint32_t if_negative(uint32_t word, int top) { return (uint32_t)((int32_t)word >> top); }

@@ -200,6 +200,7 @@ VECTORISED static void fold_groups(uint8_t *restrict total, const uint8_t *restr
     for (; groups; groups--) {
         uint32_t carries[LF_LANES] = {0};
         for (int plane = 0; plane < bits; plane++, total += PLANE_BYTES, codes += PLANE_BYTES) {
+            fetch_far(total), fetch_far(codes);
             EACH_LANE(lane) {
                 uint32_t x = load32(total + 4 * lane), y = load32(codes + 4 * lane), sum = x ^ y ^ carries[lane];
                 carries[lane] = (x & y) | (carries[lane] & (x ^ y));

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
-from layerfold.holder.link import Fetch, Link, Order, Transport, require_safe
+from layerfold.holder.link import Fetch, Greeted, Link, Order, Transport, require_safe
 from layerfold.holder.noise import NOTHING, pieces
 from layerfold.masks import committee, sharing, witnesses
 from layerfold.masks.envelope import MARK_BYTES, Drawer, Head
@@ -78,6 +78,7 @@ class Holders:
         """`identity` is the cluster's. `beside` serves another of its models."""
         self._transport = Transport(identity)
         self._links: dict[str, Link] = {}
+        self._greeted: Greeted = beside._greeted if beside else {}
         self._telling: dict[str, asyncio.Task[None]] = {}
         self._finishing: list[asyncio.Task[None]] = []
         self._voiding: list[asyncio.Task[None]] = []
@@ -101,7 +102,7 @@ class Holders:
                 task.cancel()
         for name, seat in seats.items():
             if name not in self._links:
-                self._links[name] = Link(name, seat.url, self._transport)
+                self._links[name] = Link(name, seat.url, self._transport, self._greeted)
                 self._telling[name] = spawn(self._links[name].keep_telling())
             self._links[name].url = seat.url
         self.pins = {name: seat.keys for name, seat in seats.items()}
@@ -140,18 +141,23 @@ class Holders:
         return rest if len(rest) >= committee.Thresholds.of(len(self._links)).votes else set(self._links)
 
     async def greetings(
-        self, cluster: str, least_phones: int | None = None, is_hurried: bool = False
+        self,
+        cluster: str,
+        least_phones: int | None = None,
+        is_hurried: bool = False,
+        since_s: float = math.inf,
     ) -> dict[str, messages.Greeting]:
         """Of the holders that answer soon, with a sound offer, and serve this cluster.
 
-        In a hurry, one that has been silent gets only a moment more than the others.
+        In a hurry, one that has been silent gets only a moment more than the others. Those that another
+        model has asked for since `since_s` are not asked for again.
         """
         links = dict(self._links)
         slowest_s = max((link.greeting_s for link in links.values()), default=0.0)
         within_s = min(_LONGEST_GREETING_S, max(_GREETING_S, 2 * slowest_s))
         awaited = self._worth_waiting_for() if is_hurried else links.keys()
         found, _ = await _gather(
-            {name: link.greet() for name, link in links.items()},
+            {name: link.greet(since_s) for name, link in links.items()},
             within_s,
             lambda heard: _GRACE_S if awaited <= heard.keys() else within_s,
         )

@@ -39,6 +39,7 @@ Order = Callable[[bytes], Any]
 """Sorts marks so that envelopes which are stored together are fetched together."""
 
 _CALL_S, _CONNECT_S = 30.0, 2.0
+_ANOTHERS_GREETING_S = 0.5
 _RETRY_S, _LINGER_S, _MOST_ATTEMPTS = 0.25, 5.0, 5
 _MOST_WAITING_BYTES, _MOST_BATCH_BYTES = 32 << 20, 4 << 20
 _BATCH_S = 25.0
@@ -82,9 +83,14 @@ class Transport:
             await self._session.close()
 
 
+Greeted = dict[str, tuple[float, asyncio.Task[messages.Greeting]]]
+"""By a holder's address: when any of this process's models last began to greet it, and that call."""
+
+
 class Link:
-    def __init__(self, name: str, url: str, transport: Transport) -> None:
+    def __init__(self, name: str, url: str, transport: Transport, greeted: Greeted) -> None:
         self.name, self.url, self._transport = name, url, transport
+        self._greeted = greeted
         self.trouble: str | None = None
         self.unanswered_since_s = math.inf
         self.greeting_s = 0.0
@@ -142,8 +148,22 @@ class Link:
                 else:
                     await asyncio.sleep(_RETRY_S)
 
-    async def greet(self) -> messages.Greeting:
-        """One call at a time outlasts its caller, and so shows how long a far holder must be waited for."""
+    async def _greeting_of_another(self, since_s: float) -> messages.Greeting | None:
+        """Only a holder's own answer to this link can end its trouble or its silence."""
+        began_s, task = self._greeted.get(self.url, (-math.inf, None))
+        if not task or began_s < since_s or self.trouble or self.unanswered_since_s < math.inf:
+            return None
+        if not task.done():
+            await asyncio.wait([task], timeout=_ANOTHERS_GREETING_S)
+        return task.result() if task.done() and not task.cancelled() and not task.exception() else None
+
+    async def greet(self, since_s: float = math.inf) -> messages.Greeting:
+        """One call at a time outlasts its caller, and so shows how long a far holder must be waited for.
+
+        The answer to a call that another model began since that time will do.
+        """
+        if greeting := await self._greeting_of_another(since_s):
+            return greeting
 
         async def timed() -> messages.Greeting:
             began_s, took_s = now_s(), 0.0
@@ -156,6 +176,7 @@ class Link:
         if self._greeting and not self._greeting.done():
             return await self.call("offer", None, messages.Greeting)
         self._greeting = spawn(timed())
+        self._greeted[self.url] = now_s(), self._greeting
         return await shielded(self._greeting)
 
     @property

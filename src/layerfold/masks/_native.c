@@ -154,9 +154,9 @@ static void feed(Hash hash, const void *bytes, size_t size) {
     if (hash.update) ((int (*)(void *, const void *, size_t))(uintptr_t)hash.update)((void *)(uintptr_t)hash.state, bytes, size);
 }
 
-VECTORISED static uint16_t subset_sum(const uint8_t *groups, const uint8_t *subset, int bits) {
+VECTORISED static uint16_t subset_sum(const uint8_t *groups, size_t count, const uint8_t *subset, int bits) {
     uint32_t sum = 0;
-    for (size_t group = 0; group < CHECK_GROUPS; group++, subset += PLANE_BYTES) {
+    for (size_t group = 0; group < count; group++, subset += PLANE_BYTES) {
         for (int plane = 0; plane < bits; plane++, groups += PLANE_BYTES) {
             for (size_t at = 0; at < PLANE_BYTES; at += 8) {
                 uint64_t codes, chosen;
@@ -170,15 +170,16 @@ VECTORISED static uint16_t subset_sum(const uint8_t *groups, const uint8_t *subs
 
 /* Memory is the limit, so both hashes take each piece while the processor's cache has it. */
 static void read_once(uint8_t *lanes, const uint8_t *codes, size_t size, const uint8_t *subsets, int bits, const Hash *hashes) {
-    _Alignas(64) uint8_t groups[SUBSET_BYTES * LF_MOST_BITS] = {0};
-    size_t width = (size_t)SUBSET_BYTES * bits;
+    _Alignas(64) uint8_t groups[SUBSET_BYTES * LF_MOST_BITS];
+    size_t width = (size_t)SUBSET_BYTES * bits, used = size < width ? size : width;
+    memset(groups, 0, used);
     for (size_t at = 0; at < size; at += width) {
         size_t piece = size - at < width ? size - at : width;
         feed(hashes[0], codes + at, piece), feed(hashes[1], codes + at, piece);
         lf_fold(groups, codes + at, piece / bits * 8, bits);
     }
     for (size_t lane = 0; lane < CHECK_LANES; lane++) {
-        uint16_t sum = subset_sum(groups, subsets + SUBSET_BYTES * lane, bits);
+        uint16_t sum = subset_sum(groups, used / PLANE_BYTES / bits, subsets + SUBSET_BYTES * lane, bits);
         memcpy(lanes + 2 * lane, &sum, 2);
     }
 }

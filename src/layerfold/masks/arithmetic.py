@@ -139,8 +139,19 @@ class Frame:
     def restore(self, plain: Floats) -> Floats:
         """Undoes the rotation and the scales, in place."""
         _native.rotate(plain, self._signs, True)
+        self._unscale(plain)
+        return plain[: self.values]
+
+    def facing(self, direction: Floats) -> Floats:
+        """Its product with rotated values is that of `direction` with what `restore` makes of them."""
+        plain = np.zeros(padded(self.values), np.float32)
+        plain[: self.values] = direction
+        self._unscale(plain)
+        _native.rotate(plain, self._signs, False)
+        return plain
+
+    def _unscale(self, plain: Floats) -> None:
         for span, rows, columns in self._gains:
             matrix = plain[span].reshape(len(rows), len(columns))
             matrix /= rows[:, None]
             matrix /= columns
-        return plain[: self.values]

@@ -156,7 +156,18 @@ def check(
 
     `checksums` are those of the codes as they arrived, if the caller has worked them out.
     """
-    upload = parse(round, body)
+    return checked(parse(round, body), maker, phone, makers, holders, checksums)
+
+
+def checked(
+    upload: Upload,
+    maker: str,
+    phone: str,
+    makers: vouchers.MakerKeys,
+    holders: committee.Pins,
+    checksums: bytes,
+) -> Upload:
+    """As `check`, for a body that is parsed already."""
     upload.head.require_from(maker, phone, upload.envelope, makers, holders)
     if upload.checksums and upload.checksums != (checksums or b"".join(map(checksum, upload.codes.values()))):
         raise Refusal(Reason.BAD_FORMAT, "a layer's codes do not have their checksum, so the body is damaged")

@@ -1,6 +1,7 @@
 """Who holds shares, how many of them it takes, and their votes. `journal/masks-one-plan.md` has the proof."""
 
 import contextlib
+import functools
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Annotated, NamedTuple
 
@@ -59,13 +60,17 @@ class Offer(Struct, frozen=True):
         return structs.replace(self, signatures=_sign(self._statement(), identities))
 
     def is_sound(self, pins: Pins) -> bool:
-        try:  # No phone could seal to a point of small order.
-            X25519PrivateKey.generate().exchange(
-                X25519PublicKey.from_public_bytes(bytes.fromhex(self.box_key))
-            )
-        except ValueError:
-            return False
-        return is_signed(self._statement(), map(bytes.fromhex, self.signatures), pins.get(self.holder, ()))
+        return _is_sound(self, tuple(pins.get(self.holder, ())))
+
+
+@functools.lru_cache(64)
+def _is_sound(offer: Offer, publics: tuple[str, ...]) -> bool:
+    """An aggregator's models share their greetings, and each judges them."""
+    try:  # No phone could seal to a point of small order.
+        X25519PrivateKey.generate().exchange(X25519PublicKey.from_public_bytes(bytes.fromhex(offer.box_key)))
+    except ValueError:
+        return False
+    return is_signed(offer._statement(), map(bytes.fromhex, offer.signatures), publics)
 
 
 class Vote(Struct, frozen=True):

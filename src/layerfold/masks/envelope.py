@@ -13,6 +13,7 @@ A box is HPKE, bound to all that comes before the hashes and to its position, so
 their own. It holds a share of each slot's row, or a seed. A holder gets only the head, signature and its box.
 """
 
+import itertools
 import os
 import re
 import struct
@@ -172,9 +173,9 @@ class Head:
         if terms != round.digest:
             raise Refusal(Reason.STALE, "the envelope was made for other terms than this round's")
         voucher_at = _START.size + 4 * count
-        self._commitments_at = voucher_at + voucher_bytes
+        commitments_at = voucher_at + voucher_bytes
         if (
-            len(data) < self._commitments_at
+            len(data) < commitments_at
             or voucher_bytes > vouchers.MOST_BYTES
             or kind >= (DEVICE_CLASSES if round.terms.format == 1 else 2)
         ):
@@ -182,11 +183,15 @@ class Head:
         if not 1 <= examples <= (1 if round.terms.budget else MAX_EXAMPLES):
             raise Refusal(Reason.BAD_EXAMPLES, f"this round takes no envelope with {examples} examples")
         self.slots: tuple[int, ...] = struct.unpack_from(f"<{count}i", data, _START.size)
-        self._voucher = bytes(data[voucher_at : self._commitments_at])
+        self._voucher = bytes(data[voucher_at:commitments_at])
         self.is_noise = bool(round.terms.budget) and self._voucher.startswith(NOISE.encode())
         self._check_slots()
 
-        self._hashes_at = self._commitments_at + sum(map(round.commitment_bytes, self.slots))
+        shapes = list(map(round.shape, self.slots))
+        self._commitments_at = list(
+            itertools.accumulate((shape.commitment_bytes for shape in shapes), initial=commitments_at)
+        )
+        self._hashes_at = self._commitments_at[-1]
         self.signed_bytes: int = self._hashes_at + _HASH_BYTES * round.thresholds.holders + _SIGNATURE_BYTES
         if len(data) < self.signed_bytes:
             raise Refusal(Reason.BAD_FORMAT, "the envelope is cut short")
@@ -200,9 +205,12 @@ class Head:
         self.digest = blake3(self._head).digest()
         self.mark = self.digest[:MARK_BYTES]
         """Names this envelope in a plan. A phone's name would not do: it may have made two."""
-        self._seeded = _seeded(round, self._context)
-        self._share_bytes = sharing.WORD_BYTES * sum(map(round.share_words, self.slots))
-        self.envelope_bytes = self._box_at(round.thresholds.holders)
+        share_bytes = sharing.WORD_BYTES * sum(shape.share_words for shape in shapes)
+        boxes_bytes = [_SEALING_BYTES + share_bytes] * round.thresholds.holders
+        for position in _seeded(round, self._context):
+            boxes_bytes[position] = _SEALING_BYTES + sharing.SEED_BYTES
+        self._boxes_at = list(itertools.accumulate(boxes_bytes, initial=self.signed_bytes))
+        self.envelope_bytes = self._boxes_at[-1]
 
     def _check_slots(self) -> None:
         slots, round = self.slots, self._round
@@ -217,13 +225,10 @@ class Head:
 
     def commitments(self, place: int) -> bytes:
         """Of the row at that place."""
-        *before, own = map(self._round.commitment_bytes, self.slots[: place + 1])
-        return self._head[self._commitments_at + sum(before) :][:own]
+        return self._head[self._commitments_at[place] : self._commitments_at[place + 1]]
 
-    def _box_at(self, position: int) -> int:
-        seeds = sum(each < position for each in self._seeded)
-        contents = seeds * sharing.SEED_BYTES + (position - seeds) * self._share_bytes
-        return self.signed_bytes + position * _SEALING_BYTES + contents
+    def _box_bytes(self, position: int) -> int:
+        return self._boxes_at[position + 1] - self._boxes_at[position]
 
     def sender(
         self, makers: vouchers.MakerKeys, holders: committee.Pins, is_witnessed: bool = False
@@ -249,7 +254,7 @@ class Head:
             self.require_own(self.box(envelope, position), position)
 
     def box(self, envelope: Bytes, position: int) -> memoryview:
-        return memoryview(envelope)[self._box_at(position) : self._box_at(position + 1)]
+        return memoryview(envelope)[self._boxes_at[position] : self._boxes_at[position + 1]]
 
     def part(self, envelope: Bytes, position: int) -> bytes:
         """What that holder needs of the whole envelope."""
@@ -263,13 +268,13 @@ class Head:
         """A holder's box, and its witnesses' tags."""
         end = len(part)
         if self.is_noise:
-            end = self.signed_bytes + self._box_at(position + 1) - self._box_at(position)
+            end = self.signed_bytes + self._box_bytes(position)
         return memoryview(part)[self.signed_bytes : end], part[end:]
 
     def require_own(self, box: Bytes, position: int) -> None:
         """Anyone can seal a box. An operator that could swap nine for its own would read the tenth phone."""
         named = self._head[self._hashes_at + _HASH_BYTES * position :][:_HASH_BYTES]
-        if len(box) != self._box_at(position + 1) - self._box_at(position) or blake3(box).digest() != named:
+        if len(box) != self._box_bytes(position) or blake3(box).digest() != named:
             raise Refusal(Reason.BAD_FORMAT, f"box {position} is not the one that the envelope's head names")
 
     def unseal(self, box: Bytes, position: int, key: X25519PrivateKey) -> bytes | None:

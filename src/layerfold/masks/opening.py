@@ -60,7 +60,10 @@ class Opened(NamedTuple):
     """One maker's part of one layer."""
 
     total: Floats | None
-    """Over the opened buckets: each delta, at its bucket's mean clipped norm and mean weight."""
+    """Over the opened buckets: each delta, at its bucket's mean clipped norm and mean weight.
+
+    It is still rotated, so that all makers' are restored together. The opener's next call overwrites it.
+    """
     weight: int
     phones: int
     buckets: list[Judged]
@@ -137,26 +140,30 @@ class Opener:
     def __init__(self, round: Round, index: int, frame: Frame, shares: Shares) -> None:
         self._round, self._index, self._frame, self._shares = round, index, frame, shares
         self._plain = np.empty(arithmetic.padded(frame.values), np.float32)
+        self._total = np.empty_like(self._plain)
 
     def open(self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]) -> Opened:
         """`buckets` are one maker's. `total_of` folds a bucket's cells, or gives None if one is lost.
 
         Raises `Shut` rather than drop a bucket that more answers might open.
         """
-        total, weight, phones, rounding, judged = np.zeros_like(self._plain), 0, 0, 0.0, []
+        weight, phones, rounding, judged = 0, 0, 0.0, []
         for bucket in buckets:
             judged.append(one := self._judge(bucket, total_of))
             if one.fate == "opened":
                 assert one.norms
                 worth = self._step_worth(bucket, one.norms)
                 self._plain *= np.float32(worth / self._frame.step)
-                total += self._plain
+                if phones:
+                    self._total += self._plain
+                else:
+                    self._total, self._plain = self._plain, self._total
                 weight, phones = weight + sum(bucket.weights), phones + bucket.size
                 rounding += worth**2 * arithmetic.cut_variance(bucket.size, self._frame.bits)
         _require_settled(
             self._shares, (one.bucket for one in judged if one.fate in SHUT or not one.is_borne_out)
         )
-        return Opened(self._frame.restore(total) if phones else None, weight, phones, judged, rounding)
+        return Opened(self._total if phones else None, weight, phones, judged, rounding)
 
     def open_noised(
         self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]

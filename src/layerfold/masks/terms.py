@@ -150,11 +150,12 @@ def weight(factors: tuple[int, ...], most_examples: int, device_class: int, exam
     return max(1, counted * 256 // most_examples)
 
 
-class _Shape(NamedTuple):
-    """Of a slot's row. Reading one envelope asks for it some thirty times."""
+class Shape(NamedTuple):
+    """Of a slot's row. Every envelope needs those of its slots, so a round works them out once."""
 
     groups: commitments.Groups
     share_words: int
+    commitment_bytes: int
 
 
 class Round:
@@ -180,7 +181,7 @@ class Round:
         )
         has_scores = bool(terms.budget and terms.budget.schedule.score_grain)
         self.noised_slots = (SCORES,) * has_scores + tuple(self.noised_layers)
-        self._shapes: dict[int, _Shape] = {}
+        self._shapes: dict[int, Shape] = {}
 
     @classmethod
     def of(cls, terms: Terms) -> "Round":
@@ -216,16 +217,15 @@ class Round:
             return noised_scores.PART_WORDS * (1 + bool(self.terms.compared))
         return SCORE_FIGURES * len(self.parts(slot)) if slot < 0 else self.packing.words + LAYER_FIGURES
 
-    def _shape(self, slot: int) -> _Shape:
+    def shape(self, slot: int) -> Shape:
         if not (found := self._shapes.get(kind := min(slot, 0))):
             groups = self._groups(kind)
-            found = self._shapes[kind] = _Shape(
-                groups, self.row_words(kind) + commitments.BLINDS * len(groups)
-            )
+            share_words = self.row_words(kind) + commitments.BLINDS * len(groups)
+            found = self._shapes[kind] = Shape(groups, share_words, commitments.POINT_BYTES * len(groups))
         return found
 
     def groups(self, slot: int) -> commitments.Groups:
-        return self._shape(slot).groups
+        return self.shape(slot).groups
 
     def _groups(self, slot: int) -> commitments.Groups:
         """A key needs no commitment, since it proves itself by opening its sum. Format 1 had none."""
@@ -238,10 +238,10 @@ class Round:
         return commitments.grouped([sorted(set(range(words)) - set(squares)), squares], words)
 
     def share_words(self, slot: int) -> int:
-        return self._shape(slot).share_words
+        return self.shape(slot).share_words
 
     def commitment_bytes(self, slot: int) -> int:
-        return commitments.POINT_BYTES * len(self._shape(slot).groups)
+        return self.shape(slot).commitment_bytes
 
     def code_bytes(self, slot: int) -> int:
         return 0 if slot < 0 else arithmetic.code_bytes(self.terms.layers[slot].values, self.terms.bits)

@@ -5,7 +5,7 @@ spoiled by a server, and never by a phone. `journal/checks-of-masked-sums.md` sa
 """
 
 import functools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -51,6 +51,7 @@ def of(codes: Bytes, bits: int) -> bytes:
 class Reading(NamedTuple):
     """What one pass over a masked body gives."""
 
+    upload: body.Upload
     digest: str
     """The body's XXH3-128, in hex."""
     checksums: bytes
@@ -59,9 +60,9 @@ class Reading(NamedTuple):
     """By layer."""
 
 
-def read(data: Bytes, codes: Mapping[int, memoryview], bits: int) -> Reading:
-    """`codes` are the end of the body, in order."""
-    checksums, found = b"", {}
+def read(data: Bytes, upload: body.Upload, bits: int) -> Reading:
+    """The upload's codes are the end of `data`, in order."""
+    codes, checksums, found = upload.codes, b"", {}
     with xxh3.Hashing(data) as whole:
         whole.update(bytes(data[: len(data) - sum(map(len, codes.values()))]))
         for layer, own in codes.items():
@@ -71,7 +72,7 @@ def read(data: Bytes, codes: Mapping[int, memoryview], bits: int) -> Reading:
                 )
                 checksums += short.intdigest().to_bytes(body.CHECKSUM_BYTES, "little")
             found[layer] = bytes(check)
-        return Reading(whole.hexdigest(), checksums, found)
+        return Reading(upload, whole.hexdigest(), checksums, found)
 
 
 def added(checks: Iterable[bytes], bits: int) -> bytes:

@@ -77,8 +77,8 @@ def unmask(
 
     opener = (Opener if round.terms.is_even else OldOpener)(round, layer, frame, shares)
     clip, meter, variance = round.terms.layers[layer].clip, policy.meter(layer), 0.0
-    mean, weight = np.zeros(frame.values, np.float32), 0.0
-    directions = [meter.direction(), meter.direction(is_recent=True)] if meter else []
+    rotated, weight = np.zeros(arithmetic.padded(frame.values), np.float32), 0.0
+    directions = [frame.facing(meter.direction(is_recent)) for is_recent in (False, True)] if meter else []
     pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
         try:
@@ -94,7 +94,7 @@ def unmask(
                 agreement, recent = [meter.agreement_of(product, min(norm, clip)) for product in products]
             if (credit := policy.credit(maker, layer)) != 1:
                 total *= np.float32(credit)
-            mean += total
+            rotated += total
             weight += credit * opened.weight
             variance += credit**2 * opened.rounding
         pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight, recent)
@@ -103,6 +103,7 @@ def unmask(
     opening = Opening(pooled, dropped(judged), spoiled=_spoiled(judged))
     if not weight:
         return Unmasked(opening, None, "")
+    mean = frame.restore(rotated)
     mean /= np.float32(weight)
     if round.terms.is_even:
         rounding.remove(shape, mean, math.sqrt(variance) / weight)

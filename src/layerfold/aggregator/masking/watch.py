@@ -24,6 +24,8 @@ from layerfold.support.sharing import spawn
 logger = logging.getLogger(__name__)
 
 _EVERY_S = 4.0
+_OLDEST_GREETING_S = 3.5
+"""Of one that another model asked for. So a server greets each holder about once a look, not once a model."""
 _STUCK_AFTER_S = 120.0
 """Past a round's deadline and its wait for a quorum. That leaves time for late comparisons."""
 
@@ -85,6 +87,8 @@ class Watch:
         self._was_idle = False
         self._looking: asyncio.Task[None] | None = None
         self._looked_s = -math.inf
+        self._began_s = now_s()
+        """An earlier greeting may be older than the offer in the terms."""
 
     def look(self, view: View, holders: Holders) -> None:
         """It waits for nothing."""
@@ -93,7 +97,8 @@ class Watch:
 
     async def _look(self, view: View, holders: Holders) -> None:
         try:
-            greetings = await holders.greetings(self._round.terms.cluster)
+            since_s = max(self._began_s, now_s() - _OLDEST_GREETING_S)
+            greetings = await holders.greetings(self._round.terms.cluster, since_s=since_s)
             self._greetings |= greetings
             finding = judge(self._round, self._keys, view.config, self._greetings, time.time())
             margin = restarts.margin(self._round, greetings)

@@ -307,15 +307,15 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def _read(self, data: names.Bytes) -> checks.Reading:
         round = self._terms.round
-        return checks.read(data, body.parse(round, data).codes, round.terms.bits)
+        return checks.read(data, body.parse(round, data), round.terms.bits)
 
     def check(
         self, ticket: Ticket, digest: str, data: names.Bytes, reading: checks.Reading | None = None
     ) -> tuple[Receipt, list[Scaled]]:
         drawn, maker, profile = self._terms, ticket.maker, ticket.profile
         reading = reading or self._read(data)
-        head, envelope, codes, _ = body.check(
-            drawn.round, data, maker, ticket.phone, drawn.maker_keys, {}, reading.checksums
+        head, envelope, codes, _ = body.checked(
+            reading.upload, maker, ticket.phone, drawn.maker_keys, {}, reading.checksums
         )
         if drawn.round.terms.format == 1 and head.device_class != profile.device_class:
             raise Refusal(Reason.BAD_FORMAT, "the envelope's device class is not that of the check-in")

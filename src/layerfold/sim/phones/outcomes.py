@@ -26,6 +26,8 @@ class Outcome(Struct, kw_only=True):
     size_bytes: int = 0
     sent_bytes: int = 0
     """Every attempt's bytes."""
+    sending_s: float = 0.0
+    """What its own link needs for the body, once."""
     downloaded_bytes: int = 0
     sealed_bytes: int = 0
     """Those of them that came as sealed files."""

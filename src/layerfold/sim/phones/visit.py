@@ -139,6 +139,7 @@ class Visit:
             free_worker()
             await self._log.published.wait()
         outcome.began_at = time.time()
+        outcome.sending_s = body.size_bytes / phone.uplink_bytes_s / self._speed if self._speed else 0.0
         await self._deliver(body, client, twin, free_worker)
         outcome.sent_bytes = body.sent_bytes
         outcome.first_byte_at, outcome.last_byte_at = body.first_byte_at, body.last_byte_at
