@@ -237,6 +237,7 @@ class _Outfitter:
         aggregator.schemes.turn_files.disk = self.scratch
         room = self._most_files, self.phones.first.bodies.spools if scope else None
         bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, *room)
+        uploads.is_short_of_memory = bodies.is_short_of_memory
         own = models[scope] = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
         aggregator.tracker.budget.on_change = lambda plan: bodies.resize(plan.parts.transfers_bytes)
         loops: dict[str, Callable[[], Awaitable[None]]] = {

@@ -28,7 +28,7 @@ class BufferPool:
         self._kept = Counter[int]()
         """By size. The largest counts."""
         self._arriving, self._read_back = _Line(), _Line()
-        self._read_back_bytes = 0
+        self.read_back_bytes = 0
 
     def resize(self, budget_bytes: int, least_kept_bytes: int) -> None:
         self.budget_bytes, self._least_kept_bytes = budget_bytes, least_kept_bytes
@@ -45,7 +45,7 @@ class BufferPool:
     @property
     def is_overdrawn(self) -> bool:
         """Arriving bodies hold room that has since been kept, and should go to files."""
-        return self._lent_bytes - self._read_back_bytes > self._for_arriving_bytes
+        return self._lent_bytes - self.read_back_bytes > self._for_arriving_bytes
 
     @contextlib.contextmanager
     def keeping(self, size_bytes: int) -> Iterator[None]:
@@ -98,7 +98,7 @@ class BufferPool:
 
     def _count(self, line: _Line, size_bytes: int) -> None:
         self._lent_bytes += size_bytes
-        self._read_back_bytes += size_bytes * (line is self._read_back)
+        self.read_back_bytes += size_bytes * (line is self._read_back)
 
     def _serve(self) -> None:
         for line, most_bytes in (

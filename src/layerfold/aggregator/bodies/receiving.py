@@ -62,7 +62,11 @@ class Bodies:
         self.disk, self._headers = disk, HeaderRation()
         self._chunks_bytes = 0
         self._slow_share = 0.0
-        """Of the last few uploads that had memory."""
+        """Of the last few uploads that had memory: those whose phones take longer than a newcomer waits."""
+
+    def is_short_of_memory(self) -> bool:
+        """Bodies that are whole in files will soon wait for those in memory to be folded."""
+        return self._pool.read_back_bytes > self._for_files_bytes // 2
 
     def resize(self, transfers_bytes: int) -> None:
         """Two tenths are the kernel's."""
@@ -135,10 +139,11 @@ class Bodies:
         with contextlib.suppress(Refusal):
             await fill(_RECALL_S if self._pool.spare_share > _AMPLE_SHARE else _JUDGE_AFTER_S)
             expected_s = (now_s() - started_s) * len(buffer) / max(1, held_bytes)
-            if held_bytes < len(buffer) and self._is_lagging():
+            if is_held_back := expected_s > _BUFFER_PATIENCE_S and self._is_lagging():
                 expected_s = min(expected_s, longest_in_memory_s(0))
             if len(buffer) > _SMALL_BYTES:
-                self._slow_share += ((expected_s > longest_in_memory_s(0)) - self._slow_share) / 8
+                is_slow = expected_s > _BUFFER_PATIENCE_S and not is_held_back
+                self._slow_share += (is_slow - self._slow_share) / 8
             if held_bytes < len(buffer) and expected_s <= longest_in_memory_s(self._pool.spare_share):
                 await fill(1.5 * max(expected_s, longest_in_memory_s(0)))
         return held_bytes

@@ -84,6 +84,7 @@ class Uploads:
         self.hear_all: Callable[[], Coroutine[None, None, None]] | None = None
         """Hands over every upload that has reached this machine and waits for its batch or its turn."""
         self.checks = Checks()
+        self.is_short_of_memory: Callable[[], bool] = bool
         self.on_all_heard: Callable[[], None] = lambda: None
         self._hearing: tuple[int, asyncio.Task[None]] | None = None
         self._search: asyncio.Task[None] | None = None
@@ -261,7 +262,8 @@ class Uploads:
             and not self.verdicts.obstacle(state, ticket)
             and (tally := self._tally_for(state))
         ):
-            await tally.add(checked, attempt.offset is not None and self._tracker.has_lost_a_member)
+            is_overdue = attempt.offset is not None and self._tracker.has_lost_a_member
+            await tally.add(checked, is_overdue, self.is_short_of_memory())
             if not (tally.settling(attempt.key[1]) or tally.task.done() or tally.me.retired.is_set()):
                 self._awaited.decided(attempt.key)  # another server has it
 
