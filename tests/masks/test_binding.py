@@ -51,6 +51,7 @@ HARMLESS = {
     "max_layers": 1,
     "files_url": "https://other",
     "servers": ("https://other",),
+    "homes": ("https://other",),
     "files_suffix": ".other",
     "recipe": Recipe(rate=1e-30, steps=1, window=2, importance=False),
     "next_check_in_s": 9,
