@@ -10,7 +10,7 @@ from layerfold.errors import LayerfoldError
 T = TypeVar("T")
 
 
-def run_stoppably(work: Awaitable[T]) -> T:
+def run_stoppably(work: Awaitable[T], stopped: str = "stopped by a signal") -> T:
     async def run() -> T:
         task = asyncio.ensure_future(work)
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -19,6 +19,6 @@ def run_stoppably(work: Awaitable[T]) -> T:
         try:
             return await task
         except asyncio.CancelledError:
-            raise LayerfoldError("stopped by a signal") from None
+            raise LayerfoldError(stopped) from None
 
     return asyncio.run(run())

@@ -11,3 +11,10 @@ def require_torch(command: str) -> None:
             f"`layerfold {command}` needs PyTorch. Run `pip install torch`, or install Layerfold "
             "with its `torch` extra."
         )
+
+
+def require_extra(command: str, extra: str, *modules: str) -> None:
+    if missing := [name for name in modules if importlib.util.find_spec(name) is None]:
+        raise LayerfoldError(
+            f"`layerfold {command}` needs {' and '.join(missing)}: install Layerfold with its `{extra}` extra"
+        )

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from layerfold.cli import _checkpoint
 from layerfold.cli._operator import (
     SetOption,
     SettingsOption,
@@ -25,8 +26,6 @@ from layerfold.errors import LayerfoldError
 if TYPE_CHECKING:
     from layerfold.models import Checkpoint
     from layerfold.operator.copies import Source
-
-_BUILT_IN = ("standin", "tallow")
 
 
 def register(app: typer.Typer) -> None:
@@ -49,26 +48,10 @@ def init(
             "--from", metavar="NAME:VERSION", help="Begin with that version, and its model's settings."
         ),
     ] = None,
-    layers: Annotated[
-        list[str] | None,
-        typer.Option(
-            metavar="PATTERN",
-            help="Such as 'transformer.h.{n}': a layer for each number, or one layer if there is no {n}. "
-            "Repeat it from input to output.",
-        ),
-    ] = None,
-    head: Annotated[list[str] | None, typer.Option(metavar="PATTERN", help="The output head.")] = None,
-    freeze: Annotated[
-        list[str] | None,
-        typer.Option(metavar="PATTERN", help="Never train these. It wins over --layers and --head."),
-    ] = None,
-    tie: Annotated[
-        list[str] | None,
-        typer.Option(
-            metavar="ALIAS=NAME",
-            help="A second name for a tensor. If the file has both, they must be equal. Ties may chain.",
-        ),
-    ] = None,
+    layers: _checkpoint.LayersOption = None,
+    head: _checkpoint.HeadOption = None,
+    freeze: _checkpoint.FreezeOption = None,
+    tie: _checkpoint.TieOption = None,
     file: Annotated[
         list[str] | None,
         typer.Option(
@@ -89,7 +72,10 @@ def init(
         ),
     ] = False,
     dry_run: Annotated[
-        bool, typer.Option("--dry-run", help="Check the model and show its layers. Needs no cluster.")
+        bool,
+        typer.Option(
+            "--dry-run", help="Check the model, and show its layers and what a budget buys. Needs no cluster."
+        ),
     ] = False,
     yes: YesOption = False,
     config: ConfigOption = None,
@@ -110,9 +96,8 @@ def init(
 
     from layerfold.holder.link import require_safe
     from layerfold.models.checkpoint import check_update_limits
-    from layerfold.models.layers import Patterns
-    from layerfold.models.sources import open_checkpoint
-    from layerfold.operator import copies, fragility, loadable, new_model, report
+    from layerfold.operator import copies, fragility, new_model, report
+    from layerfold.operator.budget_plan import BudgetPlan
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.initialise import first_config, first_spending
     from layerfold.privacy import lost_rounds, worth
@@ -142,7 +127,7 @@ def init(
     settings = worth.with_delta(convert(given, RoundSettings, "the round settings"), given)
     check_reachable(settings)
     question_rate(settings.learning, yes or dry_run)
-    named = (_pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())
+    named = (_checkpoint.pair(each, "--maker", "NAME=PUBLIC_KEY") for each in makers or ())
     public_keys = [(maker, keys.load_public_key(key)) for maker, key in named]
     operator = None if dry_run else load(config)
     if operator:
@@ -152,14 +137,12 @@ def init(
         not operator.is_on_loopback or with_aggregators(config, lambda client: client.is_public())
     )
     told, left_behind = list[str](), tuple[str, ...]()
-    if model in _BUILT_IN and (layers or head or freeze or tie or file):
+    if model in _checkpoint.BUILT_IN and (layers or head or freeze or tie or file):
         raise LayerfoldError(f"the layers of the built-in {model} are fixed. For a folder, write ./{model}")
-    if model in _BUILT_IN:
+    if model in _checkpoint.BUILT_IN:
         source = _built_in(model)
     elif model is not None:
-        patterns = Patterns(layers or (), head or (), freeze or ())
-        source = open_checkpoint(model, patterns, _ties(tie or []), file or ())
-        source, told = loadable.checked(source, may_freeze=not (layers or head))
+        source, told = _checkpoint.opened(model, layers, head, freeze, tie, file or ())
     if isinstance(source, copies.Source):
         spent, layout, assets = source.spent, source.manifest.layout, list(source.manifest.assets)
     else:
@@ -173,14 +156,17 @@ def init(
     else:
         source, fragile = fragility.marked(source)
         told, layout, left_behind = told + _unused(source) + fragile, source.layout, tuple(source.left_behind)
+    plan = BudgetPlan.of(settings, spent, layout, len(dict(public_keys)))
     if not as_json:
         if why := worth.objection(settings, spent, layout):
             say([f"Warning: {why}"])
         say(report.layout_lines(layout, assets))
         say([report.disk_line(layout, settings.deadline_s), *told])
+        say(plan.lines() if plan else ())
         if left_behind:
             say([f"Left behind, unless --file names them: {', '.join(left_behind)}"])
     result = {"layout": layout, "assets": assets, "settings": settings, "left_behind": left_behind}
+    result |= {"budget": plan} if plan else {}
     if operator is None:
         if not isinstance(source, copies.Source):
             source.check(settings.max_layers)
@@ -247,21 +233,6 @@ def _unused(checkpoint: "Checkpoint") -> list[str]:
     return (
         [f"Frozen unless --layers names them, since a loss on text never uses them: {names}"] if names else []
     )
-
-
-def _pair(text: str, option: str, form: str) -> tuple[str, str]:
-    left, _, right = (part.strip() for part in text.partition("="))
-    if not (left and right):
-        raise LayerfoldError(f"{option} expects {form}, got {text!r}")
-    return left, right
-
-
-def _ties(options: list[str]) -> dict[str, str]:
-    ties: dict[str, str] = {}
-    for alias, name in (_pair(each, "--tie", "ALIAS=NAME") for each in options):
-        if ties.setdefault(alias, name) != name:
-            raise LayerfoldError(f"--tie gives {alias} twice: write {name}={ties[alias]} for the second")
-    return ties
 
 
 def _built_in(name: str) -> "Checkpoint":

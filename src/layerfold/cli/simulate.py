@@ -8,11 +8,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from layerfold.cli._operator import require_one_model
+from layerfold.cli._operator import require_one_model, say, show
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption
 from layerfold.cli._signals import run_stoppably
-from layerfold.cli._torch import require_torch
+from layerfold.cli._torch import require_extra, require_torch
 from layerfold.cli.bench import Layers, PopulationSize
+from layerfold.cli.rehearse import PassagesOption, ScoreEveryOption
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.recipe import Wire
 
@@ -20,6 +21,7 @@ if TYPE_CHECKING:
     from layerfold.operator.client import OperatorClient
     from layerfold.operator.settings import OperatorSettings
     from layerfold.sim.fleet import RoundReport
+    from layerfold.sim.rehearsal.run import Options
 
 _NARRATE_S = 10
 
@@ -79,6 +81,45 @@ async def _narrate(cluster: "OperatorSettings", name: str | None) -> None:
             print(error, file=sys.stderr, flush=True)
 
 
+def _play_text(
+    cluster: "OperatorSettings",
+    name: str | None,
+    text: Path,
+    key_paths: list[Path],
+    options: "Options",
+    workers: int | None,
+    as_json: bool,
+) -> None:
+    from layerfold.sim.rehearsal import live, report, session, users
+    from layerfold.trust.keys import load_key
+
+    keys = cluster.load_maker_keys() | {path.stem: load_key(path) for path in key_paths}
+    folder, points = users.read(text), []
+    session.tell(*folder.notes)
+
+    def on_version(played: live.Played) -> None:
+        counts = ", ".join(f"{count:,} {outcome}" for outcome, count in played.outcomes.most_common())
+        lines = [f"Version {played.version}: {counts}. Phones by layer: {played.by_layer}"] * bool(
+            played.by_layer
+        )
+        if point := played.point:
+            points.append(point)
+            lines.append(f"Version {played.version} has {report.in_words(point.overall)}")
+        show(as_json, played._asdict(), *lines)
+
+    async def play() -> None:
+        if name is None:
+            await require_one_model(_operator(cluster, None))
+        narrating = asyncio.create_task(_narrate(cluster, name))
+        try:
+            await live.play(cluster, _operator(cluster, name), folder, keys, options, workers, on_version)
+        finally:
+            narrating.cancel()
+
+    run_stoppably(play())
+    say([] if as_json else ["", *report.by_maker(points)])
+
+
 def simulate(
     config: ConfigOption = None,
     rounds: Annotated[int, typer.Option(min=1, help="How many rounds to play.")] = 1,
@@ -86,10 +127,26 @@ def simulate(
         bool,
         typer.Option("--train", help="Really train the stand-in model. Without it, send generated updates."),
     ] = False,
+    text: Annotated[
+        Path | None,
+        typer.Option(
+            help="Really train your own model, with a phone for each MAKER/USER.txt in this folder."
+        ),
+    ] = None,
+    keys: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--key", metavar="MAKER.pem", help="With --text: a maker's private key, to sign tokens."
+        ),
+    ] = None,
+    passages: PassagesOption = 32,
+    score_every: ScoreEveryOption = None,
     population: PopulationSize = 2_000_000,
     workers: Annotated[
         int | None,
-        typer.Option(min=1, help="Phones at work at once. Default: 16, or one a core with --train."),
+        typer.Option(
+            min=1, help="Phones at work at once. Default: 16, or one a core with --train or --text."
+        ),
     ] = None,
     wire: Annotated[
         Wire | None,
@@ -102,7 +159,11 @@ def simulate(
     name: NameOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Play rounds with simulated phones, and check each version against their receipts."""
+    """Play rounds with simulated phones, and check each version against their receipts.
+
+    With --text, each phone is the Python client, and checks its own receipt. The versions are then scored as
+    `rehearse` scores them, so that the two can be compared.
+    """
     import os
     import tempfile
     from contextlib import AsyncExitStack, aclosing
@@ -117,6 +178,16 @@ def simulate(
     from layerfold.sim.phones.population import MAKERS, Population, makers_for
     from layerfold.support import descriptors
 
+    if text is not None:
+        if train or wire or shuffled:
+            raise LayerfoldError("--text takes none of --train, --wire and --shuffled")
+        require_extra("simulate --text", "rehearse", "torch", "transformers")
+        from layerfold.sim.rehearsal.run import Options
+
+        options = Options(rounds=rounds, passages=passages, score_every=score_every, seed=seed)
+        return _play_text(settings.load(config), name, text, keys or [], options, workers, as_json)
+    if keys:
+        raise LayerfoldError("--key is for the phones of --text")
     if train:
         require_torch("simulate --train")
     cluster = settings.load(config)

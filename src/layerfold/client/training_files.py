@@ -44,7 +44,7 @@ class Files:
     def read(self) -> list[File]:
         """Raises if any file or word cannot be read."""
         self._list()
-        return [self._tokenized(path, _text_of(path)) for path in self._paths]
+        return [self._tokenized(path, text_of(path)) for path in self._paths]
 
     def read_what_can_be(self, most_bytes: int | None) -> list[File]:
         """Logs and leaves out whatever fails. With `most_bytes`, it reads under twice that, newest first."""
@@ -53,7 +53,7 @@ class Files:
         files = []
         for path in self._paths if most_bytes is None else _newest(self._paths, most_bytes):
             with unseen.failures("reading"):
-                files.append(self._spellable(path, _text_of(path, most_bytes)))
+                files.append(self._spellable(path, text_of(path, most_bytes)))
         return files
 
     def _spellable(self, path: Path, text: str) -> File:
@@ -78,7 +78,7 @@ def _newest(paths: Iterable[Path], most_bytes: int) -> Iterator[Path]:
         most_bytes -= found[path].st_size
 
 
-def _text_of(path: Path, last_bytes: int | None = None) -> str:
+def text_of(path: Path, last_bytes: int | None = None) -> str:
     try:
         if last_bytes is None or path.stat().st_size <= last_bytes:
             text = path.read_text(encoding="utf-8-sig")

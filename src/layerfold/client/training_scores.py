@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 
 import torch
 from torch import Tensor
@@ -63,6 +63,12 @@ class Tally:
             self.word_top1 += ranks.count(1)
             self.word_top3 += sum(rank <= 3 for rank in ranks)
             self.unspaced += sum(map(spelling.words.is_unspaced, wanted.tolist()))
+
+    def __add__(self, other: "Tally") -> "Tally":
+        """Of two parts of one text."""
+        names = [field.name for field in fields(self) if field.name not in ("spelling", "blind_nats")]
+        sums = {name: getattr(self, name) + getattr(other, name) for name in names}
+        return Tally(self.spelling, blind_nats=max(self.blind_nats, other.blind_nats), **sums)
 
     @property
     def unknown_share(self) -> float:

@@ -35,7 +35,7 @@ class TextScorer:
     def __init__(self, model: Model, folder: Path, sequences: int, makers: Collection[str]) -> None:
         files = files_by_maker(folder, makers)
         self._module, tokenizer = build(model)
-        self._check_causal()
+        check_causal(self._module)
         length = min(_LONGEST_WINDOW, context_length(self._module) or _LONGEST_WINDOW)
         rows = self._module.get_input_embeddings().weight.shape[0]
         # Such as Gemma 3's mark for an image, which a text can spell. An ordinary token must have a row.
@@ -67,16 +67,19 @@ class TextScorer:
     def _logits(self, tokens: Tensor) -> Tensor:
         return next_token_logits(self._module, tokens)
 
-    def _check_causal(self) -> None:
-        """A config does not always say. A model that sees the token that it predicts would score too well."""
-        rows = self._module.get_input_embeddings().weight.shape[0]
-        with torch.no_grad():
-            one, other = (self._logits(torch.tensor([[3, 4, *end]]) % rows)[0] for end in ((5, 6), (7, 8)))
-        change = (one - other).abs()
-        if change[:2].max() > _LEAK * change[2:].max():
-            raise LayerfoldError(
-                "the model is masked or bidirectional, not causal: later tokens change earlier logits"
-            )
+
+def check_causal(module: Any) -> None:
+    """A config does not always say. A model that sees the token that it predicts would score too well."""
+    rows = module.get_input_embeddings().weight.shape[0]
+    with torch.no_grad():
+        one, other = (
+            next_token_logits(module, torch.tensor([[3, 4, *end]]) % rows)[0] for end in ((5, 6), (7, 8))
+        )
+    change = (one - other).abs()
+    if change[:2].max() > _LEAK * change[2:].max():
+        raise LayerfoldError(
+            "the model is masked or bidirectional, not causal: later tokens change earlier logits"
+        )
 
 
 def files_by_maker(folder: Path, makers: Collection[str]) -> dict[str, list[Path]]:

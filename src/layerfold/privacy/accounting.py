@@ -95,12 +95,17 @@ def _goes_on(spent: Spending, budget: Budget) -> bool:
     return spent.rho <= spent_rho(spent.period, spent.rounds) * (1 + _LAST_BITS)
 
 
+def gap_of(budget: Budget) -> int:
+    """The fewest rounds from one of a phone's turns to its next."""
+    return math.ceil(budget.rounds / budget.turns)
+
+
 def plan(budget: Budget, spent: Spending | None, layout: Layout, version: int) -> Period | None:
     """The period that the round of `version` is in, after `spent`. None if the budget is spent."""
     budget = convert(asdict(budget), Budget)
     if spent and _goes_on(spent, budget):
         return spent.period
-    left, gap = rho_left(budget, spent), math.ceil(budget.rounds / budget.turns)
+    left, gap = rho_left(budget, spent), gap_of(budget)
     if not left:
         return None
     # Taking back more leaves less noise in the weights, but a phone's update then shows for longer.

@@ -22,6 +22,13 @@ def least_phones(period: Period, is_masked: bool = False) -> int:
     return math.ceil(LEAST_PHONES_A_DEVIATION * deviation / (period.norm << period.shift))
 
 
+def phones_a_round(settings: RoundSettings) -> int:
+    """The goal, unless a budget has so many of the fleet rest that fewer are left."""
+    if not (settings.budget and settings.fleet):
+        return settings.goal
+    return max(1, min(settings.goal, settings.fleet // accounting.gap_of(settings.budget)))
+
+
 def layer_quorum(phones: int, layers: int) -> int:
     """Half of a layer's part of the least round, which no luck of the draw takes a layer below."""
     return math.ceil(phones / layers / 2)
