@@ -2,10 +2,10 @@
 
 import ctypes
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property, lru_cache, partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -69,10 +69,13 @@ class Player:
         """With that version's weights."""
         player = cls.of(version)
         if player.loaded != version.files():
-            player.trainer.load(version.model().tensors)
-            player._quickened.note_new_weights()
+            player.load(version.model().tensors)
             player.loaded = version.files()
         return player
+
+    def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
+        self.trainer.load(tensors)
+        self._quickened.note_new_weights()
 
     def _text(self, paths: tuple[Path, ...]) -> Text:
         return Text(paths, self.tokenizer, marks_files=False)
