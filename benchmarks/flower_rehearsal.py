@@ -14,7 +14,8 @@ import time
 from pathlib import Path
 
 os.environ["FLWR_TELEMETRY_ENABLED"] = os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
-os.environ["OMP_NUM_THREADS"] = "1"
+os.environ["OMP_NUM_THREADS"] = os.environ["FLWR_DISABLE_UPDATE_CHECK"] = "1"
+os.environ["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"  # Ray then stays on loopback.
 
 import numpy as np
 from flwr.app import Array, ArrayRecord, ConfigRecord, Message, RecordDict
@@ -27,7 +28,7 @@ from layerfold.models.sources import open_checkpoint
 from layerfold.protocol import weights
 from layerfold.protocol.messages import Invitation, VersionRef
 from layerfold.protocol.settings import RoundSettings
-from layerfold.sim.rehearsal import player, shortcuts, users
+from layerfold.sim.rehearsal import player, users
 from layerfold.sim.rehearsal.run import first_version
 from layerfold.sim.rehearsal.shelf import Shelf, Version
 
@@ -36,7 +37,6 @@ SERVER_RATE = 100.0
 
 def apps(options, first, folder, settings, times_s):
     client, server, layout = ClientApp(), ServerApp(), first.manifest.layout
-    taken = shortcuts.worth_trying()[0] if options.shortcuts else shortcuts.Shortcuts()
 
     @client.train()
     def train(message, context):
@@ -54,7 +54,7 @@ def apps(options, first, folder, settings, times_s):
         base = VersionRef(number - 1, "", "")
         invitation = Invitation("", number, base, 0, prices, settings.max_layers, "", recipe=settings.recipe)
         windows = phone.windows(user, settings.recipe, rng)
-        deltas = phone.follow(invitation, user.profile(layout, settings), windows, rng, taken)
+        deltas = phone.follow(invitation, user.profile(layout, settings), windows, rng, options.shortcuts)
         sent = ArrayRecord({str(layer): Array(delta) for layer, delta in deltas.items()})
         return Message(RecordDict({"deltas": sent}), reply_to=message)
 
@@ -96,7 +96,9 @@ def main():
         first = Version(shelf, asyncio.run(first_version(checkpoint, shelf)), "float32")
         settings = RoundSettings(goal=options.phones, quorum=1)
         ray = {"num_cpus": len(os.sched_getaffinity(0)), "include_dashboard": False}
-        ray["_node_ip_address"] = "127.0.0.1"
+        # Unless it finds this file, Ray asks the clouds' metadata addresses where it is running.
+        Path(scratch, "ray_bootstrap_config.yaml").write_text("{}")
+        os.environ["HOME"] = scratch
         backend = {"client_resources": {"num_cpus": 1, "num_gpus": 0}, "init_args": ray}
         server, client = apps(options, first, users.read(options.folder), settings, times_s)
         run_simulation(server, client, options.phones, backend_config=backend)

@@ -67,7 +67,7 @@ async def rehearsal(options, place, text, common, settings, *more):
     out, told = await layerfold("rehearse", options.model, text, *common, *settings, "--out", place, *more)
     ends_s = [float(one.replace(",", "")) for one in re.findall(r"after ([\d.,]+) s", told)]
     return figures(began_s, ends_s, json.loads(out)["defaults"]["points"]) | {
-        "shortcuts": re.search(r"Phones train (.*)\.", told)[1]
+        "shortcuts": "Phones take shortcuts" in told
     }
 
 
@@ -119,7 +119,9 @@ def main():
     parser.add_argument(
         "kinds", nargs="+", choices=["rehearsal", "exact", "cluster", "flower", "flower-shortcuts"]
     )
-    parser.add_argument("--text", nargs="+", choices=corpora.SOURCES, default=["newswire", "rural", "swedish"])
+    parser.add_argument(
+        "--text", nargs="+", choices=corpora.SOURCES, default=["newswire", "rural", "swedish"]
+    )
     parser.add_argument("--rounds", type=int, default=4)
     parser.add_argument("--phones", type=int, default=24)
     parser.add_argument("--score-every", type=int, help="by default only the first and the last are scored")

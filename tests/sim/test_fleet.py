@@ -2,8 +2,6 @@
 
 import asyncio
 import importlib.util
-import json
-import sys
 from collections import Counter, defaultdict
 
 import numpy as np
@@ -20,6 +18,7 @@ from layerfold.sim.phones.population import Population
 from layerfold.support import config
 from tests.kit.bodies import encode_update
 from tests.kit.clients import phone as client_of
+from tests.kit.json_command import layerfold
 from tests.kit.links import request_in, watched_link
 
 EVERY_FATE = Churn(vanish=0.3, late=0.1, cut=0.15, lost_receipt=0.15, duplicate=0.15)
@@ -32,15 +31,6 @@ class Trainers:
         layout, rng = (await client.download(invitation)).manifest.layout, np.random.default_rng(phone.seed)
         deltas = {i: rng.standard_normal(72, np.float32) for i in range(phone.profile.reach, 4)}
         return encode_update(layout, deltas, phone.examples, ["float32", "bfloat16", "int8"][phone.index % 3])
-
-
-async def layerfold(*arguments):
-    pipe = asyncio.subprocess.PIPE
-    process = await asyncio.create_subprocess_exec(
-        sys.executable, "-m", "layerfold", *map(str, arguments), stdout=pipe, stderr=pipe
-    )
-    out, errors = await process.communicate()
-    return process.returncode, [json.loads(line) for line in out.splitlines()], errors.decode()
 
 
 async def test_rounds_with_every_kind_of_churn_count_each_receipt_once(start_cluster, tiny_settings):

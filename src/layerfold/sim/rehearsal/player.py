@@ -24,8 +24,8 @@ from layerfold.operator.evaluator_text import build, check_causal
 from layerfold.protocol.messages import FileRef, Invitation, Profile
 from layerfold.protocol.recipe import Recipe
 from layerfold.protocol.update import encode_update
-from layerfold.sim.rehearsal import shortcuts as quick
 from layerfold.sim.rehearsal.shelf import Version
+from layerfold.sim.rehearsal.shortcuts import QuickTrainer
 from layerfold.sim.rehearsal.users import User
 
 MOST_ERROR = 0.1
@@ -51,10 +51,7 @@ class Player:
         check_causal(self.module)
         layout = version.manifest.layout
         self.trainer = Trainer(self.module, layout, next_token_loss(self.module))
-        self._merging = Trainer(self.module, layout, partial(quick.summed_loss, self.module))
-        self._quickened = quick.Quickened(
-            self.module, {one for own in self.trainer.parameters for one in own}
-        )
+        self._quick = QuickTrainer(self.module, layout)
         self.loaded: list[FileRef] = []
         self.text = lru_cache(_TEXTS_KEPT)(self._text)
 
@@ -74,8 +71,7 @@ class Player:
         return player
 
     def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
-        self.trainer.load(tensors)
-        self._quickened.note_new_weights()
+        self._quick.load(tensors)
 
     def _text(self, paths: tuple[Path, ...]) -> Text:
         return Text(paths, self.tokenizer, marks_files=False)
@@ -104,12 +100,10 @@ class Player:
         profile: Profile,
         windows: list[Tensor],
         rng: np.random.Generator,
-        shortcuts: quick.Shortcuts,
+        is_quick: bool,
     ) -> Deltas:
-        if not shortcuts.merges_steps:
-            return self.trainer.follow(invitation, profile, windows, rng)
-        with self._quickened.taking(shortcuts):
-            return self._merging.follow(invitation, profile, quick.merged(windows), rng)
+        follow = self._quick.follow_quickly if is_quick else self.trainer.follow
+        return follow(invitation, profile, windows, rng)
 
 
 def prepare() -> None:
@@ -126,7 +120,7 @@ def update(
     profile: Profile,
     invitation: Invitation,
     seed: int,
-    shortcuts: quick.Shortcuts,
+    is_quick: bool,
     path: Path,
 ) -> bool:
     """Writes the body of the user's upload, which costs the parent less than a pipe. False if it has none."""
@@ -135,7 +129,7 @@ def update(
     if not (windows or invitation.private_layers):
         return False
     try:
-        deltas = player.follow(invitation, profile, windows, rng, shortcuts)
+        deltas = player.follow(invitation, profile, windows, rng, is_quick)
         body = encode_update(
             player.trainer.layout, deltas, max(1, len(windows)), invitation.recipe.known_wire
         )
@@ -145,22 +139,18 @@ def update(
     return True
 
 
-def tried_shortcuts(version: Version, users: Sequence[User], invitation: Invitation) -> quick.Shortcuts:
-    """The quickest under which the first of these users who has text sends nearly the same deltas."""
-    player, recipe = Player.at(version), invitation.recipe
-    windows = next(filter(None, (player.windows(user, recipe, user.rng(0, 0)) for user in users)), [])
-    # A private round names its layers, and gives zeros where a plain one would raise.
+def bears_shortcuts(version: Version, user: User, invitation: Invitation) -> bool | None:
+    """Whether this user sends nearly the same deltas with them. None if there is nothing to compare."""
+    player = Player.at(version)
+    if not (windows := player.windows(user, invitation.recipe, user.rng(0, 0))):
+        return None
+    # A private turn is told its layers, and gives zeros where a plain one would raise.
     layers = range(len(player.trainer.parameters))
     sample = invitation.private_layers or tuple(sorted({layers[0], layers[len(layers) // 2], layers[-1]}))
-    fixed = replace(invitation, private_layers=sample)
-    deltas_under = partial(player.follow, fixed, Profile(len(sample)), windows, np.random.default_rng(0))
-    exact = deltas_under(quick.Shortcuts())
-
-    def is_near(deltas: Deltas) -> bool:
-        lengths = [(np.linalg.norm(deltas[i] - exact[i]), np.linalg.norm(exact[i])) for i in exact]
-        return any(length for _, length in lengths) and all(off <= MOST_ERROR * of for off, of in lengths)
-
-    return next((one for one in quick.worth_trying() if is_near(deltas_under(one))), quick.Shortcuts())
+    given = replace(invitation, private_layers=sample), Profile(len(sample)), windows, user.rng(0, 0)
+    exact, quick = (player.follow(*given, is_quick) for is_quick in (False, True))
+    lengths = [(np.linalg.norm(quick[i] - exact[i]), np.linalg.norm(exact[i])) for i in sample]
+    return any(length for _, length in lengths) and all(off <= MOST_ERROR * of for off, of in lengths)
 
 
 def held_out(version: Version, users: Sequence[User], count: int) -> Passages:

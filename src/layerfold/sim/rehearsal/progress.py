@@ -15,7 +15,6 @@ from layerfold.protocol.scores import Score
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.rehearsal import servers
 from layerfold.sim.rehearsal.shelf import Shelf
-from layerfold.sim.rehearsal.shortcuts import Shortcuts
 from layerfold.support import files
 
 _FILE = "progress.json"
@@ -51,7 +50,8 @@ class Inputs(Struct, frozen=True, kw_only=True):
 class Progress(Struct, kw_only=True):
     inputs: Inputs
     version: Manifest
-    shortcuts: Shortcuts | None = None
+    is_quick: bool | None = None
+    """Whether phones take the shortcuts. None until they have been tried."""
     points: list[Point] = []
     uploads: int = 0
     upload_bytes: int = 0

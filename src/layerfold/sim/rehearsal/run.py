@@ -26,7 +26,6 @@ from layerfold.sim.rehearsal.progress import Inputs, Keeper, Point, Progress
 from layerfold.sim.rehearsal.scale import Scale
 from layerfold.sim.rehearsal.servers import Round
 from layerfold.sim.rehearsal.shelf import Shelf, Version
-from layerfold.sim.rehearsal.shortcuts import Shortcuts
 from layerfold.sim.rehearsal.users import Folder, User
 from layerfold.sim.workers import Workers
 from layerfold.storage.interfaces import Blobs
@@ -35,7 +34,9 @@ from layerfold.support.tasks import each
 
 _SAVE_EVERY_S = 60.0
 _POINTS = 10
-_TRIED_USERS = 64
+_TRIED_MAKERS = 2
+_QUICK = "Phones take shortcuts, which changed a trial's updates by less than their 4 bits do."
+_EXACT = "Phones take no shortcuts, since those changed a trial's updates too much."
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -133,14 +134,10 @@ class Run:
         progress = self.progress
 
         async def try_shortcuts() -> None:
-            if self._options.is_exact:
-                progress.shortcuts = Shortcuts()
-            elif progress.shortcuts is None:
-                users = self._folder.arrivals(self.scale.played, 0, 0)[:_TRIED_USERS]
-                profile = users[0].profile(progress.version.layout, self.settings)
-                invitation = (await self._open()).invite(users[0], profile)
-                progress.shortcuts = await workers.run(player.tried_shortcuts, self._base, users, invitation)
-            watcher.on_note(f"Phones train {progress.shortcuts}.")
+            if progress.is_quick is None:
+                progress.is_quick = not self._options.is_exact and await self._bears_shortcuts(workers)
+            if not self._options.is_exact:
+                watcher.on_note(_QUICK if progress.is_quick else _EXACT)
 
         async def score_the_first() -> None:
             if not progress.points:
@@ -148,6 +145,17 @@ class Run:
                 watcher.on_round(0, point)
 
         await asyncio.gather(try_shortcuts(), score_the_first())
+
+    async def _bears_shortcuts(self, workers: Workers) -> bool:
+        """Tried on the user with the most text of each of the first few makers."""
+        users, round = sorted(self._folder.users, key=lambda user: user.size_bytes), await self._open()
+        tried = list({user.maker: user for user in users}.values())[:_TRIED_MAKERS]
+
+        async def bears(user: User) -> bool | None:
+            invitation = round.invite(user, user.profile(self._base.manifest.layout, self.settings))
+            return await workers.run(player.bears_shortcuts, self._base, user, invitation)
+
+        return {*await each(tried, bears)} - {None} == {True}
 
     async def _open(self) -> Round:
         return await Round.open(self._keeper.shelf, self.progress.version, self.scale, self._options.seed)
@@ -159,13 +167,13 @@ class Run:
     async def _train(self, round: Round, workers: Workers, watcher: Watcher) -> tuple[list[int], list[str]]:
         """Returns the uploads' sizes, and the files of the users who had nothing to train on."""
         base, goal, seed = self._base, self.scale.played.goal, self._options.seed
-        shortcuts = self.progress.shortcuts or Shortcuts()
+        is_quick = bool(self.progress.is_quick)
         sizes_bytes, silent = list[int](), list[str]()
 
         async def play(user: User) -> None:
             profile = user.profile(base.manifest.layout, self.settings)
             invitation, path = round.invite(user, profile), scratch / user.phone
-            if await workers.run(player.update, base, user, profile, invitation, seed, shortcuts, path):
+            if await workers.run(player.update, base, user, profile, invitation, seed, is_quick, path):
                 body = Shelf(scratch).read(user.phone)
                 path.unlink()
                 await round.count(user, profile, invitation, body)

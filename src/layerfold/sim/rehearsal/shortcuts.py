@@ -1,46 +1,35 @@
 """Quicker arithmetic for a rehearsed phone. journal/rehearsals.md says what each shortcut gains and costs.
 
-A rehearsal takes only those that leave an update nearly as it was, which it tries on the model and the text.
+A phone's steps are so small that all of its gradients can be taken at the downloaded weights. Its windows
+then go through the model together, and the large products can use one bfloat16 copy of the weights.
+A rehearsal first tries whether that leaves an update nearly as it was.
 """
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
+import numpy as np
 import torch
+from msgspec.structs import replace
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn import functional
 
+from layerfold.client.training import Deltas, Trainer
 from layerfold.client.training_loss import next_token_logits
+from layerfold.protocol.layout import Layout
+from layerfold.protocol.messages import Invitation, Profile
 
 _MOST_TOKENS = 512
 """In one pass. More gain little, and their logits take much memory."""
 _NO_TOKEN = -1
 
 
-class Shortcuts(NamedTuple):
-    merges_steps: bool = False
-    """All of a phone's windows go through the model together, as if its steps did not move the weights."""
-    halves_head: bool = False
-    """The output head's product is taken in bfloat16. This needs `merges_steps`, as does the next."""
-    halves_blocks: bool = False
-
-    def __str__(self) -> str:
-        if not self.merges_steps:
-            return "exactly as a phone does"
-        products = "products" if self.halves_blocks else "the head's product"
-        return "with their steps merged" + f", and {products} in bfloat16" * self.halves_head
-
-
-def worth_trying() -> list[Shortcuts]:
-    """The quickest first. bfloat16 is slower than float32 on a processor that must emulate it."""
-    halved = [Shortcuts(True, True, True), Shortcuts(True, True)]
-    return [*halved * bool(torch.cpu.get_capabilities().get("avx512_bf16")), Shortcuts(True)]
-
-
-def merged(windows: Sequence[Tensor]) -> list[Tensor]:
-    """Batches for `summed_loss`. A short window is filled up at its end, where a causal model never looks."""
+def _merged(windows: Sequence[Tensor]) -> list[Tensor]:
+    """Batches for `_summed_loss`. A short window is padded at its end, where a causal model never looks."""
     rows = [window[0] for window in windows]
     count = max(1, _MOST_TOKENS // max(map(len, rows), default=1))
     return [
@@ -49,7 +38,7 @@ def merged(windows: Sequence[Tensor]) -> list[Tensor]:
     ]
 
 
-def summed_loss(module: nn.Module, batch: Tensor) -> Tensor:
+def _summed_loss(module: nn.Module, batch: Tensor) -> Tensor:
     """The sum of its windows' mean losses, so that one step on it adds up a step on each."""
     wanted = batch[:, 1:]
     shares = (wanted != _NO_TOKEN) / (wanted != _NO_TOKEN).sum(1, keepdim=True)
@@ -84,6 +73,7 @@ class _Halved:
         self.matrix = torch.empty(
             (part.weight.T if self.is_turned else part.weight).shape, dtype=torch.bfloat16
         )
+        self.refresh()
 
     def refresh(self) -> None:
         matrix = self.part.weight.detach().T if self.is_turned else self.part.weight.detach()
@@ -119,30 +109,56 @@ class _Product(torch.autograd.Function):
         )
 
 
-class Quickened:
-    """Lends a module's linear maps and activations their quicker forms, for the length of a block."""
+class QuickTrainer(Trainer[Tensor]):
+    """Chooses layers as any `Trainer` does, and takes the shortcuts in training them."""
 
-    def __init__(self, module: Any, trained: set[Tensor]) -> None:
-        self._module = module
-        self._trained = trained
+    def __init__(self, module: nn.Module, layout: Layout) -> None:
+        super().__init__(module, layout, partial(_summed_loss, module))
         self._halved: dict[nn.Module, _Halved] = {}
-        self._stale: set[nn.Module] = set()
+        self._is_stale = False
 
-    def note_new_weights(self) -> None:
-        self._stale = {part for part in self._halved if part.weight in self._trained}
+    def load(self, tensors: Mapping[str, NDArray[Any]]) -> None:
+        super().load(tensors)
+        self._is_stale = True
+
+    def follow_quickly(
+        self, invitation: Invitation, profile: Profile, windows: list[Tensor], rng: np.random.Generator
+    ) -> Deltas:
+        """The first window stays alone, so that it ranks the layers as it would on a phone."""
+        alone = 0 if invitation.private_layers else 1
+        batches = windows[:alone] + _merged(windows[alone:])
+        # The trainer divides a usual delta by the root of the number of batches.
+        share = math.sqrt(len(batches) / max(1, len(windows)))
+        usual_norms = tuple(share * norm for norm in invitation.usual_norms)
+        with self._quick_parts():
+            return self.follow(replace(invitation, usual_norms=usual_norms), profile, batches, rng)
+
+    def _descend(self, batches: Sequence[Tensor], layers: Collection[int]) -> Deltas:
+        """One step, on the sum of the gradient in hand and those of the batches."""
+        for batch in batches:
+            self._backward(batch)
+        deltas = {}
+        for index in layers:
+            if any(each.grad is not None for each in self.parameters[index]):
+                sizes = [each.numel() for each in self.parameters[index]]
+                flat, changes = torch.empty(sum(sizes)), dict[Tensor, Tensor]()
+                for each, piece in zip(self.parameters[index], torch.split(flat, sizes), strict=True):
+                    gradient = torch.zeros_like(each) if each.grad is None else each.grad.to_dense()
+                    changes[each] = torch.mul(gradient, -self.rate, out=piece.view(each.shape))
+                deltas[index] = self._binding.flatten(self.layout.layers[index], changes, flat).numpy()
+        return deltas
 
     @contextmanager
-    def taking(self, shortcuts: Shortcuts) -> Iterator[None]:
+    def _quick_parts(self) -> Iterator[None]:
         from transformers.activations import NewGELUActivation
-        from transformers.pytorch_utils import Conv1D
 
-        head, lent = self._module.get_output_embeddings(), dict[nn.Module, Any]()
-        for part in self._module.modules():
-            is_wanted = shortcuts.halves_head if part is head else shortcuts.halves_blocks
-            if type(part) in (nn.Linear, Conv1D) and is_wanted:
-                lent[part] = self._fresh(part, part is head)
-            elif type(part) is NewGELUActivation:  # The same function, in one pass in place of eight.
-                lent[part] = partial(functional.gelu, approximate="tanh")
+        # The same function, in one pass in place of eight.
+        gelu = partial(functional.gelu, approximate="tanh")
+        lent: dict[nn.Module, Any] = {
+            part: gelu for part in self.module.modules() if type(part) is NewGELUActivation
+        }
+        # bfloat16 is slower than float32 on a processor that must emulate it.
+        lent |= self._halved_maps() if torch.cpu.get_capabilities().get("avx512_bf16") else {}
         try:
             for part, forward in lent.items():
                 part.forward = forward
@@ -151,11 +167,17 @@ class Quickened:
             for part in lent:
                 del part.forward
 
-    def _fresh(self, part: nn.Module, is_head: bool) -> _Halved:
-        if part not in self._halved:
-            self._halved[part] = _Halved(part, is_head)
-            self._stale.add(part)
-        if part in self._stale:
-            self._halved[part].refresh()
-            self._stale.remove(part)
-        return self._halved[part]
+    def _halved_maps(self) -> dict[nn.Module, _Halved]:
+        from transformers.pytorch_utils import Conv1D
+
+        if not self._halved:
+            head = self.module.get_output_embeddings()  # type: ignore[operator]
+            maps = (part for part in self.module.modules() if type(part) in (nn.Linear, Conv1D))
+            self._halved = {part: _Halved(part, part is head) for part in maps}
+        elif self._is_stale:
+            trained = {each for own in self.parameters for each in own}
+            for halved in self._halved.values():
+                if halved.part.weight in trained:
+                    halved.refresh()
+        self._is_stale = False
+        return self._halved
