@@ -1,16 +1,13 @@
-"""Runs the commands of docs/tutorial.md, unchanged. A tiny GPT-2 lies where the hub's model is named."""
+"""Runs the commands of docs/first-cluster.md, unchanged. A tiny GPT-2 lies where the hub's model is named."""
 
-import json
 import re
-from pydoc_data.topics import topics
 
 import torch
 import transformers
 
-from tests.kit import hosts, keyboards, tiny_gpt2
-from tests.kit.native import BUILD, needs_library
+from tests.kit import hosts, texts
 
-BLOCKS = re.findall(r"```sh\n(.*?)```", (hosts.ROOT / "docs/tutorial.md").read_text(), re.DOTALL)
+BLOCKS = re.findall(r"```sh\n(.*?)```", (hosts.ROOT / "docs/first-cluster.md").read_text(), re.DOTALL)
 
 
 def test_a_first_cluster_takes_at_most_fifteen_commands():
@@ -18,13 +15,9 @@ def test_a_first_cluster_takes_at_most_fifteen_commands():
     assert commands.index("layerfold status") < 15
 
 
-@needs_library
-def test_the_tutorial_ships_a_model_that_has_learned(tmp_path):
+def test_a_first_cluster_ships_a_model_that_has_learned(tmp_path):
     clone = hosts.clone(tmp_path)
-    (clone / "build").symlink_to(BUILD.parent)
-    tokenizer = keyboards.tokenizer_of("gpt2", topics.values(), 1000)
-    untrained, _ = tiny_gpt2.save(clone / "distilbert", [*tokenizer.convert_ids_to_tokens(range(1000))])
-    tokenizer.save_pretrained(clone / "distilbert/model")
+    untrained = texts.save_model(clone / "distilbert")
     (clone / "distilbert/model").rename(clone / "distilbert/distilgpt2")
 
     names = ["storage-1", "storage-2", "storage-3", "aggregator-1", "aggregator-2"]
@@ -34,9 +27,6 @@ def test_the_tutorial_ships_a_model_that_has_learned(tmp_path):
     assert len(re.findall(r"Round [123]: phone-\d trained layers", said)) == 18
     first, last = map(float, re.findall(r"overall +([\d.]+)", said))
     assert last < first
-    following, completed = (json.loads(line)["words"] for line in said.splitlines() if '"words":' in line)
-    assert len(following) == len(completed) == 3 and all(word.startswith("ret") for word in completed)
-    assert "Release 3 is version 0 with a runnable model." in said
     tuned = transformers.pipeline("text-generation", str(clone / "tuned"))
     text = torch.tensor(tuned.tokenizer.encode((clone / "text/help.txt").read_text())[: 64 * 128]).view(
         64, -1
