@@ -48,7 +48,7 @@ async def test_the_tutorial_goes_from_text_to_suggested_words_and_back(tmp_path,
     gain = first["overall"]["loss"] - last["overall"]["loss"]
     assert gain > 0 and real == pytest.approx(last["overall"]["loss"], abs=gain / 10)
     strips = [json.loads(line)["words"] for line in said.splitlines() if '"words":' in line]
-    assert list(map(len, strips)) == [3] * 4 and all(word.startswith("ret") for word in strips[1] + strips[3])
+    assert list(map(len, strips)) == [3] * 4 and all(word.startswith("it") for word in strips[1] + strips[3])
     assert "Release 3 is version 0 with a runnable model." in said
     assert (tmp_path / "shipped/model.onnx").read_bytes() != (
         tmp_path / "rolled-back/model.onnx"
