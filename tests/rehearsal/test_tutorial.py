@@ -42,7 +42,7 @@ async def test_the_tutorial_goes_from_text_to_suggested_words_and_back(tmp_path,
     said = done.stdout
     assert done.returncode == 0, said + done.stderr
 
-    assert "which take 8.33 days" in said and said.count("8 counted") == 6
+    assert "which take 8.33 days" in said and said.count(": 8 counted.") == 6
     first, *_, last = json.loads((tmp_path / "rehearsal/results.json").read_text())["trial"]["points"]
     real = float(re.search(r"Version 6 has loss ([\d.]+)", said)[1])
     gain = first["overall"]["loss"] - last["overall"]["loss"]
