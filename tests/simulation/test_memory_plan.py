@@ -9,10 +9,11 @@ from layerfold.aggregator import memory
 from layerfold.aggregator.counting.draft import Draft
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError
+from layerfold.protocol import records
 from layerfold.support import spill
 from tests.kit import masked_world
 from tests.kit.masked_scenes import fates, fill
-from tests.simulation.world import counted, simulate
+from tests.simulation.world import World, counted, simulate
 
 
 def test_room_is_kept_for_an_update_that_is_too_large_for_memory_mb():
@@ -69,7 +70,7 @@ def test_a_round_closes_with_one_of_everything_at_a_time(monkeypatch, dies, borr
 def two_budgets(monkeypatch, settings):
     """With models whose books are only the gigabytes that they need."""
 
-    def plan(settings, book, kit_bytes=0, others_bytes=0):
+    def plan(settings, book, kit_bytes=0, others_bytes=0, kept_bytes=0):
         share = book * 1e9 / (book * 1e9 + others_bytes)
         return memory.Plan(
             None, 0, 0, round(100 * share), memory._common_bytes(settings) + book * 10**9, 0, 0
@@ -122,6 +123,45 @@ def test_no_log_is_larger_than_the_smallest_aggregator_has_room_to_replay(monkey
         await asyncio.sleep(10)
         await counted(large, world.update("b"))
         assert logs_bytes == [0]
+
+    simulate(main)
+
+
+def test_a_visitor_lends_its_room_to_a_member_in_mid_round_and_takes_it_back_when_it_joins(monkeypatch):
+    grown, logs_bytes, finish = memory._grown, [], Draft.finish
+
+    def plan(memory_bytes, needs, least, ample):
+        """Only a model that has most of the server's memory has room for a log."""
+        return grown(0, needs, least, ample)._replace(log_bytes=1 << 20 if memory_bytes > 6e9 else 1)
+
+    async def noted(draft):
+        jobs = await finish(draft)
+        logs_bytes.append(len(draft.log))
+        return jobs
+
+    monkeypatch.setattr(memory, "_grown", plan)
+    monkeypatch.setattr(Draft, "finish", noted)
+
+    async def main(world):
+        own = {"memory_gb": 8}
+        [member] = await world.start(servers=1, goal=4, aggregator=own)
+        world.log_chance, other = 1, World(world.rng)
+        [home] = await other.start(servers=1, aggregator=own)
+        beside = other.new_server(1, beside=member.core).core
+
+        async def has_a_log(phone):
+            await asyncio.sleep(10)
+            await counted(member, world.update(phone))
+            return bool(logs_bytes[-1])
+
+        assert not await has_a_log("a")
+        beside.residence.follow(records.Place((home.core.settings.name,), ""))
+        assert await has_a_log("b")
+        assert beside.tracker.is_visiting
+        beside.residence.follow(None)
+        assert not await has_a_log("c")
+        await counted(member, world.update("d"))
+        assert (await world.published(1)).round.phones == 4
 
     simulate(main)
 

@@ -175,7 +175,9 @@ class Aggregator:
         while not self._ledger.has_gone_back:
             try:
                 if self is not self._first and not self.residence.is_wanted(now_s()):
+                    self.tracker.budget.lend(True)
                     await self._visit()
+                self.tracker.budget.lend(False)
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
                 member = replace(
                     member, memory_bytes=self.settings.memory_bytes, in_pool=self.settings.in_pool

@@ -32,6 +32,8 @@ _LOG_ROOM_BYTES = 1 << 19
 _VERSIONS = 3
 """Worth keeping in every precision: the latest, the release, and a trial."""
 OLDER_FILES_BYTES = 64 << 20
+_UNLENT_SHARE = 1 / 8
+"""Of a visitor's least, beside its files. It joins in that while the members shrink."""
 
 
 class Parts(NamedTuple):
@@ -118,8 +120,13 @@ def training_files(book: Book) -> list[FileRef]:
     return base.layer_files(book.settings.recipe.known_precision) + [file for file in beside if file]
 
 
-def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_bytes: int = 0) -> Plan:
-    """`others_bytes` is the least that other models need. Each gets the same multiple of its least."""
+def plan(
+    settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_bytes: int = 0, kept_bytes: int = 0
+) -> Plan:
+    """`others_bytes` is the least that other models need. Each gets the same multiple of its least.
+
+    `kept_bytes` is not shared out.
+    """
     sizes = sorted((layer.size for layer in book.base.layout.layers), reverse=True)
     sums_bytes, wire = sum(map(book.scheme.sum_bytes, range(len(sizes)))), book.settings.recipe.wire
     transfers_bytes, any_body_bytes = settings.memory_mb << 20, book.format.max_bytes
@@ -155,7 +162,9 @@ def plan(settings: AggregatorSettings, book: Book, kit_bytes: int = 0, others_by
     )
     common_bytes = _common_bytes(settings)
     own_bytes = needs.total_bytes(least) - common_bytes
-    share_bytes = (settings.memory_bytes - common_bytes) * own_bytes // (own_bytes + others_bytes)
+    share_bytes = (
+        (settings.memory_bytes - common_bytes - kept_bytes) * own_bytes // (own_bytes + others_bytes)
+    )
     return _grown(common_bytes + share_bytes, needs, least, ample)
 
 
@@ -232,13 +241,18 @@ def lack_in(room: Room, book: Book) -> str | None:
 
 
 class Budget:
-    """One model's part of the process's memory."""
+    """One model's part of the process's memory.
+
+    Every model has a part, so that the server can take any. But one that it only visits has no sums, bodies
+    or close here, and lends their room to those that it is a member of: journal/lent-memory.md.
+    """
 
     def __init__(self, settings: AggregatorSettings, beside: "Budget | None" = None) -> None:
         self._settings = settings
         self._taken: dict[Budget, Plan] = beside._taken if beside else {}
         self._line: list[asyncio.Event] = beside._line if beside else []
         """Of the models that have yet to ask for their parts, the oldest first."""
+        self._is_lending = False
         self._has_asked = asyncio.Event()
         self._line.append(self._has_asked)
         self.foresee: Callable[[Mapping[str, object]], Book | None] = lambda _: None
@@ -261,11 +275,15 @@ class Budget:
             self._line.remove(self._has_asked)
 
     def plan(self, book: Book, kit_bytes: int) -> Plan:
-        return plan(self._settings, book, kit_bytes, self._others_bytes())
+        return plan(self._settings, book, kit_bytes, *self._beside_bytes())
+
+    @property
+    def taken(self) -> Plan | None:
+        return self._taken.get(self)
 
     def plan_for_logs(self, book: Book, kit_bytes: int, members: Iterable[Member]) -> Plan:
         """The smallest aggregator may have to replay them."""
-        return plan(self._smallest(members), book, kit_bytes, self._others_bytes())
+        return plan(self._smallest(members), book, kit_bytes, *self._beside_bytes())
 
     def room(self, members: Iterable[Member]) -> Room:
         """Of the smallest aggregator, for one more model."""
@@ -316,15 +334,27 @@ class Budget:
 
     def take(self, planned: Plan) -> None:
         before, self._taken[self] = self._taken.get(self), planned
-        for other in () if before and before.least_bytes == planned.least_bytes else self._taken:
-            if other is not self and (opened := other.open_round()):
-                self._taken[other] = other.plan(*opened)
-                other.on_change(self._taken[other])
-        pages.keep_at_most(sum(one.pool_bytes for one in self._taken.values()))
-        loan_bytes = sum(one.loan_bytes for one in self._taken.values())
-        spill.after(
-            sum(one.spare_bytes for one in self._taken.values()), self._settings.scratch_dir, loan_bytes
+        is_as_before = before and before.least_bytes == planned.least_bytes
+        self._plan_again(() if is_as_before else [one for one in self._taken if one is not self])
+
+    def lend(self, is_lending: bool) -> None:
+        was_lending, self._is_lending = self._is_lending, is_lending
+        if is_lending != was_lending and self in self._taken:
+            self._plan_again([one for one in self._taken if one is self or not one._is_lending])
+
+    def _plan_again(self, models: Iterable["Budget"]) -> None:
+        """The lenders go first, since the others share what they leave."""
+        for model in sorted(models, key=lambda one: not one._is_lending):
+            if opened := model.open_round():
+                self._taken[model] = model.plan(*opened)
+                model.on_change(self._taken[model])
+        in_use = [planned for one, planned in self._taken.items() if not one._is_lending]
+        files_bytes = sum(
+            planned.parts.files_bytes for one, planned in self._taken.items() if one._is_lending
         )
+        pages.keep_at_most(files_bytes + sum(one.pool_bytes for one in in_use))
+        loan_bytes = sum(one.loan_bytes for one in in_use)
+        spill.after(sum(one.spare_bytes for one in in_use), self._settings.scratch_dir, loan_bytes)
 
     def give_back(self) -> None:
         self._taken.pop(self, None)
@@ -333,6 +363,20 @@ class Budget:
     def least_bytes(self, planned: Plan) -> int:
         """Of the whole process."""
         return planned.least_bytes + self._others_bytes()
+
+    def _beside_bytes(self) -> tuple[int, int]:
+        """The least of the models that it shares with, and what the others keep."""
+        if self._is_lending:
+            return self._others_bytes(), 0
+        sharing_bytes = kept_bytes = 0
+        for model, planned in self._taken.items():
+            own_bytes = planned.least_bytes - _common_bytes(self._settings)
+            if model._is_lending:
+                files_bytes = planned.parts.files_bytes * (1 + bool(self._settings.sealed_url))
+                kept_bytes += files_bytes + int(_UNLENT_SHARE * own_bytes)
+            elif model is not self:
+                sharing_bytes += own_bytes
+        return sharing_bytes, kept_bytes
 
     def _others_bytes(self) -> int:
         others = [one.least_bytes for owner, one in self._taken.items() if owner is not self]
