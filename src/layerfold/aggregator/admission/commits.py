@@ -17,6 +17,8 @@ _FILLING_UPDATES = 32
 """More than these add few bytes to a commit."""
 _RATION_S = 0.7
 """What rationed updates may add to the part of a commit that fewer would not shorten."""
+_UNLUCKY, _LONGEST_EXCUSED_S = 2, 3.0
+"""A commit may take so many times the mean, if fewer updates would not shorten it."""
 _OVER_OTHERS, _QUICK_S = 2, 0.9
 """A server is slow if its commits take so many times the others', and longer than this."""
 _STALLED = 1.3
@@ -73,6 +75,11 @@ class Commits:
         return self.speed.grows or (self.speed.grows_elsewhere and self.are_long)
 
     @property
+    def _excused_s(self) -> float:
+        """A ration aimed below what such commits take would fall until it starved the model."""
+        return 0.0 if self._grow else min(_UNLUCKY * self.speed.unexplained_s, _LONGEST_EXCUSED_S)
+
+    @property
     def _proven_room(self) -> float:
         """In updates, for commits that are nearly too long whatever they hold."""
         is_long = self.speed.last.seconds >= _NEARLY_LONGEST_S
@@ -101,7 +108,7 @@ class Commits:
         if now_s >= self._kept_out_s + _LINE_S:
             self._line_began_s = now_s
         last_s, fixed_s, promising = self.speed.last.seconds, self.speed.fixed_s, self.promising
-        aim_s = self._unless_others_are_quick(fixed_s + max(_RATION_S, fixed_s / 2))
+        aim_s = self._unless_others_are_quick(max(self._excused_s, fixed_s + max(_RATION_S, fixed_s / 2)))
         aim_s = max(aim_s, _OF_INTERVAL * self._interval_s)
         turn_s = max(aim_s, min(promising.seconds + _RATION_S, _NEARLY_LONGEST_S) if promising else 0.0)
         has_stalled = self._longest_wait_s(now_s) > max(turn_s, self._interval_s) + _STALLED * turn_s
@@ -138,7 +145,8 @@ class Commits:
         )
         stored_per_s = sum(one.updates for one in recent) / seconds
         # The root keeps it from swinging, since an upload reaches a commit seconds after it is let in.
-        return max(_LEAST_PER_S, stored_per_s * math.sqrt(aim_s / self.usual_s))
+        power = 1 if self._excused_s and aim_s > self.usual_s else 1 / 2
+        return max(_LEAST_PER_S, stored_per_s * math.pow(aim_s / self.usual_s, power))
 
     def _takes_credit(self, per_s: float, seniority: float, now_s: float) -> bool:
         burst = 1 + per_s * _BURST_S

@@ -1,11 +1,16 @@
 """How fast this server's commits go, for admission and the close. It reads no clock."""
 
 import math
+import statistics
 from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
 _ENOUGH_BYTES, _RECENT_BYTES = 200e6, 2e9
 _RECENT_COMMITS, _ALIKE = 4, 1.2
+_REMEMBERED_COMMITS, _ENOUGH_TO_COMPARE, _ENOUGH_TO_BE_SURE = 32, 4, 8
+_LOOSELY, _HARDLY = 0.5, 0.3
+"""Correlations of commits' times with their updates."""
 _JITTER_S = 0.1
 _LEAST_FLAT_S = 2.5
 """Shorter commits are alike too if they only queue behind those of other servers."""
@@ -23,11 +28,18 @@ class Commit(NamedTuple):
     ended_s: float
 
 
+def _correlation(counts: Sequence[int], seconds: Sequence[float]) -> float:
+    return statistics.correlation(counts, seconds) if len(set(counts)) > 1 < len(set(seconds)) else 0.0
+
+
 class CommitSpeed:
     def __init__(self) -> None:
         self.recent = deque[Commit](maxlen=_RECENT_COMMITS)
         self.fixed_s = 0.0
         """What a commit takes however small it is: the quickest since about the last of one update."""
+        self.unexplained_s = 0.0
+        """The mean time of commits whose sizes explain little of their times, or else 0."""
+        self._remembered = deque[Commit](maxlen=_REMEMBERED_COMMITS)
         self.is_flat = False
         """The recent commits took the same time, though some had twice the updates of others."""
         self.is_linear = False
@@ -86,10 +98,22 @@ class CommitSpeed:
         are_alike = len(seconds) == _RECENT_COMMITS and max(seconds) < _ALIKE * min(seconds)
         are_alike &= not self.grows_elsewhere
         self.is_flat = min(seconds) > _LEAST_FLAT_S and are_alike and max(counts) >= 2 * min(counts)
+        self._compare_remembered()
         if fullness < 1 or self.is_flat:
             self._cheap, self.is_linear = {}, False
         else:
             self._compare_full(updates, self.last.seconds / updates)
+
+    def _compare_remembered(self) -> None:
+        """Between sites, or behind other models, the quickest commit was only a lucky one."""
+        self._remembered.append(self.last)
+        counts, _, seconds, _ = zip(*self._remembered, strict=True)
+        correlation, mean_s = _correlation(counts, seconds), statistics.fmean(seconds)
+        is_unexplained = len(counts) >= _ENOUGH_TO_COMPARE and correlation <= _LOOSELY
+        self.unexplained_s = mean_s if is_unexplained else 0.0
+        is_sure = len(counts) >= _ENOUGH_TO_BE_SURE and max(counts) >= _MUCH_LARGER * min(counts)
+        if is_sure and correlation <= _HARDLY and not self.grows_elsewhere:
+            self.is_flat |= mean_s > _LEAST_FLAT_S
 
     def _compare_full(self, updates: int, update_s: float) -> None:
         """With the cheapest, since any other may have queued behind another server's."""
