@@ -1,41 +1,29 @@
-"""One home whose commits take an uneven time, which their updates do not change.
+"""The door of commits in two kinds of trouble. Each line has one figure for each seed.
 
 python -m journal.experiments.uneven_commits
 """
 
-import math
-import random
+import multiprocessing
 
-import pytest
+from benchmarks.admission_model import FLOAT32, LEAN, Cluster, WalkIns, play
+from layerfold.protocol.settings import RoundSettings
+from tests.kit.pressure import round_of_uneven_commits
 
-from layerfold.aggregator.counting.speed import CommitSpeed
-from tests.kit.pressure import first_round
-
-
-def play(seconds, updates_to_fill, seed):
-    """The simulated model is so small that one update fills a commit, so its fullness is set here."""
-    rng, counted = random.Random(seed), CommitSpeed.counted
-    with pytest.MonkeyPatch.context() as patch:
-        if updates_to_fill:
-            patch.setattr(
-                CommitSpeed,
-                "counted",
-                lambda self, updates, _, *times: counted(
-                    self, updates, 0.45 * updates / updates_to_fill, *times
-                ),
-            )
-        return first_round(1, lambda _: seconds(rng), seed)
+USUAL = RoundSettings()
 
 
-CASES = {
-    "1.1 s": lambda rng: 1.1,
-    "0.4 to 2 s": lambda rng: rng.uniform(0.4, 2),
-    "about 1.1 s, lognormal": lambda rng: rng.lognormvariate(math.log(1.1), 0.4),
-    "about 1.5 s, lognormal": lambda rng: rng.lognormvariate(math.log(1.5), 0.4),
-}
+def p99_s(sizes_mb, servers, times_too_little, seed):
+    cluster = Cluster(USUAL, servers, seed)
+    cluster.sizes_mb = sizes_mb
+    cluster.capacity_per_s = {"storage": USUAL.goal / USUAL.invite_s / times_too_little}
+    return round(play(cluster, [WalkIns(cluster, 20)], 1)[0].receipt_p99_s, 1)
+
 
 if __name__ == "__main__":
-    for name, seconds in CASES.items():
-        for updates_to_fill in 0, 30, 100:
-            phones = [play(seconds, updates_to_fill, seed).phones for seed in range(6)]
-            print(f"{name}, {updates_to_fill or 1} to fill a commit: {phones} of 600", flush=True)
+    with multiprocessing.Pool() as pool:
+        for case in (1.1, 0.7), (1.5, 0.4), (3, 0.4):
+            phones = pool.starmap(round_of_uneven_commits, [(*case, seed) for seed in range(8)])
+            print(f"median and sigma {case}: {sorted(phones)} of 600", flush=True)
+        for case in (LEAN, 3, 10), (FLOAT32, 3, 3), (LEAN, 16, 2):
+            waits_s = pool.starmap(p99_s, [(*case, seed) for seed in range(4)])
+            print(f"sizes, servers and times too little storage {case}: p99 {sorted(waits_s)} s", flush=True)

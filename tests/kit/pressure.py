@@ -4,12 +4,15 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
+import random
 from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
 from layerfold.aggregator.counting.commit import Committer
+from layerfold.aggregator.counting.speed import FULL_OF_SUMS, CommitSpeed
 from layerfold.aggregator.uploads.attempt import Attempt
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -106,3 +109,18 @@ def first_round(servers, seconds_for, seed):
         return SimpleNamespace(phones=phones, p99_s=crowd.p99_s())
 
     return simulate(main, seed)
+
+
+def round_of_uneven_commits(median_s, sigma, seed):
+    """The phones that one home counts, when its commits take a time that their updates do not change.
+
+    The simulated model is so small that one update would fill a commit. Here that takes 400.
+    """
+    rng, counted = random.Random(seed), CommitSpeed.counted
+
+    def far_from_full(speed, updates, _, *times_s):
+        counted(speed, updates, FULL_OF_SUMS * updates / 400, *times_s)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(CommitSpeed, "counted", far_from_full)
+        return first_round(1, lambda _: rng.lognormvariate(math.log(median_s), sigma), seed).phones

@@ -11,7 +11,7 @@ from layerfold.aggregator.admission import limits
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import SMALL
-from tests.kit.pressure import NEEDED_PER_S, ROUND, Crowd, delay_commits, first_round
+from tests.kit.pressure import NEEDED_PER_S, ROUND, Crowd, delay_commits, first_round, round_of_uneven_commits
 from tests.simulation.world import simulate
 
 
@@ -395,3 +395,9 @@ def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
         play(cluster, crowds := [WalkIns(cluster, 16)], 1)
         cluster.capacity_per_s = {"cdn": (per_s := 1000 / 180 / 2)}
         assert play(cluster, crowds, 1)[0].counted >= 0.75 * per_s * 275, seed
+
+
+@pytest.mark.parametrize("seed", COMMIT_SEEDS)
+@pytest.mark.parametrize(("median_s", "sigma"), [(1.1, 0.7), (1.5, 0.4)])
+def test_commits_of_uneven_length_do_not_starve_a_model(median_s, sigma, seed):
+    assert round_of_uneven_commits(median_s, sigma, seed) >= 0.9 * ROUND["goal"]
