@@ -15,6 +15,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from layerfold.aggregator.admission.commits import retry_after_s
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
@@ -247,6 +248,7 @@ class Cluster:
             on_time=returns and invited_s + sum(needs_s) < self.book.settings.deadline_s,
             is_over=False,
             backoff=None,
+            kept_out=Counter(),
             ready_s=None,
             last_byte_s=None,
         )
@@ -257,12 +259,12 @@ class Cluster:
     def _later(self, seconds, step, visit):
         heapq.heappush(self._events, (self.now_s + seconds, next(self._order), step, visit))
 
-    def _try_again(self, visit, step):
+    def _try_again(self, visit, step, setback=_OVERLOADED):
         visit.backoff = visit.backoff or Backoff(len(self.servers), 600)
         visit.server = self.rng.choice(
             [one for one in self.servers if one is not visit.server] or self.servers
         )
-        if then := visit.backoff.after(_OVERLOADED, self.now_s, self.rng.random()):
+        if then := visit.backoff.after(setback, self.now_s, self.rng.random()):
             self._later(then.wait_s, step, visit)
 
     def _download(self, visit):
@@ -293,8 +295,11 @@ class Cluster:
             visit.backoff = visit.backoff if was_begun else None
             self._outside_s.append(self.now_s - visit.ready_s)
             server.uploads.add(visit, visit.needs_s[2])
+            del visit.kept_out[server]
         else:
-            self._try_again(visit, self._upload)
+            visit.kept_out[server] += not server.is_lost
+            setback = Setback("overloaded", retry_after_s=retry_after_s(visit.kept_out[server]))
+            self._try_again(visit, self._upload, setback)
 
     def _move_bytes(self):
         share = 1 / len(self.servers)

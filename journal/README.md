@@ -112,6 +112,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A phone that keeps asking](nagging.md)
 - [A rate at the door of commits](door-of-commits.md)
 - [Longer commits before a smaller round](longer-commits-first.md)
+- [Commits of uneven length, and phones that keep knocking](uneven-commits.md)
+- [200,000 full-size uploads across sites](full-size-across-sites.md)
 - [Does admission always find its way back?](way-back.md)
 - [Downloads give way to commits](headroom.md)
 

@@ -1,6 +1,7 @@
 """The door of commits, when each update adds to a commit's time."""
 
-from layerfold.aggregator.admission.commits import Commits
+from layerfold.aggregator.admission.commits import Commits, retry_after_s
+from layerfold.aggregator.uploads.tries import Tries
 
 
 def after(*commits):
@@ -22,3 +23,13 @@ def test_no_more_wait_for_a_commit_than_it_can_take_in_time():
         assert door.admits(0, now_s)
         door.waiting = dict.fromkeys(range(30), now_s)
         assert door.admits(0, now_s) == has_room
+
+
+def test_a_phone_that_is_kept_out_again_and_again_is_told_to_wait_longer_until_it_gets_in():
+    tries, key, waits_s = Tries(), (1, "phone"), []
+    for _ in range(12):
+        waits_s.append(retry_after_s(tries.times_kept_out(key) + 1))
+        tries.note_kept_out(key, sum(waits_s))
+    assert waits_s[:2] == [1, 1] and waits_s == sorted(waits_s) and 4 < waits_s[-1] <= 8
+    tries.note_let_in(key)
+    assert tries.times_kept_out(key) == 0

@@ -97,21 +97,21 @@ async def nag(server, updates, holding_s=0.0, expected=(Refusal,)):
         await asyncio.sleep(0.02)
 
 
-def first_round(servers, seconds_for, seed):
-    """With commits that take `seconds_for` their number of updates."""
+def first_round(servers, seconds_for, seed, number=1):
+    """Or a later one. Its commits take `seconds_for` their number of updates."""
 
     async def main(world):
         started = await world.start(servers, **ROUND, aggregator={"commit_interval_s": 1.5})
         with pytest.MonkeyPatch.context() as patch:
             delay_commits(patch, started, seconds_for)
             crowd = Crowd(world)
-            phones = (await world.published(1, within_s=150)).round.phones
+            phones = (await world.published(number, within_s=150 * number)).round.phones
         return SimpleNamespace(phones=phones, p99_s=crowd.p99_s())
 
     return simulate(main, seed)
 
 
-def round_of_uneven_commits(median_s, sigma, seed):
+def round_of_uneven_commits(median_s, sigma, seed, number=1):
     """The phones that one home counts, when its commits take a time that their updates do not change.
 
     The simulated model is so small that one update would fill a commit. Here that takes 400.
@@ -123,4 +123,4 @@ def round_of_uneven_commits(median_s, sigma, seed):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(CommitSpeed, "counted", far_from_full)
-        return first_round(1, lambda _: rng.lognormvariate(math.log(median_s), sigma), seed).phones
+        return first_round(1, lambda _: rng.lognormvariate(math.log(median_s), sigma), seed, number).phones

@@ -400,4 +400,4 @@ def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
 @pytest.mark.parametrize("seed", COMMIT_SEEDS)
 @pytest.mark.parametrize(("median_s", "sigma"), [(1.1, 0.7), (1.5, 0.4)])
 def test_commits_of_uneven_length_do_not_starve_a_model(median_s, sigma, seed):
-    assert round_of_uneven_commits(median_s, sigma, seed) >= 0.9 * ROUND["goal"]
+    assert round_of_uneven_commits(median_s, sigma, seed, number=2) >= 0.9 * ROUND["goal"]

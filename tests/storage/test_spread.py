@@ -279,6 +279,20 @@ def test_writes_stop_waiting_for_a_node_that_is_always_slow_until_it_is_well(run
     run(main, 5)
 
 
+def test_the_nodes_of_another_site_are_not_late_for_being_far(run, monkeypatch):
+    monkeypatch.setattr(peer, "_WINDOW_BYTES", 2000)  # So that a small blob takes many round trips.
+
+    async def main(cluster):
+        for node, far in zip(cluster.nodes[4:], cluster.peers[4:], strict=True):
+            node.takes_s = 0.8
+            far.answered_in(0.05)
+        for _ in range(20):
+            assert cluster.k_of((await cluster.put(size=150_000))[0]) == 4
+        assert {node.writes for node in cluster.nodes} == {20}
+
+    run(main, 9)
+
+
 def test_one_late_write_does_not_shrink_the_code(run):
     async def main(cluster):
         for turn in range(10):

@@ -19,6 +19,7 @@ _RATION_S = 0.7
 """What rationed updates may add to the part of a commit that fewer would not shorten."""
 _UNLUCKY, _LONGEST_EXCUSED_S = 2, 3.0
 """A commit may take so many times the mean, if fewer updates would not shorten it."""
+_WELL_WITHIN = 0.7
 _OVER_OTHERS, _QUICK_S = 2, 0.9
 """A server is slow if its commits take so many times the others', and longer than this."""
 _STALLED = 1.3
@@ -26,10 +27,19 @@ _STALLED = 1.3
 _OF_INTERVAL = 0.6
 """A commit that takes only this share of the time between two is never too long."""
 _BURST_S, _LEAST_PER_S = 0.5, 0.1
+_QUICK_RETRIES, _RETRY_GROWTH, _LONGEST_RETRY_S = 2, 1.5, 8.0
 _LINE_S = 10.0
 """For so long after a refusal, phones are taken to be waiting outside."""
 _DOUBLING_S, _MOST_DOUBLINGS = 4.0, 16
 """A ration that has brought no commit for `_LINE_S` doubles this often. Only a commit corrects it."""
+
+
+def retry_after_s(times_kept_out: int) -> float:
+    """For a phone that this server has kept out so often in this round, this time included.
+
+    A phone's own waits grow only once it has tried every server, and all of them may pass it on to this one.
+    """
+    return min(_LONGEST_RETRY_S, _RETRY_GROWTH ** min(max(0, times_kept_out - _QUICK_RETRIES), 16))
 
 
 class Commits:
@@ -62,10 +72,10 @@ class Commits:
         """The later of the last two that shows a full commit to be bearable. One bad commit shuts nothing."""
         if self.speed.is_linear:
             return None
+        excused_s = self._excused_s if self.usual_s < _WELL_WITHIN * self._excused_s else 0.0
         for one in itertools.islice(reversed(self.speed.recent), 2):
-            if one.seconds <= self._unless_others_are_quick(
-                max(one.fullness, self.speed.is_flat) * _LONGEST_S
-            ):
+            share = max(one.fullness, self.speed.is_flat)
+            if one.seconds <= self._unless_others_are_quick(max(excused_s, share * _LONGEST_S)):
                 return one
         return None
 
@@ -145,8 +155,7 @@ class Commits:
         )
         stored_per_s = sum(one.updates for one in recent) / seconds
         # The root keeps it from swinging, since an upload reaches a commit seconds after it is let in.
-        power = 1 if self._excused_s and aim_s > self.usual_s else 1 / 2
-        return max(_LEAST_PER_S, stored_per_s * math.pow(aim_s / self.usual_s, power))
+        return max(_LEAST_PER_S, stored_per_s * math.sqrt(aim_s / self.usual_s))
 
     def _takes_credit(self, per_s: float, seniority: float, now_s: float) -> bool:
         burst = 1 + per_s * _BURST_S

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Callable
 
 from layerfold.aggregator import metrics
+from layerfold.aggregator.admission.commits import retry_after_s
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load, Upload
 from layerfold.aggregator.fitness import Ailment, Fitness
@@ -92,13 +93,15 @@ class Entrance:
 
     def _require_room(self, attempt: Attempt, at_s: float) -> None:
         """The last check takes from the ration."""
-        load = self._load
+        load, wait_s = self._load, retry_after_s(self._tries.times_kept_out(attempt.key) + 1)
         if not self.room.has(1):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
         if self.threads_are_behind() and not load.uploads.is_hardly_used_by(load):
             load.keep_out("uploads")
-            raise Refusal(Reason.OVERLOADED, "this server is finishing the uploads that it has begun", 2)
+            raise Refusal(
+                Reason.OVERLOADED, "this server is finishing the uploads that it has begun", max(2, wait_s)
+            )
         if spill.is_full() and self._can_do_without_more_cells(at_s):
             load.keep_out("commits")
             raise Refusal(
@@ -107,7 +110,7 @@ class Entrance:
         was_begun = attempt.offset is not None and self._admission.was_let_in(attempt.key[1])
         has_paid = self._tries.was_let_in(attempt.key)
         if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, has_paid):
-            raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", 1)
+            raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", wait_s)
 
     def _can_do_without_more_cells(self, at_s: float) -> bool:
         """Only a close frees them, and it would drop the buckets that are left too small."""

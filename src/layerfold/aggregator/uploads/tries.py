@@ -16,6 +16,8 @@ class Tries:
         self._kept_out: dict[Key, tuple[int, float]] = {}
         """How often in this window, and when last."""
         self._round, self._let_in = 0, set[Key]()
+        self._in_line = Counter[Key]()
+        """How often each has been kept out since it was last let in."""
 
     def require_one_more(self, key: Key, now_s: float) -> None:
         if now_s >= self._window_ends_s:
@@ -29,10 +31,19 @@ class Tries:
 
     def note_kept_out(self, key: Key, now_s: float) -> None:
         self._kept_out[key] = self._kept_out.get(key, (0, 0.0))[0] + 1, now_s
+        self._follow_round(key)
+        self._in_line[key] += 1
+
+    def times_kept_out(self, key: Key) -> int:
+        return self._in_line[key]
+
+    def _follow_round(self, key: Key) -> None:
+        if key[0] > self._round:
+            self._round, self._let_in, self._in_line = key[0], set(), Counter()
 
     def note_let_in(self, key: Key) -> None:
-        if key[0] > self._round:
-            self._round, self._let_in = key[0], set()
+        self._follow_round(key)
+        del self._in_line[key]
         self._let_in.add(key)
         self._bodies[key] += 1
 

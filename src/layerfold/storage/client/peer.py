@@ -27,6 +27,7 @@ PROBATION_WRITES = 20
 
 _WINDOW_BYTES = 2e6
 """About what one connection moves in a round trip."""
+_FARTHEST_S = 0.08
 _FASTEST_BYTES_PER_S = 500e6
 REQUEST_BYTES = 4e6
 """A request's round trip and sync take as long as this many bytes."""
@@ -93,6 +94,10 @@ class Peer:
     @property
     def round_trip_s(self) -> float:
         return min(self._round_trips_s, default=0.0)
+
+    def journey_s(self, size_bytes: float) -> float:
+        """What distance alone adds to a transfer. A longer round trip than `_FARTHEST_S` is a queue."""
+        return min(self.round_trip_s, _FARTHEST_S) * (1 + size_bytes / _WINDOW_BYTES)
 
     @property
     def avoided(self) -> bool:

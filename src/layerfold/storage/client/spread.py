@@ -230,7 +230,9 @@ class _Spread:
     def _time_left_s(self, write: _Write, times: float | None = None) -> float:
         times = times or (LAGGING if write.transfer.peer.lagged_writes >= LAGGING_WRITES else LATE)
         sound_s = max(self._sound_s(), self._paces.usual_s(self._piece_bytes))
-        return write.transfer.began_s + max(PATIENCE_S, times * sound_s * write.pieces) - time.monotonic()
+        # The sound nodes that finish first are the near ones, and the far ones are needed too.
+        allowed_s = times * sound_s * write.pieces + write.transfer.peer.journey_s(write.transfer.size_bytes)
+        return write.transfer.began_s + max(PATIENCE_S, allowed_s) - time.monotonic()
 
     def _leave_stragglers(self) -> None:
         """They go on until they are late, since a cancelled write costs its connection.
