@@ -298,7 +298,7 @@ class Cluster:
             del visit.kept_out[server]
         else:
             visit.kept_out[server] += not server.is_lost
-            setback = Setback("overloaded", retry_after_s=retry_after_s(visit.kept_out[server]))
+            setback = Setback("overloaded", retry_after_s=retry_after_s(visit.kept_out[server], was_begun))
             self._try_again(visit, self._upload, setback)
 
     def _move_bytes(self):

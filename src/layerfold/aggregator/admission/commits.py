@@ -34,11 +34,13 @@ _DOUBLING_S, _MOST_DOUBLINGS = 4.0, 16
 """A ration that has brought no commit for `_LINE_S` doubles this often. Only a commit corrects it."""
 
 
-def retry_after_s(times_kept_out: int) -> float:
+def retry_after_s(times_kept_out: int, was_begun: bool = False) -> float:
     """For a phone that this server has kept out so often in this round, this time included.
 
     A phone's own waits grow only once it has tried every server, and all of them may pass it on to this one.
     """
+    if was_begun:  # It goes ahead of the line.
+        return 1.0
     return min(_LONGEST_RETRY_S, _RETRY_GROWTH ** min(max(0, times_kept_out - _QUICK_RETRIES), 16))
 
 

@@ -93,7 +93,8 @@ class Entrance:
 
     def _require_room(self, attempt: Attempt, at_s: float) -> None:
         """The last check takes from the ration."""
-        load, wait_s = self._load, retry_after_s(self._tries.times_kept_out(attempt.key) + 1)
+        load = self._load
+        wait_s = retry_after_s(self._tries.times_kept_out(attempt.key) + 1, attempt.offset is not None)
         if not self.room.has(1):
             load.keep_out("uploads")
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
