@@ -1,8 +1,14 @@
 """What has no room in the plan goes to files, and only borrows memory if the disk fails."""
 
+import asyncio
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
+from layerfold.aggregator import server
+from layerfold.aggregator.bodies.scratch import ScratchDisk
+from layerfold.aggregator.fitness import Ailment
 from layerfold.errors import Unavailable
 from layerfold.learning import fixed_point
 from layerfold.learning.sums import RunningSum
@@ -40,3 +46,17 @@ def test_a_sum_that_outgrows_the_plan_is_exact_in_a_sealed_file_and_damage_shows
     file[-1] ^= 1
     with pytest.raises(Unavailable, match="scratch_dir"):
         unplanned.parts()
+
+
+async def test_a_disk_that_fails_only_sums_is_reported_so_that_closes_go_to_other_servers(tmp_path):
+    (tmp_path / "file").touch()
+    disk, noted = ScratchDisk(tmp_path / "file" / "scratch"), {}
+    fitness = SimpleNamespace(note=noted.__setitem__)
+    host = SimpleNamespace(tick_s=0.01, served={"": SimpleNamespace(fitness=fitness)})
+    spill.after(0, str(disk.folder))
+    spill.buffer(MEGABYTE)
+    watching = asyncio.create_task(server._watch_scratch(disk, host))
+    while not noted:
+        await asyncio.sleep(0.01)
+    watching.cancel()
+    assert "its scratch disk failed" in str(noted[Ailment.SCRATCH_FAILED])

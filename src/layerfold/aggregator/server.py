@@ -37,7 +37,7 @@ from layerfold.aggregator.state import workers
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support import descriptors, heap, logs, serving, tls
+from layerfold.support import descriptors, heap, logs, serving, spill, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
@@ -157,6 +157,8 @@ async def _collect_by_the_clock(host: Host) -> None:
 async def _watch_scratch(disk: ScratchDisk, host: Host) -> None:
     while True:
         await tick(host.tick_s)
+        if failure := spill.new_failure():
+            disk.note(failure)
         trouble, is_stalled = disk.trouble, disk.is_stalled
         for one in host.served.values():
             one.fitness.note(Ailment.SCRATCH_FAILED, trouble)

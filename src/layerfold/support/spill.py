@@ -34,6 +34,7 @@ class _Room:
         self.astray: dict[int, int] = {}
         """The same of those that should be files. They borrow the pool's room for a replay."""
         self.loan_bytes = float("inf")
+        self.failure: OSError | None = None
 
 
 _room = _Room()
@@ -46,6 +47,12 @@ def after(spare_bytes: float, folder: str | None, loan_bytes: float = 0) -> None
 def is_full() -> bool:
     """The disk has failed, and the pool can lend no more."""
     return sum(_room.astray.copy().values()) > _room.loan_bytes
+
+
+def new_failure() -> OSError | None:
+    """Why a file could not be made, if that has happened since the last call."""
+    failure, _room.failure = _room.failure, None
+    return failure
 
 
 def is_a_file(view: memoryview) -> bool:
@@ -92,6 +99,7 @@ def buffer(size_bytes: int) -> memoryview:
                 return memoryview(_File(file.fileno(), size_bytes))
     except OSError as error:
         logs.event(logger, "spill_failed", logging.WARNING, why=str(error))
+        _room.failure = OSError(error.errno, error.strerror)  # Its traceback would keep the caller's sums.
     return _noted(_room.astray, pages.recycled_buffer(size_bytes))
 
 

@@ -81,7 +81,7 @@ class ScratchDisk:
             closing = list(self._closing)
             return await self._run(again)
         except OSError as error:
-            self._note(error)
+            self.note(error)
             raise Refusal(
                 Reason.OVERLOADED, f"this server's scratch disk failed: {error.strerror}", 5
             ) from None
@@ -120,7 +120,7 @@ class ScratchDisk:
         self._waiting.add(task := spawn(chore))
         task.add_done_callback(self._waiting.discard)
 
-    def _note(self, error: OSError) -> None:
+    def note(self, error: OSError) -> None:
         if error.errno in _NOT_THE_DISKS:
             return
         if not self._failure:
