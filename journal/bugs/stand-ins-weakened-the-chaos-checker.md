@@ -16,4 +16,6 @@
 
 **Test.** Three in `tests/chaos/test_checker.py`, which falsify the record of a real run. Each failed on the old checker.
 
+`chaos --masked --seconds 45` then passed on seed 71301, and with `--private` on 71302. A scratch copy that used stand-ins for one maker in three rounds of five passed on 71303, with 130 such draws in 38 versions.
+
 **Cost.** None to the servers.
