@@ -1,6 +1,7 @@
 """Between sites each call takes a round trip, so a close must make few in a row: journal/far-closes.md."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -8,7 +9,7 @@ from layerfold.aggregator.closing.results import Results
 from layerfold.protocol import records
 from layerfold.storage.interfaces import under
 from layerfold.support.clock import now_s
-from tests.simulation.world import counted, simulated
+from tests.simulation.world import counted, simulated, why_late
 
 CALL_S = 0.2
 LAYERS = 24
@@ -66,3 +67,16 @@ async def test_a_write_that_is_a_round_late_takes_no_later_result_for_its_own(wo
     await (late := Results(server.link, view)).offer(0, records.Reduced(0, "", book.base.layers[0], 1.0))
     assert not late.standing
     await publishing.release()
+
+
+@simulated
+async def test_a_round_stays_open_and_counts_until_the_cluster_has_room_for_its_close(world):
+    [server] = await world.start(servers=1, goal=1)
+    line = server.core.turns.cluster = mock.Mock(may_close=mock.AsyncMock(return_value=False))
+    await counted(server, world.update("a", [0]))
+    await asyncio.sleep(20)
+    await counted(server, world.update("b", [1]))
+    assert "leave room" in await why_late(server)
+    line.may_close.return_value = True
+    assert (await world.published(1, within_s=2)).round.phones == 2
+    assert [call.args for call in line.note_left.call_args_list[:3]] == [(1, 8), (1, 4), (1, 0)]

@@ -113,7 +113,7 @@ class Aggregator:
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
         self.orphans = Orphans(settings.flush_s, self._invited)
-        self._turns: Turns = Turns(beside._turns if beside else None)
+        self.turns: Turns = Turns(beside.turns if beside else None)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
@@ -279,7 +279,7 @@ class Aggregator:
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
-        knowing = self._own_sums, self._invited, self._turns
+        knowing = self._own_sums, self._invited, self.turns
         closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, *knowing)
         self._closing, keep = (exchange, closer), self.supervisor.keep
         try:
@@ -324,7 +324,7 @@ class Aggregator:
             self._reported = "joining the cluster again"
             self.fitness.note(Ailment.OUT_OF_TOUCH, self._reported)
             self._closing = None
-            self._turns.leave()
+            self.turns.leave()
             self._end_tally()
 
     async def _answer_peer(self, request: Bytes) -> list[Bytes]:
@@ -475,7 +475,7 @@ class Aggregator:
             trouble=self.fitness.told,
             is_stalling=bool(self.fitness.of(Ailment.STALLING)),
             is_departing=bool(self.fitness.of(Ailment.DEPARTING)),
-            awaits_turn=self._turns.is_waiting,
+            awaits_turn=self.turns.is_waiting,
             date=time.time(),
         )
 

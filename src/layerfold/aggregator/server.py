@@ -23,6 +23,7 @@ from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import MAX_HEADERS
 from layerfold.aggregator.http.app import make_app
+from layerfold.aggregator.http.asking_turns import AskingTurns
 from layerfold.aggregator.http.door import Door
 from layerfold.aggregator.http.download import Downloads
 from layerfold.aggregator.http.passing_on import PassingOn
@@ -225,6 +226,7 @@ class _Outfitter:
 
     def __init__(self, host: Host, door: Door, tunnels: Tunnels, open_files: int) -> None:
         self._door, self._most_files, self._served = door, _most_uploads(open_files), host.served
+        self._host = host
         self.scratch = ScratchDisk(_scratch_folder(host.settings))
         self.passing = PassingOn(host, tunnels)
         self.phones = Switchboard(host, self.passing)
@@ -234,6 +236,9 @@ class _Outfitter:
     def equip(self, scope: str, aggregator: Aggregator) -> Iterator[None]:
         door, uploads, models = self._door, aggregator.uploads, self.phones.models
         uploads.hear_all = lambda: self.taking_in.hear_all(scope)
+        aggregator.turns.cluster = AskingTurns(
+            self._host, scope, self.passing.lines, self.taking_in.answer_turn
+        )
         uploads.checks.least_for_a_thread_bytes = 128 << 10
         aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
         aggregator.schemes.turn_files.disk = self.scratch

@@ -9,6 +9,8 @@ import logging
 import math
 from collections.abc import Callable, Collection, Sequence
 
+from msgspec.structs import replace
+
 from layerfold.aggregator.closing import actions, holdings, plan, rules
 from layerfold.aggregator.closing.bases import Bases
 from layerfold.aggregator.closing.final import Finaliser
@@ -153,6 +155,10 @@ class Closer:
             flushing=flushing,
         )
         action = actions.next_action(state, known)
+        if view.round.phase == "open" and isinstance(action, actions.Move) and self._turns.cluster:
+            self._turns.note(book.number, "ready", values, now_s())
+            if not await self._turns.cluster.may_close(book.number, values):
+                action = actions.next_action(state, replace(known, has_turn=False))
         if view.round.phase == "open":
             self._turns.note(book.number, _stage_at(action), values, now_s())
         match action:
@@ -307,8 +313,12 @@ class Closer:
         return bool(to_do)
 
     def _note_left(self, state: State, layers: Collection[int]) -> None:
-        sizes = (state.book.base.layout.layers[layer].size for layer in layers)
-        self._turns.note(state.book.number, "closing", sum(sizes), now_s())
+        """The other reducers are taken to have as much left."""
+        view, book = state
+        values = sum(book.base.layout.layers[layer].size for layer in layers)
+        self._turns.note(book.number, "closing", values, now_s())
+        if self._turns.cluster:
+            self._turns.cluster.note_left(book.number, values * len(view.round.reducers))
 
     async def _reduce(
         self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]

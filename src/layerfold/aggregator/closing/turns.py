@@ -7,14 +7,14 @@ journal/closes-in-turn.md has the figures.
 """
 
 import math
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Protocol
 
-_FULL_SIZE_VALUES = 40_000_000
+FULL_SIZE_VALUES = 40_000_000
 _MOST_SHARE, _LEAST_SHARE = 3 / 4, 1 / 8
 """Of the room. Small closes fit beside the largest, and the smallest still has its calls to the ledger."""
-_STUCK_S, _LONGEST_S = 10.0, 60.0
+STUCK_S, LONGEST_S = 10.0, 60.0
 """A close takes no room once it has finished no layer for the first of these, or has lasted the second."""
-_FORGOTTEN_S = 5.0
+FORGOTTEN_S = 5.0
 """A model that waits and has said nothing for so long is no longer served here."""
 
 Stage = Literal["near", "ready", "closing"]
@@ -31,7 +31,15 @@ class _Place(NamedTuple):
 
 
 def _share(values: int) -> float:
-    return max(_LEAST_SHARE, _MOST_SHARE * min(1.0, values / _FULL_SIZE_VALUES))
+    return max(_LEAST_SHARE, _MOST_SHARE * min(1.0, values / FULL_SIZE_VALUES))
+
+
+class ClusterLine(Protocol):
+    """The way to `cluster_turns.py`, for a round that has its server's turn."""
+
+    async def may_close(self, number: int, values: int) -> bool: ...
+
+    def note_left(self, number: int, values: int) -> None: ...
 
 
 class Turns:
@@ -41,6 +49,7 @@ class Turns:
         self._places: dict[Turns, _Place] = beside._places if beside else {}
         """In the order in which they came to their stages."""
         self._first_since_s = math.inf
+        self.cluster: ClusterLine | None = None
         self.is_waiting = False
         """Only its turn keeps the round open."""
 
@@ -53,10 +62,10 @@ class Turns:
             self._first_since_s, before = math.inf, None
         since_s = before.since_s if before else now_s
         if stage == "closing" and not (before and values >= before.values):
-            until_s = min(now_s + _STUCK_S, since_s + _LONGEST_S)
+            until_s = min(now_s + STUCK_S, since_s + LONGEST_S)
             self._places[self] = _Place(number, stage, values, since_s, until_s)
         elif stage and stage != "closing":
-            self._places[self] = _Place(number, stage, values, since_s, now_s + _FORGOTTEN_S)
+            self._places[self] = _Place(number, stage, values, since_s, now_s + FORGOTTEN_S)
         if self.is_waiting and not self._ahead("ready", now_s):
             self._first_since_s = min(self._first_since_s, now_s)
 
@@ -66,7 +75,7 @@ class Turns:
 
     def may_close(self, values: int, now_s: float) -> bool:
         """A smaller model may pass. Closes that keep passing the first in line soon stop counting for it."""
-        own, passed_s = _share(values), self._first_since_s + _STUCK_S
+        own, passed_s = _share(values), self._first_since_s + STUCK_S
         closing = [
             _share(place.values)
             for model, place in self._places.items()

@@ -53,7 +53,16 @@ class Rouse(Struct, frozen=True, tag=True, array_like=True):
     awake_s: float
 
 
-Ask = Admit | Weigh | LookUp | HandOver | Rouse
+class Turn(Struct, frozen=True, tag=True, array_like=True):
+    """Gives whether that round may close now. One that `is_closing` tells how many values it has left."""
+
+    scope: str
+    round: int
+    values: int
+    is_closing: bool = False
+
+
+Ask = Admit | Weigh | LookUp | HandOver | Rouse | Turn
 
 
 class Reply(Struct, frozen=True, omit_defaults=True):
