@@ -22,7 +22,6 @@ from layerfold.protocol.operator import LastBackup
 from layerfold.protocol.scores import Judged
 from layerfold.storage import Cluster, scopes, transactions, verdicts
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support.tasks import each
 
 _BATCH_BYTES = 4 << 20
 _BATCH_FILES = 128
@@ -127,10 +126,11 @@ class Backup:
 
     async def verify(self) -> Summary:
         """Read every file and check it against its hash."""
-        read = self.folder.read
-        sizes = await each(self.index.files, lambda name: asyncio.to_thread(lambda: len(read(name))))
+        sizes = await self.folder.sound_sizes(self.index.files)
+        for name in (one for one in self.index.files if one not in sizes):
+            sizes[name] = len(self.folder.read(name))  # It raises, and says why.
         others = [await model.verify() for model in self.models.values()]
-        return _with_others(summary(self.path, self.index, sum(sizes)), others)
+        return _with_others(summary(self.path, self.index, sum(sizes.values())), others)
 
 
 def _with_others(first: Summary, others: Sequence[Summary]) -> Summary:

@@ -12,12 +12,13 @@
 | `lock` | Held by the one writer. |
 """
 
+import asyncio
 import fcntl
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, NamedTuple
@@ -37,8 +38,10 @@ from layerfold.protocol.shipping import Shipping
 from layerfold.storage import ledger_format
 from layerfold.storage.garbage import number_in
 from layerfold.support import drafts, files
+from layerfold.support.tasks import each
 
 BACKUP_FORMAT = 3
+_FILES_A_TRIP = 12
 
 
 class Part(Struct, frozen=True):
@@ -173,6 +176,20 @@ class Folder:
 
     def read(self, name: str) -> bytes:
         return read_checked(self.files / name)
+
+    async def sound_sizes(self, listed: Sequence[str]) -> dict[str, int]:
+        """Of those files that `read` gives. Going to a thread takes longer than reading a small one."""
+
+        def read_some(start: int) -> dict[str, int]:
+            found = {}
+            for name in listed[start : start + _FILES_A_TRIP]:
+                with suppress(LayerfoldError):
+                    found[name] = len(self.read(name))
+            return found
+
+        starts = range(0, len(listed), _FILES_A_TRIP)
+        found = await each(starts, lambda start: asyncio.to_thread(read_some, start), at_once=8)
+        return {name: size for some in found for name, size in some.items()}
 
     def manifest(self, index: Index) -> Manifest:
         return weights.decode_manifest(self.read(index.versions[-1].ref.manifest))

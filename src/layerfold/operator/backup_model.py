@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -117,6 +118,8 @@ class _Copier:
     def __init__(self, blobs: Blobs, folder: Folder) -> None:
         self._blobs, self._folder = blobs, folder
         self._sizes: dict[str, int] = {}
+        self._listed = set(os.listdir(folder.files))
+        """What earlier runs left, which may be damaged."""
 
     async def copy(self, index: Index) -> Index:
         """Returns the index of what the folder then has."""
@@ -148,8 +151,11 @@ class _Copier:
         lacking = sorted(
             wanted - self._sizes.keys(), key=lambda name: (not _is_state(name), garbage.number_in(name))
         )
-        await each(lacking, copy_file, at_once=8)
-        files.sync_directory(self._folder.files)  # A run that was killed may have left names unsynced.
+        await each([name for name in lacking if name not in self._listed], copy_file, at_once=8)
+        self._sizes |= await self._folder.sound_sizes([name for name in lacking if name in self._listed])
+        damaged = self._listed - self._sizes.keys()
+        await each([name for name in lacking if name in damaged], copy_file, at_once=8)
+        files.sync_directory(self._folder.files)  # Also for the names that a killed run left unsynced.
         whole = wanted & self._sizes.keys()
         if whole != wanted:
             readable = [entry for entry in versions if entry.ref.manifest in whole]
@@ -175,10 +181,12 @@ class _Copier:
         return None
 
     async def _fetch(self, name: str) -> names.Bytes:
-        try:
-            data: names.Bytes = await asyncio.to_thread(self._folder.read, name)
-        except LayerfoldError:
+        data: names.Bytes | None = None
+        if name in self._listed or name in self._sizes:
+            with contextlib.suppress(LayerfoldError):
+                data = await asyncio.to_thread(self._folder.read, name)
+        if data is None:
             data = await self._blobs.get(name)
-            await asyncio.to_thread(files.write, self._folder.files / name, data)
+            await asyncio.to_thread(files.write, self._folder.files / name, data, syncs_name=False)
         self._sizes[name] = len(data)
         return data

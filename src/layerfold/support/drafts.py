@@ -38,7 +38,7 @@ def file(place: Path) -> Iterator[tuple[Path, BinaryIO]]:
             try:
                 yield path, opened
             finally:
-                _remove(path)
+                _unlink(path)
     finally:
         _own.discard(path)
 
@@ -48,7 +48,10 @@ def folder(place: Path | None = None) -> Iterator[Path]:
     """A new folder for its owner alone, by default among the system's temporary files."""
     with file(place or Path(tempfile.gettempdir())) as (lock, _):
         _folder_of(lock).mkdir(0o700)
-        yield _folder_of(lock)
+        try:
+            yield _folder_of(lock)
+        finally:
+            shutil.rmtree(_folder_of(lock), ignore_errors=True)
 
 
 def remove_own() -> None:
@@ -97,5 +100,9 @@ def _folder_of(path: Path) -> Path:
 
 def _remove(path: Path) -> None:
     shutil.rmtree(_folder_of(path), ignore_errors=True)
+    _unlink(path)
+
+
+def _unlink(path: Path) -> None:
     with contextlib.suppress(OSError):
         path.unlink()

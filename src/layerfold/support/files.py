@@ -49,10 +49,12 @@ def write(
     *,
     secret: bool = False,
     synced: bool = True,
+    syncs_name: bool = True,
 ) -> None:
     """A secret is for its owner alone, and raises `FileExistsError` rather than replace another.
 
-    Unless it is `synced`, a power cut can still leave the file short.
+    Unless it is `synced`, a power cut can still leave the file short. Whoever writes many files may turn
+    `syncs_name` off, and call `sync_directory` once after them.
     """
     make_directory(path.parent)
     with drafts.file(path.parent) as (draft, file):
@@ -65,7 +67,7 @@ def write(
             _rename_unless_taken(draft, path)
         else:
             draft.replace(path)
-    if synced:
+    if synced and syncs_name:
         sync_directory(path.parent)
 
 
