@@ -257,6 +257,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A first cluster in eleven commands](first-cluster.md)
 - [An aggregator that drains leaves no record](aggregators-that-leave.md)
 - [A pool of aggregators that follows the load](elastic-pool.md)
+- [Sizing: few servers with fast links](sizing.md)
 - [Pruning backups](pruning-backups.md)
 - [Backups in an object store](backups-in-an-object-store.md)
 - [One new format of the ledger, for placement, voters and upgrades](ledger-format-7.md)

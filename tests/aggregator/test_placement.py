@@ -1,6 +1,7 @@
 """Real aggregators, of which only one is a member of a model. The others pass its phones on."""
 
 import asyncio
+import itertools
 import re
 import socket
 from contextlib import AsyncExitStack
@@ -344,3 +345,21 @@ async def test_a_visitor_answers_an_operator_as_a_member_does(start):
     assert (await phones.ask("GET", "/readyz", server=de.visitor)).status == 200
     await OperatorClient([de.cluster.urls[de.visitor]], token, model="de").end_round(1)
     assert (await phones.manifest(1, de.visitor)).round.phones == 3
+
+
+async def test_status_works_out_the_links_from_a_real_rounds_phones(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    paced = replace(tiny_settings, goal=1000, invite_s=120)
+    cluster = await start_cluster(paced, aggregator_settings={"link_gbit_s": 1e-9})
+    async with connect(cluster.storage_urls, cluster.identity) as storage:
+        phones = Fleet(cluster, storage, tiny_checkpoint, paced).first
+        await phones.count(await phones.cohort((0, 1)))
+        visitors = itertools.count()
+
+        async def warns_of_both():
+            await phones.check_in(phones.token(f"v{next(visitors)}"))
+            told = " ".join((await cluster.status()).warnings)
+            return "each aggregator would need a link" in told and "each storage node would need" in told
+
+        await until(warns_of_both)

@@ -1,5 +1,6 @@
 """The choices of placement, with no servers."""
 
+import functools
 import random
 from collections import Counter
 
@@ -141,11 +142,30 @@ def test_a_visitor_stands_in_only_once_the_placed_servers_have_had_their_time():
     assert residence.is_wanted(500)
 
 
-def test_status_warns_of_too_few_aggregators_to_outlast_a_site():
-    def warned(per_s, count, sites):
-        members = {name: Member(name, site=site) for name, site in servers(count, sites).items()}
-        return " ".join(shape.warnings(per_s, members))
+def warned(per_s, count, sites, values=0, models=1, download_bytes=0, nodes=3, link_gbit_s=10):
+    """Each phone trains four of 24 layers."""
+    members = {name: Member(name, site=site) for name, site in servers(count, sites).items()}
+    demand = shape.Demand(per_s / models, [(values, 1 / 6)] * 24, 4.5, download_bytes, 1 / models)
+    settings = AggregatorSettings(storage=["unused"], link_gbit_s=link_gbit_s)
+    return " ".join(shape.warnings([demand] * models, members, nodes, settings))
 
+
+def test_status_warns_of_the_link_that_the_rounds_would_fill():
+    tallow = functools.partial(warned, 100, 3, 3, 1_875_000)
+    assert not tallow() and not tallow(models=32)
+    # 100 phones a second bring 3.4 Gbit/s, to two servers that may be 70% full.
+    assert "each aggregator would need a link of 2.4 Gbit/s, and `link_gbit_s` is 2. Add" in tallow(
+        link_gbit_s=2
+    )
+    assert "node" not in tallow(link_gbit_s=2)
+    assert "each storage node would need" in tallow(link_gbit_s=4, models=32)
+    assert not tallow(link_gbit_s=10, models=32, nodes=9) and "node" not in tallow(
+        link_gbit_s=4, models=32, nodes=9
+    )
+    assert "Put a CDN in front" in tallow(download_bytes=37_000_000)
+
+
+def test_status_warns_of_too_few_aggregators_to_outlast_a_site():
     assert not warned(14, 1, 1) and not warned(14, 2, 1) and not warned(333, 6, 3) and not warned(333, 5, 1)
     assert "needs about 6 aggregators, and the loss of one site would leave 4" in warned(555, 6, 3)
     assert "loss of one aggregator would leave 3" in warned(333, 4, 4)

@@ -50,8 +50,13 @@ async def _for_any_model(request: web.Request, *roles: tokens.Role) -> tokens.Ca
 
 
 def _of_the_shape(host: Host) -> list[str]:
-    states = filter(None, (one.tracker.state for one in host.served.values()))
-    return shape.warnings(shape.phones_per_s(states), host.steward.servers)
+    servers, demands, nodes = host.steward.servers, [], 1
+    for one in host.served.values():
+        if state := one.tracker.state:
+            share = len(place.homes) / max(1, len(servers)) if (place := one.residence.place) else 1.0
+            demands.append(shape.demand_of(state, share, host.settings.has_cdn))
+            nodes = len(state.view.storage.nodes)
+    return shape.warnings(list(filter(None, demands)), servers, nodes, host.settings)
 
 
 class WatchRoutes:
