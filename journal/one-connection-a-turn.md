@@ -40,3 +40,11 @@ Behind a load balancer an app has one address, and gains only the kept connectio
 
 **The simulated phones are given the hint.** Each comes once in a run, so it takes the last list that its process heard for its model. That stands for a fleet whose models have not moved since its last check-in.
 It flatters the time after a move, when a real fleet's check-ins are passed on as before.
+
+## What a refusal costs
+
+A full home refused an upload, and the phone went on to the next server. That was a visitor. It passed the look-up on, which cost the home a read of the ledger, and then opened a tunnel for the body, with one more handshake.
+So a full server got dearer requests, and so did the others. In a round that had too few cores, passing uploads on was 6% of the loops.
+
+A model's only home now says `stay`, and the phone asks it four times before it tries another. A phone that has sent no byte looks nothing up after `overloaded`.
+By count, a retry is then one handshake and one request, where it was two handshakes, two requests that were passed on, and a read. A model with several homes says nothing, since the next may have room.

@@ -310,6 +310,20 @@ def test_a_home_shares_out_the_phones_that_do_not_know_of_a_new_one(told, is_pas
     assert bool(PassingOn(host, None).offered("scope", mock.Mock(), here).away) == is_passed_on
 
 
+async def test_the_only_home_tells_a_phone_to_stay_when_it_is_full_and_a_visitor_does_not(start):
+    de = await start(aggregator={"max_open_uploads": 1})
+    slow, other = await de.phones.cohort(*LAYERS[:2], server=de.home)
+    async with connect_to(de.phones, de.home) as connection:
+        headers = {"Content-Length": len(slow.body), "Expect": "100-continue"}
+        await connection.head("PUT", slow.path, slow.ticket, headers)
+        assert (await connection.answer()).status == 100
+        answers = [await de.phones.put(other, server) for server in (de.home, de.visitor)]
+    assert [(one.reason, one.json.get("stay")) for one in answers] == [
+        ("overloaded", True),
+        ("overloaded", None),
+    ]
+
+
 async def test_a_table_that_names_only_strangers_costs_time_and_nothing_else(start):
     de = await start()
     phones, ledger = de.phones, de.fleet.storage.ledger

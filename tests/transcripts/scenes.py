@@ -5,6 +5,7 @@ from xxhash import xxh3_128
 
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.privacy import Bound
+from layerfold.protocol.reasons import Problem
 from layerfold.protocol.tokens import public_hex
 from tests.transcripts.player import Player
 from tests.transcripts.stage import (
@@ -418,6 +419,15 @@ def a_check_in_goes_to_the_last_answers_home_if_the_app_knows_them_all(stage, ph
     assert check_in("https://b.test") == ("a", False)
     assert check_in() == ("b", True)
     assert check_in() == ("a", False)
+
+
+@scene
+def a_full_server_that_says_stay_is_asked_four_times_with_no_look_up(stage, phone):
+    phone("check_in")
+    full = said(Problem("overloaded", "on cue", False, 1.0, stay=True), 503)
+    stage.cue("PUT", *[full] * 4)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert (stage.count("PUT.*a.test"), stage.count("PUT.*b.test"), stage.count("GET.*updates")) == (4, 1, 0)
 
 
 @scene

@@ -150,6 +150,7 @@ std::optional<Problem> problem_in(const std::string& text) {
         expect(json.at("final").is_boolean(), "it is not an aggregator's");
         Problem problem{json.at("reason"), json.at("message"), {}};
         if (!json.at("retry_after_s").is_null()) problem.retry_after_s = seconds(json.at("retry_after_s"));
+        problem.stay = json.value("stay", false);
         return problem;
     });
 }

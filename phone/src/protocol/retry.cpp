@@ -24,7 +24,7 @@ void judge(int status, const std::optional<Problem>& problem) {
     }
     std::string text = problem->reason + ": " + problem->message;
     if (!problem->retry_after_s) throw Verdict(LF_REFUSED, text, problem->reason);
-    Setback setback(text, !is_about_one_server(problem->reason) * Setback::stay);
+    Setback setback(text, (problem->stay || !is_about_one_server(problem->reason)) * Setback::stay);
     setback.reason = problem->reason, setback.retry_after_s = *problem->retry_after_s;
     throw setback;
 }

@@ -48,6 +48,7 @@ inline Setback silence() { return Setback("no answer in time", Setback::broken |
 struct Problem {
     std::string reason, message;
     std::optional<double> retry_after_s;
+    bool stay = false;
 };
 
 /// Throws what an answer that is no success stands for.

@@ -88,7 +88,7 @@ def judge(status: int, problem: Problem | None) -> Setback | LayerfoldError:
         return Setback(f"HTTP status {status} {what}", hopeless=hopeless)
     text = f"{problem.reason}: {problem.message}"
     if problem.retry_after_s is not None:
-        stay = problem.reason not in _ABOUT_ONE_SERVER
+        stay = problem.stay is True or problem.reason not in _ABOUT_ONE_SERVER
         return Setback(text, reason=problem.reason, retry_after_s=problem.retry_after_s, stay=stay)
     try:
         return Refusal(Reason(problem.reason), problem.message)

@@ -104,6 +104,8 @@ class Problem(Struct, frozen=True):
     """Set exactly when the answer is "try again". It is also in the header `Retry-After`."""
     mark: int | UnsetType = UNSET
     """Only for an operator's or a maker's command that is `stale`: the mark to send it with."""
+    stay: bool | UnsetType = UNSET
+    """Ask this same server again. Any other would only pass the request on to it."""
 
 
 class Refusal(LayerfoldError):

@@ -65,6 +65,10 @@ class PhoneRoutes:
     async def _take(self, attempt: Attempt, reader: BodyReader) -> Receipt:
         try:
             return await self._aggregator.uploads.take(attempt)
+        except Refusal as refusal:
+            if refusal.reason is Reason.OVERLOADED and self._aggregator.residence.is_the_only_home:
+                refusal.problem = replace(refusal.problem, stay=True)
+            raise
         finally:
             if reader.connection and not reader.is_read:
                 reader.connection.linger()

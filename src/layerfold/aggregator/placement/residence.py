@@ -32,6 +32,10 @@ class Residence:
     def is_home(self) -> bool:
         return self.place is None or self._name in self.place.homes
 
+    @property
+    def is_the_only_home(self) -> bool:
+        return self.place is not None and self.place.homes == (self._name,)
+
     def is_wanted(self, now_s: float) -> bool:
         return self.is_home or now_s < self._stands_in_until_s
 

@@ -158,11 +158,13 @@ async def upload(
         has_begun = True
 
     async def attempt(url: str) -> Receipt:
-        nonlocal cut_at, fell_silent, may_patch
-        was_begun, gained = has_begun, gains.count
+        nonlocal attempted, cut_at, fell_silent, may_hurry, may_patch
+        was_attempted, was_begun, gained = attempted, has_begun, gains.count
         try:
             return await under_a_live_ticket(url)
         except Setback as setback:
+            if setback.reason == Reason.OVERLOADED.value and not (was_attempted or has_begun):
+                attempted = may_hurry = False  # A look-up would find nothing, and costs a full server a read.
             may_patch &= not isinstance(setback, _NoPatch)
             # The long waits of a queue at a full door must not delay a resend, which has precedence.
             setback.progressed |= (has_begun and not was_begun) or gains.count > gained
