@@ -41,10 +41,25 @@ Behind a load balancer an app has one address, and gains only the kept connectio
 **The simulated phones are given the hint.** Each comes once in a run, so it takes the last list that its process heard for its model. That stands for a fleet whose models have not moved since its last check-in.
 It flatters the time after a move, when a real fleet's check-ins are passed on as before.
 
+## What each gained
+
+`layerfold bench --models N --seconds 75 --processes 5`: 333 phones a second on four aggregators, one of which is killed. The three rounds ran side by side on a Zen 3 of 32 cores, with a third each. `5d4db6eb` and `ff9d7237` took turns, and all were verified.
+
+| Core-ms a phone | All | Event loops | Handshakes | Receipt p99, s |
+|---|---|---|---|---|
+| One model, before | 6.27, 6.33, 5.97 | 3.27, 3.28, 3.11 | 1.95, 2.00, 1.90 | 2.4, 2.8, 2.2 |
+| ... with kept connections | 5.68, 5.70, 5.53 | 3.17, 3.20, 3.08 | 1.52, 1.52, 1.50 | 2.3, 2.3, 2.2 |
+| 32 models, before | 11.4, 11.7, 11.4 | 5.91, 6.18, 5.96 | 2.25, 2.34, 2.33 | 2.2, 2.2, 2.1 |
+| ... with kept connections alone | 10.8, 10.9, 10.8 | 5.82, 5.77, 5.66 | 2.10, 2.12, 2.10 | 2.3, 2.1, 2.3 |
+| ... and with the hint | 10.0, 10.2, 10.0 | 5.28, 5.18, 5.09 | 1.82, 1.82, 1.79 | 3.0, 1.9, 1.9 |
+
+So one model costs 0.91 of what it did, and 32 cost 0.88. A round this short has its 32 closes for an eighth of the phones, and 32 models still cost 1.8 times one.
+The simulated phones used to make a connection for every request, so a little of the gain is look-ups that real clients already sent on a kept one.
+
 ## What a refusal costs
 
 A full home refused an upload, and the phone went on to the next server. That was a visitor. It passed the look-up on, which cost the home a read of the ledger, and then opened a tunnel for the body, with one more handshake.
 So a full server got dearer requests, and so did the others. In a round that had too few cores, passing uploads on was 6% of the loops.
 
 A model's only home now says `stay`, and the phone asks it four times before it tries another. A phone that has sent no byte looks nothing up after `overloaded`.
-By count, a retry is then one handshake and one request, where it was two handshakes, two requests that were passed on, and a read. A model with several homes says nothing, since the next may have room.
+By count, a retry is then one handshake and one request, where it was two handshakes, two requests that were passed on, and a read. A model with several homes says nothing, since the next may have room. Either way, the phone goes round only the servers that its invitation named.

@@ -431,6 +431,16 @@ def a_full_server_that_says_stay_is_asked_four_times_with_no_look_up(stage, phon
 
 
 @scene
+def an_upload_keeps_to_the_named_servers_while_they_are_only_full(stage, phone):
+    stage.invited_with = {"servers": ("https://x.test", "https://y.test")}
+    phone("check_in")
+    stage.cue("PUT", *[refused("overloaded")] * 3, refused("draining"))
+    since = len(stage.asked)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert "".join(line.split("//")[1][0] for line in stage.asked[since:]) == "xyxyaa"
+
+
+@scene
 def named_servers_that_are_unfit_are_passed_over(stage, phone):
     unfit = (
         "http://x.test",

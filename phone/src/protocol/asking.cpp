@@ -42,6 +42,7 @@ Failover Failover::after(const Urls& named) const {
     for (size_t i = 0; i < std::min(named.size(), MOST_SERVERS); i++)
         if (const std::string& url = named[i]; is_base_url(url) && (is_secure(url) || !needs_tls))
             add(url.substr(0, url.find_last_not_of('/') + 1));
+    joined.named = joined.urls.size();
     for (size_t i = 0; i < urls.size(); i++) add(urls[(current + i) % urls.size()]);
     return joined;
 }
@@ -86,16 +87,17 @@ void Aggregators::persist(const Take& attempt, double patience_s, Failover& orde
     Backoff backoff(urls.size(), patience_s);
     std::map<size_t, Setback> causes;
     for (std::optional<Backoff::Step> step;; world.sleep(step->wait_s)) {
-        size_t index = order.current;
+        size_t index = order.current, next = (index + 1) % urls.size();
         try {
             return attempt(urls[index]);
         } catch (const Setback& setback) {
             causes.insert_or_assign(index, setback);
             if (setback.is(Setback::silent)) silences_.add(world.now_s());
             step = backoff.after(setback, world.now_s(), world.draw());
+            if (setback.keeps_to_the_named && index + 1 == order.named) next = 0;
         }
         if (!step) break;
-        if (step->moves) order.current = (index + 1) % urls.size();
+        if (step->moves) order.current = next;
     }
     std::string told;
     bool is_unsound = true;

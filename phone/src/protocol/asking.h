@@ -25,6 +25,7 @@ void doubting(const std::function<void()>& check);
 struct Failover {
     Urls urls;
     size_t current = 0;
+    size_t named = 0;  ///< So many of them, from the first.
 
     /// The named servers that are fit to ask, and then these, from the one that served last.
     Failover after(const Urls& named) const;

@@ -37,6 +37,8 @@ struct Setback : std::runtime_error {
     unsigned marks;
     std::string reason;
     double retry_after_s = 0;
+    /// Any server but those that the invitation named would only pass the request on to them.
+    bool keeps_to_the_named = false;
 
     explicit Setback(const std::string& message, unsigned marks = 0)
         : std::runtime_error(message), marks(marks) {}

@@ -88,12 +88,13 @@ class Upload {
     }
 
     Receipt attempt(const std::string& url) {
-        bool was_attempted = is_attempted_, was_begun = has_begun_;
+        bool was_begun = has_begun_;
         size_t gained = gains_.count;
         try {
             return under_a_live_ticket(url);
         } catch (Setback& setback) {
-            if (setback.reason == "overloaded" && !was_attempted && !has_begun_)
+            setback.keeps_to_the_named = setback.reason == "overloaded";
+            if (setback.reason == "overloaded" && !has_begun_)
                 is_attempted_ = may_hurry_ = false;  // A look-up would find nothing, and costs the server a read.
             if (has_begun_ != was_begun || gains_.count > gained) setback.marks |= Setback::progressed;
             if (setback.is(Setback::silent |

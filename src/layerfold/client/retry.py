@@ -74,6 +74,8 @@ class Setback(Exception):
         """The answer's signature or format does not hold."""
         self.is_last = is_last
         """The attempt has itself tried every server for as long as the call may."""
+        self.keeps_to_the_named = False
+        """Any server but those that the invitation named would only pass the request on to them."""
         self.progressed = False
         """The attempt got further than any before it, so the call's patience starts afresh."""
 

@@ -80,6 +80,8 @@ class Failover:
 
     def __init__(self, urls: Sequence[str], clock: Clock, silences: Silences | None = None) -> None:
         self._urls, self._current, self._clock = [url.rstrip("/") for url in urls], 0, clock
+        self._named = 0
+        """So many of them, from the first."""
         self.silences = silences or Silences(len(urls))
 
     def __len__(self) -> int:
@@ -88,11 +90,13 @@ class Failover:
     def after(self, named: Named) -> "Failover":
         """The named servers that are fit to ask, and then these, from the one that served last."""
         scheme = "https:" if any(url.startswith("https:") for url in self._urls) else "http"
-        fit = (
+        fit = [
             url.rstrip("/") for url in named[:MOST_SERVERS] if url.startswith(scheme) and _is_base_url(url)
-        )
+        ]
         urls = dict.fromkeys([*fit, *self._urls[self._current :], *self._urls[: self._current]])
-        return Failover(list(urls), self._clock, self.silences)
+        joined = Failover(list(urls), self._clock, self.silences)
+        joined._named = len(set(fit))
+        return joined
 
     def go_back_to(self, url: str) -> None:
         self._current = self._urls.index(url)
@@ -115,10 +119,11 @@ class Failover:
                 if setback.silent:
                     self.silences.add(self._clock.now_s())
                 step = backoff.after(setback, self._clock.now_s(), self._clock.draw())
+                starts_again = setback.keeps_to_the_named and index + 1 == self._named
             if step is None:
                 break
             if step.move:
-                self._current = (index + 1) % len(self._urls)
+                self._current = 0 if starts_again else (index + 1) % len(self._urls)
             await self._clock.sleep(step.wait_s)
         told = "; ".join(f"{url} did not serve: {why}" for url, why in causes.items())
         if unsound and all(unsound.values()):

@@ -159,11 +159,12 @@ async def upload(
 
     async def attempt(url: str) -> Receipt:
         nonlocal attempted, cut_at, fell_silent, may_hurry, may_patch
-        was_attempted, was_begun, gained = attempted, has_begun, gains.count
+        was_begun, gained = has_begun, gains.count
         try:
             return await under_a_live_ticket(url)
         except Setback as setback:
-            if setback.reason == Reason.OVERLOADED.value and not (was_attempted or has_begun):
+            setback.keeps_to_the_named = is_full = setback.reason == Reason.OVERLOADED.value
+            if is_full and not has_begun:
                 attempted = may_hurry = False  # A look-up would find nothing, and costs a full server a read.
             may_patch &= not isinstance(setback, _NoPatch)
             # The long waits of a queue at a full door must not delay a resend, which has precedence.
