@@ -92,6 +92,7 @@ fixtures: setup phone
 	rm -f tests/fixtures/cluster-$(RELEASE)-*.tar.xz tests/fixtures/models-$(RELEASE).tar.xz
 	.venv/bin/python -m tests.fixtures.store_cluster $(RELEASE)
 	.venv/bin/python -m tests.fixtures.store_models $(RELEASE)
+	.venv/bin/python -m tests.fixtures.fields
 
 # The tests of the phone library skip until this has been made once.
 phone:
