@@ -11,6 +11,7 @@ from layerfold.operator import rolling, upgrading
 from layerfold.protocol import records
 from layerfold.sim.chaos import next_release, switches
 from layerfold.sim.chaos.bare_http import Stall
+from layerfold.sim.chaos.cores import Cores
 from layerfold.sim.chaos.faults.membership import operating
 from layerfold.sim.chaos.stage import Stage
 from layerfold.storage.client.ledger import LedgerClient
@@ -54,6 +55,7 @@ async def _restart(stage: Stage, node: Node, is_next: bool, fellows: Sequence[No
         await node.stop()
         await _start_as(stage, node, is_next)
 
+    cores = Cores()
     if node in stage.cluster.holders:
         await replace()
     else:
@@ -65,6 +67,7 @@ async def _restart(stage: Stage, node: Node, is_next: bool, fellows: Sequence[No
         except LayerfoldError as error:
             raise Stall(str(error)) from None
     await stage.ready([node])
+    stage.note(f"{node.name} is ready again, and meanwhile {cores}")
 
 
 async def roll(stage: Stage, turns: Turns, is_next: bool, rng: Random, but_for: int = 0) -> None:
