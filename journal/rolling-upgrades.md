@@ -22,7 +22,7 @@ So the checks of `upgrade finish` only spare servers. If it misses one, that ser
 | A key holder | States its release in its greeting. It already refuses terms and files of a later format. |
 | A command | Reads through the same check. That covers `backup`, `nodes add` and the others that never look at a round. |
 | A backup | States its ledger's format, and an earlier release refuses it. A restore takes the highest in the folder, so restoring finishes no upgrade. |
-| A rescue | Takes the highest format that a node has noted or a manifest states. An old disk cannot undo a finish. |
+| A rescue | Takes the highest format that a node has noted or a manifest states. If no disk that is left has seen the finish, nothing of the new format is left either, and the operator finishes again. |
 
 ## Options
 

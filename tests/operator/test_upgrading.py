@@ -1,15 +1,19 @@
 """Real servers beside those of a made-up next release. `layerfold chaos --upgrade` adds load and faults."""
 
+import asyncio
 import shutil
+from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.state import tracker
 from layerfold.errors import Fatal
 from layerfold.protocol import records
 from layerfold.sim.chaos.next_release import FORMAT, NODES_FIELD, QUORUM_FIELD, running
 from layerfold.storage import connect, gateway, transactions
+from layerfold.storage.client.joint_calls import JointCalls
 from layerfold.storage.client.ledger import LedgerClient
-from layerfold.storage.interfaces import Span
+from layerfold.storage.interfaces import Span, under
 from layerfold.storage.node.datadir import MEMORY_FILE, read_memory
 from tests.kit.next_release import restart
 from tests.kit.operating import manifest_of, status_says, upload
@@ -86,6 +90,7 @@ async def test_an_upgrade_can_be_undone_until_it_is_finished_and_then_shuts_the_
         ["models", "delete", "de", "--yes"],
         ["nodes", "retire", "storage-0"],
         ["upgrade", "check"],
+        ["export", "out", "--version=3", "--without-ledger"],
     ):
         assert TOO_OLD in await cli.error(*command), command
     await ends(cluster.aggregators[0])
@@ -120,6 +125,15 @@ async def test_no_read_passes_a_later_format_however_many_keys_it_has(start_clus
         await ledger.write(transactions.finish_upgrade(await ledger.read(records.STORAGE), 7))
         assert [(await ledger.read(*keys)).entries for keys in reads] == [{}] * len(reads)
         assert (await ledger.read(Span("e", "g"))).entries.keys() == {records.FORMAT}
+        with mock.patch.object(LedgerClient, "read", autospec=True, side_effect=LedgerClient.read) as calls:
+            await ledger.read(under(records.LIVE), *reads[-1][: tracker._MOST_ASKED - 1])
+            joint = JointCalls(ledger, 1.0)
+            callers = {key: joint.ledger_for(key) for key in reads[-1]}
+            await asyncio.gather(
+                *(one.read(key, after=transactions.nothing()) for key, one in callers.items())
+            )
+        assert len(calls.call_args_list[1].args) > 120
+        assert not [call for call in calls.call_args_list if call.args[1:] == (records.FORMAT,)]
         await take(cluster, cluster.storage)
         seen = await until(lambda: ledger.read(records.FORMAT, records.STORAGE))
         assert await ledger.write(transactions.finish_upgrade(seen, FORMAT))
@@ -151,6 +165,22 @@ async def test_a_node_whose_vote_was_suspended_stays_out_after_the_finish_until_
 
     await take(cluster, [silent])
     await others[0].kill()
+    await play(cluster, "default")
+
+
+async def test_servers_that_were_frozen_across_the_finish_end_as_they_wake(cli, cluster):
+    cli.use(cluster)
+    frozen = [cluster.storage[2], cluster.aggregators[1]]
+    await take(cluster, [node for node in cluster.nodes if node not in frozen])
+    for node in frozen:
+        node.pause()
+    await status_says(cli, "until you run `layerfold upgrade finish`")
+    with running():
+        await cli.text(*FINISH)
+    for node in frozen:
+        node.resume()
+        await until(lambda node=node: not node.running)
+        assert TOO_OLD in node.log_path.read_text()
     await play(cluster, "default")
 
 

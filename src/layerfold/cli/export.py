@@ -64,7 +64,7 @@ def export(
     from layerfold.protocol.names import Bytes
     from layerfold.protocol.settings import RoundSettings
     from layerfold.protocol.weights import decode_manifest
-    from layerfold.storage import salvage, scopes
+    from layerfold.storage import ledger_format, salvage, scopes
 
     if release and (version is not None or without_ledger or disks):
         raise LayerfoldError("--release goes with none of --version, --without-ledger and --disk")
@@ -75,6 +75,7 @@ def export(
         ref: VersionRef, fetch: Fetch, own: records.Config | None = None, runnable: Bytes | None = None
     ) -> Exported:
         manifest = decode_manifest(await fetch(ref.manifest))
+        ledger_format.require_known(manifest.ledger_format or 0, f"the ledger of version {ref.version}")
         return await write(
             standing(manifest, None, own) if own else manifest, fetch, directory, precision, runnable
         )

@@ -53,8 +53,8 @@ class CheckedLedger:
         if after and after.is_provisional:  # Nothing rests on that answer.
             return await self._ledger.read(*keys, after=after)
         taken = len(keys) + (len(after.puts) + len(after.deletes) if after else 0)
-        # The client adds up to two operations of its own.
-        added = (records.FORMAT,) * (taken < gateway.MAX_OPERATIONS - 2 and records.FORMAT not in keys)
+        # The client may add an operation too. Aggregators leave room for both, so they make no second call.
+        added = (records.FORMAT,) * (taken + 2 <= gateway.MAX_OPERATIONS and records.FORMAT not in keys)
         snapshot = await self._ledger.read(*keys, *added, after=after)
         has_it = added or records.FORMAT in keys
         found = stated(snapshot if has_it else await self._ledger.read(records.FORMAT))

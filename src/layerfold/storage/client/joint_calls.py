@@ -49,7 +49,7 @@ class _Joint:
         keys = self.keys | dict.fromkeys(call.keys)
         both = transactions.joint(max(ours.label, its.label, key=_JOINED.index), ours, its)
         size_bytes = self._size_bytes + sum(map(len, its.puts.values()))
-        operations = max(len(both.guards), len(keys) + len(both.puts) + len(both.deletes) + 1)
+        operations = max(len(both.guards), len(keys) + len(both.puts) + len(both.deletes) + 2)
         is_too_much = operations > MAX_OPERATIONS or size_bytes > _MOST_BYTES
         if is_too_much or scope in self.calls or not its.guards.items() <= both.guards.items():
             return False
