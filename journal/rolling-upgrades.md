@@ -48,3 +48,55 @@ So the checks of `upgrade finish` only spare servers. If it misses one, that ser
 | | **A hook that evicts outdated pods** | Chosen. It needs an account that may list, evict and delete pods. A rollback runs the *old* chart's hook, which is why it is in 0.7.0. |
 
 `install`, the hook and the fault test share one rule, in `operator/rolling.py`. Servers that are not ready go first, or a broken new release would block its own rollback.
+
+## The next release's duty
+
+The first rule is the easy one to break, by adding a field with an ordinary default. So `make fixtures` notes every stored and sent field at a release, and `tests/test_formats.py` holds later code against that.
+It fails for a field that is removed, retyped or newly required, and for a new stored one that is written when it is unset. It cannot see a field that is *set* too early, or a new kind of message. [CONTRIBUTING.md](../CONTRIBUTING.md#changing-a-format) has the rules.
+Until 0.7.0 is released there is no such note, so only the test's planted cases have run.
+
+## The made-up release
+
+`sim/chaos/next_release.py` is this program with format 8, in which Q moves to a new field and the old field says 1. A program that passed over the new field would step layers below their quorum, which the checker finds by promise 3.
+The planted bug `early_format` writes that field before the finish. The run then goes back, and the checker reports `quorum`.
+
+It changes only ledger records. It has no new arithmetic, terms, blobs or messages, so no run shows those beside old ones.
+
+## Waits
+
+All runs were on three cores of a shared Xeon, on loopback, and each is a single run.
+
+[`rolling_waits.py`](experiments/rolling_waits.py) has the servers' default settings, TLS, three aggregators, and the Python client at 12 phones a second. It goes forward, back and forward, and finishes. Every receipt was in its round's list once.
+
+| Cluster | Receipts | One pass over the servers | Longest upload in the calm before | Longest during the upgrade |
+|---|---|---|---|---|
+| One model | 912 | 13 to 14 s | 1.6 s | 1.8 s |
+| Six placed models | 1,052 | 16 to 21 s | 1.6 s | 3.3 s |
+| Masked, with five holders | 1,171 | 20 to 36 s | 1.8 s | 3.2 s |
+| Five nodes, one suspended throughout. It returns after the finish. | 1,091 | 18 to 20 s | 2.2 s | 1.8 s |
+
+The floor is the commit interval of 1.5 s. The masked run shared its cores with tests, and its checkout was rebased under it.
+
+`layerfold chaos --upgrade` has rounds of a second, hostile phones, and totals that are recomputed to the bit. No run broke a promise or stalled.
+
+| Seed | Options | Receipts | Other faults | One phone's longest wait |
+|---|---|---|---|---|
+| 7700 | `--seconds 0` | 1,513 | 0 | 1.9 s |
+| 7701 | `--seconds 0 --models 5` | 10,611 | 0 | **10.9 s** |
+| 7701 | The same, on later code | 8,865 | 0 | 5.9 s |
+| 7702 | `--seconds 0 --masked` | 2,231 | A rescue and a restore, after the finish | 1.4 s |
+| 7703 | `--seconds 90` | 3,306 | 24 | 7.3 s |
+
+One run missed the target of 10 s, and its record was not kept. In the second run of that seed the cores were 0 to 14% idle during the restarts. The first also shared them with other work, and came before a draining aggregator handed its models over at once. We did not separate the two causes.
+
+## Wrong guesses
+
+- We gave the check its own call whenever a read had 126 operations or more, taking that to be rare. A busy aggregator fills its calls to exactly that, so it would have paid a second round trip at peak load. No test or run showed it, and we found it by reading the callers. A test now counts the calls.
+- `finish` first went by every member. An aggregator that had just been killed and upgraded was refused, for its own former life. The newest of a name now counts.
+- The manual first said that a rescue always keeps the new format. A model testing the pairs showed the exception: the only disk that is left has missed the finish.
+
+## Limits
+
+- With one of three nodes down, no other node can restart without stopping the writes. `install` and the hook refuse, and `--all-at-once` takes the pause.
+- On Kubernetes the disruption budget is stricter than the rule: it allows no eviction while any node is down, even one of six.
+- No pod, Helm hook or systemd unit has really run. The hook's command ran against a real API server, and `install` among stand-in hosts.
