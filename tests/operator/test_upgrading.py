@@ -84,6 +84,7 @@ async def test_an_upgrade_can_be_undone_until_it_is_finished_and_then_shuts_the_
     last, first = await manifest_of(cluster, 2), await manifest_of(cluster, 3)
     assert receipt and last.round.phones == 1 and not last.ledger_format and first.ledger_format == FORMAT
 
+    await until(lambda: any(cluster.storage[0].data_dir.glob("blobs/v3/*-published*")))
     for command in (
         ["backup", "safe"],
         ["init", "--from=de:0", "--name=es"],
