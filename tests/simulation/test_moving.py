@@ -10,6 +10,7 @@ from layerfold.aggregator.placement.residence import Residence
 from layerfold.aggregator.presence import Presence
 from layerfold.protocol import records
 from layerfold.storage import transactions
+from tests.kit.arrivals import PACED, Crowd
 from tests.kit.seeds import hunt
 from tests.simulation.loop import watched
 from tests.simulation.storm import STORM_S, Storm
@@ -103,3 +104,24 @@ async def test_a_visitor_closes_a_round_whose_servers_are_gone_though_no_phone_c
     await world.until(lambda: visitor.core.tracker.is_visiting)
     home.crash()
     assert (await world.published(1, within_s=300)).round.phones == 1
+
+
+@pytest.mark.parametrize("homes", [1, 3])
+def test_new_homes_invite_at_the_rounds_pace_though_the_former_ones_are_still_members(homes):
+    """Every server is a member of the first model, whatever its homes."""
+
+    async def main(world):
+        def move_to(chosen):
+            traffic[:] = [server in chosen for server in servers]
+            for server in servers:
+                server.core.residence.follow(records.Place(tuple(one.core.settings.name for one in chosen)))
+
+        servers, traffic = await world.start(servers=8, **PACED | {"goal": 2400, "invite_s": 120}), []
+        move_to(servers[:homes])
+        crowd = Crowd(world, traffic, per_s=50)
+        await asyncio.sleep(20)
+        move_to(servers[-homes:])
+        await asyncio.sleep(15)
+        assert 0.9 < (crowd.invited_by(35) - crowd.invited_by(20)) / (15 * 25) < 1.15
+
+    simulate(main)

@@ -120,6 +120,7 @@ class Aggregator:
         self._news = asyncio.Event()
         self.residence = Residence(settings.name, 2 * settings.fence_after_s)
         self.residence.on_wanted = self.tracker.fresh.hasten
+        self.admission.inviters = self.residence.inviters
         self.on_visit: Callable[[], None] = lambda: None
         self._free_since_s = math.inf
         """Since when it could have moved out."""

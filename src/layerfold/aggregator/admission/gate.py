@@ -115,6 +115,8 @@ class Admission:
         self._limited_s = self._window_began_s = self._catches_up_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
         self._rare_places, self._odd_place, self._checks_left = 0, 0.0, 0.0
+        self.inviters: Callable[[View], int] = lambda view: max(1, len(view.members))
+        """How many servers share the round's invitations, this one included."""
 
     def has_time_to_check(self, view: View, book: Book, now_s: float) -> bool:
         """Whether to check one more token, whoever it names."""
@@ -269,7 +271,7 @@ class Admission:
         """By the whole cluster, in this round."""
         current = self._follow(view, book, now_s)
         if current.book.number == book.number:
-            current.invitations.hear(view.others, max(1, len(view.members)), now_s)
+            current.invitations.hear(view.others, self.inviters(view), now_s)
         return current.invitations.total()
 
     def invited_of(self, maker: str, view: View, book: Book, now_s: float) -> int:
@@ -301,7 +303,7 @@ class Admission:
         return self._round
 
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
-        settings, spread_s, servers = current.book.settings, current.quota.spread_s, max(1, len(view.members))
+        settings, spread_s, servers = current.book.settings, current.quota.spread_s, self.inviters(view)
         draw = Draw() if view.config.paused or current.book.is_spent else self._draw  # No place was open.
         self._returns.models = len(self._load.of_every_model)
         per_s = self._returns.next_window(settings, servers, view.others, draw, seconds, now_s)
@@ -310,7 +312,7 @@ class Admission:
         self._returns.takes_anyone = is_scarce or not spread_s
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> int:
-        quota, settings, servers = current.quota, current.book.settings, max(1, len(view.members))
+        quota, settings, servers = current.quota, current.book.settings, self.inviters(view)
         unserved_s = now_s - current.book.served.elapsed_s(now_s)
         if abs(unserved_s - current.unserved_s) >= self._window_s:
             current.invitations.put_off(unserved_s - current.unserved_s, now_s)

@@ -36,6 +36,12 @@ class Residence:
     def is_the_only_home(self) -> bool:
         return self.place is not None and self.place.homes == (self._name,)
 
+    def inviters(self, view: View) -> int:
+        """The members that get check-ins, and this server. A former home stays a member, and gets none."""
+        if self.place is None:
+            return max(1, len(view.members))
+        return len({one.name for one in view.members.values()} & set(self.place.homes) | {self._name})
+
     def is_wanted(self, now_s: float) -> bool:
         return self.is_home or now_s < self._stands_in_until_s
 
