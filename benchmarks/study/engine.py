@@ -84,6 +84,13 @@ class Engine(ABC):
 
         return Trained(self._total(len(tokens), add), *found)
 
+    def train_chosen(
+        self, tokens: np.ndarray, scales: np.ndarray, weights: np.ndarray, terms: Terms
+    ) -> Trained:
+        """For phones that choose their layers without a look at their gradients."""
+        lowest = (scales != 0).argmax(axis=1)
+        return self.train(tokens, lowest, lambda some, _: (scales[some], weights[some]), terms)
+
     def _each_pass(self, phones: int, work: Callable[[int, slice], None]) -> None:
         """Each thread has its own phones, so that sums come out the same every time."""
 

@@ -88,6 +88,21 @@ INLINE Row of_each(Row x[16], int is_largest) {
 
 /* ---- Products. An array of activations has all features of its first part, and then those of its second. */
 
+/* Pairs tokens, where `x` pairs features. Each feature's first DEPTH lanes count. */
+INLINE void by_token(Pairs *into, const Pairs *x, int size) {
+    FOR(i, size / 2) {
+        Pairs a = x[i], b = PARTS == 2 ? x[size / 2 + i] : __builtin_shuffle(a, PLACE ^ 8);
+        into[2 * i] = (a & ~HIGH) | b << 16, into[2 * i + 1] = a >> 16 | (b & HIGH);
+    }
+}
+
+#define SHARPNESS (1 / sqrtf(HEAD_WIDTH))
+
+#if defined __AMX_BF16__ && TOKENS == 32 && W / HEADS % 32 == 0
+#define HAS_TILES
+#include "tiles.h"
+#else
+#define BEGIN()
 enum { PANEL = 16 / PARTS, DEPTH = TOKENS / 2 };
 
 static void pack(uint32_t *into, const uint32_t *w, int outputs, int inputs, int down, int along) {
@@ -127,14 +142,6 @@ INLINE float squared_norm(const Pairs *dy, const Pairs *x, int outputs, int inpu
     return across(total);
 }
 
-/* Pairs tokens, where `x` pairs features. Each feature's first DEPTH lanes count. */
-INLINE void by_token(Pairs *into, const Pairs *x, int size) {
-    FOR(i, size / 2) {
-        Pairs a = x[i], b = PARTS == 2 ? x[size / 2 + i] : __builtin_shuffle(a, PLACE ^ 8);
-        into[2 * i] = (a & ~HIGH) | b << 16, into[2 * i + 1] = a >> 16 | (b & HIGH);
-    }
-}
-
 /* g = scale dy x', or that is added to it. */
 INLINE void outer(float *g, const Pairs *dy, const Pairs *x, int outputs, int inputs, float scale, int adds) {
     enum { ALONG = W >= 32 ? 2 : 1, ROWS = 16 / ALONG };
@@ -153,6 +160,7 @@ INLINE void outer(float *g, const Pairs *dy, const Pairs *x, int outputs, int in
             }
         }
 }
+#endif
 
 /* ---- One phone's way up and down. Gradients point downhill. */
 
@@ -207,6 +215,7 @@ INLINE void normalise_back(Row *restrict dx, const Row *dy, Norm *n, const float
     }
 }
 
+#ifndef HAS_TILES
 /* Row j is each token's product with token j's key. */
 INLINE void match(Row *scores, const Row *queries, const Row *keys) {
     Row sum[16] = {};
@@ -223,15 +232,10 @@ INLINE void add_mix(Row *restrict out, const Row *odds, const Row *values) {
     }
 }
 
-#define SHARPNESS (1 / sqrtf(HEAD_WIDTH))
-
-static void forward(const Model *m, int at, Block *k, Row *restrict stream) {
-    Row wide[PARTS * 4 * W], mixed[PARTS * W] = {};
-    normalise(&k->first, stream, m->weights + at + NORM);
-    multiply(wide, m->forth + (at + QKV) / 2, k->first.out, 3 * W, W, 0);
-    narrow(k->qkv, wide, PARTS * 3 * W);
+INLINE void attend(Row *mixed, Row *wide, const Pairs *unused, Row all_odds[HEADS][PARTS][TOKENS]) {
+    FOR(i, PARTS * W) mixed[i] = (Row){};
     FOR(h, HEADS) EACH(v, PARTS) {
-        Row *qkv = wide + h * HEAD_WIDTH, *odds = k->odds[h][v], sum = {};
+        Row *qkv = wide + h * HEAD_WIDTH, *odds = all_odds[h][v], sum = {};
         FOR(u, v + 1) match(odds + 16 * u, qkv + v * 3 * W, qkv + u * 3 * W + W);
         EACH(j, 16) odds[16 * v + j] = either(PLACE < j, (Row){} - 1e30f, odds[16 * v + j]);
         Row most = odds[0];
@@ -241,6 +245,33 @@ static void forward(const Model *m, int at, Block *k, Row *restrict stream) {
         FOR(j, 16 * v + 16) odds[j] *= sum;
         FOR(u, v + 1) add_mix(mixed + v * W + h * HEAD_WIDTH, odds + 16 * u, qkv + u * 3 * W + 2 * W);
     }
+}
+
+INLINE void attend_back(Row *wide, const Row *thin, const Pairs *narrowed, Row all_odds[HEADS][PARTS][TOKENS]) {
+    Row kept[PARTS * 3 * W];
+    widen(kept, narrowed, PARTS * 3 * W);
+    FOR(i, PARTS * 3 * W) wide[i] = (Row){};
+    FOR(h, HEADS) EACH(v, PARTS) {
+        const Row *qkv = kept + h * HEAD_WIDTH, *mixed = thin + v * W + h * HEAD_WIDTH;
+        Row *into = wide + h * HEAD_WIDTH, *odds = all_odds[h][v], scores[TOKENS], mean = {};
+        FOR(u, v + 1) match(scores + 16 * u, mixed, qkv + u * 3 * W + 2 * W);
+        FOR(j, 16 * v + 16) mean += odds[j] * scores[j];
+        FOR(j, 16 * v + 16) scores[j] = SHARPNESS * odds[j] * (scores[j] - mean);
+        FOR(u, v + 1) {
+            add_mix(into + v * 3 * W, scores + 16 * u, qkv + u * 3 * W + W);
+            transpose((Pairs *)scores + 16 * u), add_mix(into + u * 3 * W + W, scores + 16 * u, qkv + v * 3 * W);
+            transpose((Pairs *)odds + 16 * u), add_mix(into + u * 3 * W + 2 * W, odds + 16 * u, mixed);
+        }
+    }
+}
+#endif
+
+static void forward(const Model *m, int at, Block *k, Row *restrict stream) {
+    Row wide[PARTS * 4 * W], mixed[PARTS * W];
+    normalise(&k->first, stream, m->weights + at + NORM);
+    multiply(wide, m->forth + (at + QKV) / 2, k->first.out, 3 * W, W, 0);
+    narrow(k->qkv, wide, PARTS * 3 * W);
+    attend(mixed, wide, k->qkv, k->odds);
     narrow(k->mixed, mixed, PARTS * W);
     multiply(stream, m->forth + (at + OUT) / 2, k->mixed, W, W, 1);
     normalise(&k->second, stream, m->weights + at + NORM2);
@@ -250,7 +281,7 @@ static void forward(const Model *m, int at, Block *k, Row *restrict stream) {
 }
 
 static void backward(const Model *m, int at, Block *k, Row *restrict stream) {
-    Row wide[PARTS * 4 * W], thin[PARTS * W], kept[PARTS * 3 * W];
+    Row wide[PARTS * 4 * W], thin[PARTS * W];
     narrow(k->d_down, stream, PARTS * W);
     multiply(wide, m->back + (at + DOWN) / 2, k->d_down, 4 * W, W, 0);
     FOR(i, PARTS * 2 * W) {
@@ -261,20 +292,7 @@ static void backward(const Model *m, int at, Block *k, Row *restrict stream) {
     normalise_back(stream, thin, &k->second, m->weights + at + NORM2);
     narrow(k->d_out, stream, PARTS * W);
     multiply(thin, m->back + (at + OUT) / 2, k->d_out, W, W, 0);
-    widen(kept, k->qkv, PARTS * 3 * W);
-    FOR(i, PARTS * 3 * W) wide[i] = (Row){};
-    FOR(h, HEADS) EACH(v, PARTS) {
-        const Row *qkv = kept + h * HEAD_WIDTH, *mixed = thin + v * W + h * HEAD_WIDTH;
-        Row *into = wide + h * HEAD_WIDTH, *odds = k->odds[h][v], scores[TOKENS], mean = {};
-        FOR(u, v + 1) match(scores + 16 * u, mixed, qkv + u * 3 * W + 2 * W);
-        FOR(j, 16 * v + 16) mean += odds[j] * scores[j];
-        FOR(j, 16 * v + 16) scores[j] = SHARPNESS * odds[j] * (scores[j] - mean);
-        FOR(u, v + 1) {
-            add_mix(into + v * 3 * W, scores + 16 * u, qkv + u * 3 * W + W);
-            transpose((Pairs *)scores + 16 * u), add_mix(into + u * 3 * W + W, scores + 16 * u, qkv + v * 3 * W);
-            transpose((Pairs *)odds + 16 * u), add_mix(into + u * 3 * W + 2 * W, odds + 16 * u, mixed);
-        }
-    }
+    attend_back(wide, thin, k->qkv, k->odds);
     narrow(k->d_qkv, wide, PARTS * 3 * W);
     multiply(thin, m->back + (at + QKV) / 2, k->d_qkv, W, 3 * W, 0);
     normalise_back(stream, thin, &k->first, m->weights + at + NORM);
@@ -350,12 +368,16 @@ void load(const Model *m, int layer) {
 #undef MATRIX
 }
 
+static void embed(const Model *m, Row *stream, const int32_t *tokens) {
+    FOR(j, TOKENS) FOR(i, W) stream[j / 16 * W + i][j % 16] = m->embedding[tokens[j] * W + i] + m->embedding[(WORDS + j) * W + i];
+}
+
 /* Takes each phone up, and down as far as its `lowest` layer. `norms` is by phone and layer, or NULL. */
 void pass(const Model *m, Phone *phones, int count, const int32_t *tokens, const int32_t *lowest, float *losses, float *norms) {
+    BEGIN();
 #define PHONES for (int n = first; n < count && n < first + TOGETHER; n++)
     for (int first = 0; first < count; first += TOGETHER) {
-        PHONES FOR(j, TOKENS) FOR(i, W)
-            phones[n].stream[j / 16 * W + i][j % 16] = m->embedding[tokens[n * (TOKENS + 1) + j] * W + i] + m->embedding[(WORDS + j) * W + i];
+        PHONES embed(m, phones[n].stream, tokens + n * (TOKENS + 1));
         FOR(b, BLOCKS) PHONES forward(m, b * BLOCK, b < lowest[n] ? phones[n].blocks : phones[n].blocks + b, phones[n].stream);
         for (int layer = BLOCKS; layer >= 0; layer--) PHONES {
             if (layer == BLOCKS) losses[n] = head(m, phones + n, tokens + n * (TOKENS + 1) + 1, lowest[n] < LAYERS);
@@ -377,6 +399,7 @@ INLINE void write_delta(float *g, const Phone *p, int layer, float scale, int ad
 
 /* Adds the plain sum of the phones' whole gradients, and if asked, of those of the embedding. */
 void add_all(const Phone *phones, int count, const int32_t *tokens, float *total, float *embedding_total) {
+    BEGIN();
     FOR(layer, LAYERS) FOR(n, count) write_delta(total + layer * BLOCK, phones + n, layer, 1, 1);
     if (embedding_total) FOR(n, count) FOR(j, TOKENS) FOR(i, W) {
         float downhill = phones[n].stream[j / 16 * W + i][j % 16];
@@ -420,24 +443,62 @@ INLINE void through_codes(Row *g, int rows, int columns) {
  * each layer's begin in it. */
 typedef struct { const float *clips, *probes[2], *push; const int32_t *sampled, *firsts; } Terms;
 
-/* All but `total`, `pushes` and the scratch `g` are by phone and layer. A scale of 0 is a layer that was not chosen. */
-void upload(const Phone *phones, int count, const Terms *t, int is_coded, const float *scales, const float *weights,
-            const float *pushes, float *restrict g, float *restrict total, float *norms, float *agreements,
-            float *recent_agreements) {
-    FOR(layer, LAYERS) FOR(n, count) {
-        const int size = layer < BLOCKS ? BLOCK : HEAD, start = layer * BLOCK, cell = n * LAYERS + layer;
-        if (!scales[cell]) continue;
-        write_delta(g, phones + n, layer, scales[cell], 0);
-        if (pushes[n]) FOR(i, size) g[i] += pushes[n] * scales[cell] * t->push[start + i];
+/* `found` is by kind, which is the norm and the two agreements, with `stride` floats between kinds. */
+static void upload_one(const Phone *p, int layer, const Terms *t, int is_coded, float scale, float weight, float push,
+                       float *restrict g, float *restrict total, float *found, int stride) {
+    const int size = layer < BLOCKS ? BLOCK : HEAD, start = layer * BLOCK;
+    write_delta(g, p, layer, scale, 0);
+    if (push) FOR(i, size) g[i] += push * scale * t->push[start + i];
 #define VECTOR(at, size, from) through_codes((Row *)(g + at), 1, size)
 #define MATRIX(at, outputs, inputs, dy, x) through_codes((Row *)(g + at), outputs, inputs)
-        if (is_coded) { TENSORS(phones, layer) }
-        Row products[2] = {};
-        FOR(k, 2) for (int i = t->firsts[layer]; i < t->firsts[layer + 1]; i++)
-            products[k] += ((const Row *)t->probes[k])[t->sampled[i]] * ((Row *)g)[t->sampled[i] - start / 16];
-        agreements[cell] = across(products[0]), recent_agreements[cell] = across(products[1]);
-        norms[cell] = sqrtf(dot(g, g, size));
-        float share = weights[cell] * fminf(1, t->clips[layer] / (norms[cell] + 1e-30f));
-        FOR(i, size) total[start + i] += share * g[i];
+    if (is_coded) { TENSORS(p, layer) }
+    FOR(k, 2) {
+        Row products = {};
+        for (int i = t->firsts[layer]; i < t->firsts[layer + 1]; i++)
+            products += ((const Row *)t->probes[k])[t->sampled[i]] * ((Row *)g)[t->sampled[i] - start / 16];
+        found[(1 + k) * stride] = across(products);
+    }
+    found[0] = sqrtf(dot(g, g, size));
+    float share = weight * fminf(1, t->clips[layer] / (found[0] + 1e-30f));
+    FOR(i, size) total[start + i] += share * g[i];
+}
+
+/* All but `total`, `pushes` and the scratch `g` are by phone and layer, and `found` is three such arrays. A scale of 0
+ * is a layer that was not chosen. */
+void upload(const Phone *phones, int count, const Terms *t, int is_coded, const float *scales, const float *weights,
+            const float *pushes, float *g, float *total, float *found) {
+    BEGIN();
+    FOR(layer, LAYERS) FOR(n, count) {
+        const int cell = n * LAYERS + layer;
+        if (scales[cell])
+            upload_one(phones + n, layer, t, is_coded, scales[cell], weights[cell], pushes[n], g, total, found + cell, count * LAYERS);
+    }
+}
+
+/* `pass` and `upload` at once, for phones that have chosen already. They keep only each block's input, in `streams`,
+ * and run the block again on the way down, so that their work stays in the cache. Without terms, deltas are only added. */
+void train(const Model *m, Phone *p, Row streams[][LAYERS][PARTS * W], int count, const int32_t *tokens, const int32_t *lowest,
+           const Terms *t, int is_coded, const float *scales, const float *weights, const float *pushes, float *g,
+           float *total, float *found) {
+    BEGIN();
+    FOR(n, count) embed(m, streams[n][BLOCKS], tokens + n * (TOKENS + 1));
+    FOR(b, BLOCKS) FOR(n, count) {
+        if (b >= lowest[n]) memcpy(streams[n][b], streams[n][BLOCKS], sizeof p->stream);
+        forward(m, b * BLOCK, p->blocks + b, streams[n][BLOCKS]);
+    }
+    for (int layer = BLOCKS; layer >= 0; layer--) FOR(n, count) {
+        const int cell = n * LAYERS + layer;
+        if (layer < lowest[n]) continue;
+        if (layer == BLOCKS) {
+            memcpy(p->stream, streams[n][BLOCKS], sizeof p->stream);
+            head(m, p, tokens + n * (TOKENS + 1) + 1, 1);
+            memcpy(streams[n][BLOCKS], p->stream, sizeof p->stream);
+        } else {
+            forward(m, layer * BLOCK, p->blocks + layer, streams[n][layer]);
+            backward(m, layer * BLOCK, p->blocks + layer, streams[n][BLOCKS]);
+        }
+        if (!t && scales[cell]) write_delta(total + layer * BLOCK, p, layer, scales[cell], 1);
+        else if (scales[cell])
+            upload_one(p, layer, t, is_coded, scales[cell], weights[cell], pushes[n], g, total, found + cell, count * LAYERS);
     }
 }

@@ -1,4 +1,4 @@
-"""The stand-in, of any shape, trained by `kernel.c`. It needs gcc, and AVX-512 BF16 to be quick."""
+"""The stand-in, of any shape, trained by `kernel.c`. It needs gcc, and AVX-512 BF16 or AMX to be quick."""
 
 import ctypes
 import subprocess
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.study.engine import Engine, Terms
+from benchmarks.study.engine import Engine, Terms, Trained
 from layerfold.protocol.weights import Floats, join
 from layerfold.sim.standin import model as standin
 
@@ -65,6 +65,8 @@ class Kernel(Engine):
         self._model = _struct(*map(_address, (loaded, self.embedding, *packed)))
         phone_bytes = ctypes.c_int64.in_dll(self._c, "PHONE_BYTES").value
         self._phones = [_address(_aligned(self.at_once * phone_bytes)) for _ in range(threads)]
+        stream_bytes = 4 * len(layout.layers) * shape.context * shape.width
+        self._streams = [_address(_aligned(self.at_once * stream_bytes)) for _ in range(threads)]
         self._deltas = [_address(_aligned(4 * max(map(len, self._loaded)))) for _ in range(threads)]
         self._totals = [_aligned(weights.nbytes).view(np.float32) for _ in range(threads)]
 
@@ -104,6 +106,26 @@ class Kernel(Engine):
     def _upload(self, thread: int, terms: tuple[ctypes.Array, int], scales, weights, pushes) -> np.ndarray:
         found = np.zeros((3, *scales.shape), np.float32)
         given = (_address(each, np.float32) for each in (scales, weights, pushes))
-        outputs = self._deltas[thread], *map(_address, (self._totals[thread], *found))
+        outputs = self._deltas[thread], *map(_address, (self._totals[thread], found))
         self._c.upload(self._phones[thread], len(scales), *terms, *given, *outputs)
         return found
+
+    def train_chosen(
+        self, tokens: np.ndarray, scales: np.ndarray, weights: np.ndarray, terms: Terms | None
+    ) -> Trained:
+        """Without terms, the total is the sum of the scaled gradients, and nothing is measured."""
+        found = np.zeros((3, *scales.shape), np.float32)
+        prepared = self._prepare(terms) if terms else (None, 0)
+        pushes = terms.pushes if terms and terms.pushes is not None else np.zeros(len(tokens))
+        lowest = (scales != 0).argmax(axis=1)
+
+        def add(thread: int, some: slice) -> None:
+            own = np.zeros_like(found[:, some], order="C")
+            room = self._phones[thread], self._streams[thread], len(tokens[some])
+            text = (_address(each[some], np.int32) for each in (tokens, lowest))
+            given = (_address(each[some], np.float32) for each in (scales, weights, pushes))
+            outputs = self._deltas[thread], *map(_address, (self._totals[thread], own))
+            self._c.train(self._model, *room, *text, *prepared, *given, *outputs)
+            found[:, some] = own
+
+        return Trained(self._total(len(tokens), add), weights * (scales != 0), *found)

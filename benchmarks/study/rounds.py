@@ -191,7 +191,6 @@ class Training:
                 scales = scales * choice.chance_ratios(plain[some], ranked, luck[some], budgets[some])
             return scales * best(ranked + luck[some], budgets[some]), weights[kinds[some]]
 
-        needed = np.isfinite(plain) if run.choice == "importance" else best(plain + luck, budgets)
         clips = np.array([policy.clip(layer) for layer in layers])
         probes = [
             meter.direction(is_recent) if (meter := policy.meter(layer)) else np.zeros_like(total)
@@ -200,7 +199,9 @@ class Training:
         ]
         pushes = self._push(number, kinds, clips)
         terms = Terms(clips, run.codes, np.concatenate(probes).reshape(2, -1), *pushes)
-        return self.engine.train(tokens, needed.argmax(axis=1), decide, terms)
+        if run.choice != "importance":
+            return self.engine.train_chosen(tokens, *decide(slice(None), np.zeros(0, np.float32)), terms)
+        return self.engine.train(tokens, np.isfinite(plain).argmax(axis=1), decide, terms)
 
     def within_reach(self, kinds: np.ndarray, worth: np.ndarray | float) -> np.ndarray:
         return np.where(np.arange(self.layers) >= self.fleet.reaches[kinds, None], worth, -np.inf)
