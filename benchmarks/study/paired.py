@@ -18,7 +18,7 @@ def share_samples() -> None:
         if "trace" not in taken.state:
             return taken
         seed = f"{steps} {layer.name}".encode()
-        shared = probe.take_by_seed(layer, taken.state["trace"], mean, taken.state["momentum"], seed)
+        shared = probe.take_by_seed(layer, taken.state["trace"], mean, optimiser.recent_of(taken.state), seed)
         return taken._replace(pace=replace(taken.pace, probe=shared))
 
     optimiser.step = step

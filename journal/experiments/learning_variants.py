@@ -29,7 +29,7 @@ from benchmarks.study.rounds import Training
 from benchmarks.study.run import FEDADAM, Run
 from journal.experiments import shampoo
 from journal.experiments.step_lab import Knobs
-from layerfold.learning import optimiser, policy, rates, steering, votes, weighting
+from layerfold.learning import optimiser, policy, rates, steering, votes, weighting, whitening
 from layerfold.protocol.weights import split
 from layerfold.sim.phones.population import MAKERS, battery_costs
 from layerfold.support import config
@@ -86,11 +86,11 @@ def _from_left(side, matrix):
 def _whitened(power=0.75, kinds=("block", "head"), decay=0.95, longest=512):
     """KL-Shampoo: each side's covariance is taken after whitening the other. As long as today's step."""
 
-    def direction(settings, layer, mean, state, steps):
-        moved, kept = _direction(settings, layer, mean, state, steps)
+    def direction(settings, layer, mean, state, steps, _share):
+        moved, kept = _direction(settings, layer, mean, state, steps, 0)
         if layer.kind not in kinds:
             return moved, kept
-        keep = optimiser._muon_momentum(steps) if layer.kind == "block" else 1
+        keep = optimiser._muon_momenta(steps, 0)[0] if layer.kind == "block" else 1
         aheads, fresh = (
             split(layer, keep * kept["momentum"] + (1 - keep) * mean),
             max(1 - decay, 2 / (steps + 2)),
@@ -117,11 +117,13 @@ def _whitened(power=0.75, kinds=("block", "head"), decay=0.95, longest=512):
 def _with_slow_memory(share, decay):
     """As AdEMAMix does: a second, longer momentum uses old rounds' gradients again."""
 
-    def direction(settings, layer, mean, state, steps):
-        moved, kept = _direction(settings, layer, mean, state, steps)
+    def direction(settings, layer, mean, state, steps, _share):
+        moved, kept = _direction(settings, layer, mean, state, steps, 0)
         if layer.kind == "block" and steps >= rates.SEARCH_STEPS:
             slow = kept["slow"] = optimiser._blend(state.get("slow"), mean, decay)
-            moved = optimiser._blend(kept["momentum"], mean, optimiser._muon_momentum(steps)) + share * slow
+            moved = (
+                optimiser._blend(kept["momentum"], mean, optimiser._muon_momenta(steps, 0)[0]) + share * slow
+            )
             for strip in optimiser.strips(layer, moved):
                 optimiser._orthogonalise_evenly(strip)
         return moved, kept
@@ -132,8 +134,8 @@ def _with_slow_memory(share, decay):
 def _balanced(power, most=4.0):
     """Within a block, a matrix with a larger gradient takes a shorter step."""
 
-    def direction(settings, layer, mean, state, steps):
-        moved, kept = _direction(settings, layer, mean, state, steps)
+    def direction(settings, layer, mean, state, steps, _share):
+        moved, kept = _direction(settings, layer, mean, state, steps, 0)
         if layer.kind == "block":
             momenta = split(layer, kept["momentum"])
             logs = {name: math.log(np.linalg.norm(each)) for name, each in momenta.items() if each.ndim == 2}
@@ -227,6 +229,7 @@ def _protecting(most, gain=3.0):
 
 VARIANTS = {
     "today": {},
+    "unwhitened": lambda: [mock.patch.object(whitening, "is_affordable", lambda _: False)],
     **{f"levelled_{each}": partial(_levelled, each) for each in (0, 1, 2)},
     "shampoo": shampoo.patches,
     "no_importance": {"choice": "priced"},

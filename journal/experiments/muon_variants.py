@@ -17,9 +17,9 @@ def _inverse_fourth_root(covariance):
 def whiten():
     """Orthogonalise in the basis that whitens the running covariance of each matrix's mean deltas."""
 
-    def direction(settings, layer, mean, state, steps):
+    def direction(settings, layer, mean, state, steps, _share):
         if layer.kind == "head":
-            return plain_direction(settings, layer, mean, state, steps)
+            return plain_direction(settings, layer, mean, state, steps, 0)
         kept = {"momentum": optimiser._blend(state.get("momentum"), mean, optimiser.MOMENTUM)}
         ahead = optimiser._blend(kept["momentum"], mean, optimiser.MOMENTUM)
         ends = np.cumsum([tensor.size for tensor in layer.tensors])[:-1]

@@ -39,10 +39,10 @@ _direction, _borne_out, _floor = optimiser._direction, optimiser._borne_out, rat
 def steps_from(first):
     """Patches that whiten blocks' steps once they have taken so many. `recipe.rate` must not change."""
 
-    def direction(settings, layer, mean, state, steps):
+    def direction(settings, layer, mean, state, steps, _share):
         if steps < first or not _suits(layer):
-            return _direction(settings, layer, mean, state, steps)
-        keep = optimiser._muon_momentum(steps)
+            return _direction(settings, layer, mean, state, steps, 0)
+        keep = optimiser._muon_momenta(steps, 0)[0]
         kept = {"momentum": optimiser._blend(state.get("momentum"), mean, keep)}
         ahead, means = optimiser._blend(kept["momentum"], mean, keep), _matrices(layer, mean)
         for name, matrix in _matrices(layer, ahead).items():

@@ -86,7 +86,7 @@ class Knobs:
 
     def direction(self, settings, layer, mean, state, steps):
         if layer.kind == "head":
-            moved, kept = _direction(settings, layer, mean, state, steps)
+            moved, kept = _direction(settings, layer, mean, state, steps, 0)
             for name, step in split(layer, moved).items() if self.white_head else ():
                 if step.ndim == 2:
                     new, ahead = split(layer, mean)[name], split(layer, kept["momentum"])[name]
@@ -94,7 +94,7 @@ class Knobs:
                     step[:] = white * np.linalg.norm(step)
             return moved, kept
         if self.white:
-            keep = optimiser._muon_momentum(steps)
+            keep = optimiser._muon_momenta(steps, 0)[0]
             kept = {"momentum": optimiser._blend(state.get("momentum"), mean, keep)}
             moved = optimiser._blend(kept["momentum"], mean, keep)
             powers = self.white if self.white_out < 0 else self.white_out, self.white
@@ -107,7 +107,7 @@ class Knobs:
                 else:
                     optimiser._orthogonalise(step[None])
         else:
-            moved, kept = _direction(settings, layer, mean, state, steps)
+            moved, kept = _direction(settings, layer, mean, state, steps, 0)
         momenta = split(layer, kept["momentum"])
         logs = {name: math.log(np.linalg.norm(each)) for name, each in momenta.items() if each.ndim == 2}
         weights = split(layer, _WEIGHTS[layer.name])

@@ -212,27 +212,68 @@ def cut_momentum(layer, momentum, mean):
     return by_strips(layer, np.arange(1, len(mean) + 1), lambda numbers: cut(numbers - 1))
 
 
-def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1, rising=1):
+def whiten(layer, ahead, noise, sides):
+    """The whitened step. `sides` has each matrix's L and R by its tensor's name, and gets the next ones."""
+
+    def inverse(covariance):
+        size = len(covariance)
+        return np.linalg.inv(covariance + 0.05 * (covariance.trace() / size or 1) * np.eye(size))
+
+    steps, first = [], 0
+    for tensor in layer["tensors"]:
+        count, rows = math.prod(tensor["shape"]), next((size for size in tensor["shape"] if size > 1), 1)
+        x, n = (
+            each[first : first + count].astype(np.float64).reshape(rows, count // rows)
+            for each in (ahead, noise)
+        )
+        first, tall = first + count, x.shape[0] > x.shape[1]
+        x, n = (x.T, n.T) if tall else (x, n)
+        r, c = x.shape
+        if r > 1:
+            left, right = sides.get(tensor["name"], (np.zeros((r, r)), np.zeros((c, c))))
+            s = n.T @ inverse(left) @ n
+            right = 0.95 * right + 0.05 * c * s / (s.trace() or 1)
+            s = n @ inverse(right) @ n.T
+            left = 0.95 * left + 0.05 * r * s / (s.trace() or 1)
+            sides[tensor["name"]] = left, right
+            x = inverse(left) @ x @ inverse(right) * x.any(axis=0) * x.any(axis=1)[:, None]
+        x = x * (2.7 * math.sqrt(r) if r > 1 else 0.75) / (np.linalg.norm(x) or 1)
+        steps.append((x.T if tall else x).astype(F32))
+    return flat(steps)
+
+
+def muon(layer, mean, state, steps, w):
+    plain = min(0.2, max(0.05, 10 / steps))
+    b, c = (1 - w) * plain + w * min(0.2, max(0.01, 5 / steps)), (1 - w) * plain + w * 0.25
+    m = (1 - b) * state.get("m", 0) + b * mean
+    u, sides = (1 - c) * m + c * mean, dict(state.get("sides", {})) if w else {}
+    d = (1 - w) * by_strips(layer, u, lambda strip: orthogonalise(strip, steps > 50))
+    if w:
+        d = d + w * whiten(layer, u, mean - state.get("m", 0), sides)
+    return d, {"m": m, "sides": sides}
+
+
+def direction(optimiser, layer, mean, state, steps, damping=1, shrinking=1, rising=1, whitening=0):
     """The optimiser's D, and its next state."""
-    state = {name: each * shrinking ** (2 if name == "v" else 1) for name, each in state.items()}
-    if (optimiser, layer["kind"]) == ("muon", "block") and "m" in state:
-        state = {"m": cut_momentum(layer, state["m"], mean)}
+    state = state | {
+        name: state[name] * shrinking**power for name, power in (("m", 1), ("v", 2)) if name in state
+    }
+    is_muon = (optimiser, layer["kind"]) == ("muon", "block")
+    if is_muon and "m" in state:
+        state = state | {"m": cut_momentum(layer, state["m"], mean)}
     mean = mean * F32(damping)
     if optimiser == "mean":
         return mean, {}
-    new = min(0.2, max(0.05, 10 / steps)) if (optimiser, layer["kind"]) == ("muon", "block") else 0.1
-    old = 1 - new
-    m = old * state.get("m", 0) + new * mean
-    if optimiser == "adam" or (optimiser == "muon" and layer["kind"] == "head"):
-        v = state.get("v", 0)
-        if rising > 1 and np.any(v):
-            grown = np.square(mean, dtype=float).sum() * (1 - 0.99 ** (steps - 1)) / v.sum(dtype=float)
-            v = v * min(max(float(grown), 1), rising**2)
-        v = 0.99 * v + 0.01 * mean * mean
-        spread = np.sqrt(v / (1 - 0.99**steps))
-        ratio = (m / (1 - 0.9**steps)) / (spread + 0.03 * spread.mean() + 1e-15)
-        return np.clip(ratio, -3, 3), {"m": m, "v": v}
-    u = old * m + new * mean
-    if optimiser == "muon":
-        u = by_strips(layer, u, lambda strip: orthogonalise(strip, steps > 50))
-    return u, {"m": m}
+    if is_muon:
+        return muon(layer, mean, state, steps, whitening)
+    m = 0.9 * state.get("m", 0) + 0.1 * mean
+    if optimiser == "momentum":
+        return 0.9 * m + 0.1 * mean, {"m": m}
+    v = state.get("v", 0)
+    if rising > 1 and np.any(v):
+        grown = np.square(mean, dtype=float).sum() * (1 - 0.99 ** (steps - 1)) / v.sum(dtype=float)
+        v = v * min(max(float(grown), 1), rising**2)
+    v = 0.99 * v + 0.01 * mean * mean
+    spread = np.sqrt(v / (1 - 0.99**steps))
+    ratio = (m / (1 - 0.9**steps)) / (spread + 0.03 * spread.mean() + 1e-15)
+    return np.clip(ratio, -3, 3), {"m": m, "v": v}

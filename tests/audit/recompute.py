@@ -218,6 +218,7 @@ def check_step(where, layer, summary, stated, before, after, mean, state, files,
         stated.get("damping", 1),
         stated.get("shrinking", 1),
         stated.get("rising", 1),
+        stated.get("whitening", 0),
     )
     step = F32(stated["rate"]) * step
     is_right = np.array_equal(new, old + step) if optimiser == "mean" else is_near_step(old, new, step)

@@ -11,9 +11,22 @@ from layerfold.protocol.messages import Profile
 from tests.kit.seeds import SHIFT
 from tests.learning.course import CHEAP, Course, phones
 
+RECIPES = [{"rate": 1e-3}, {"rate": 1e-6}, {"steps": 512}, {"steps": 1}]
 
+
+@pytest.mark.parametrize("change", RECIPES, ids=str)
+def test_another_recipe_leaves_whitened_steps_about_as_long_unless_it_ends_the_whitening(change):
+    changed, twin = (Course().play(100, steps=16) for _ in range(2))
+    assert max(changed.play(1, **change).loss() / twin.play(1).loss() for _ in range(30)) < 1.5
+    shares = [each.server.state.paces[0].whitening for each in (changed, twin)]
+    assert shares == [change != {"steps": 1}, 1]
+    due = twin.step_lengths(20) / (1 if shares[0] else [3, 3, 1])  # Muon's are a third as long.
+    assert changed.step_lengths(20) == pytest.approx(due, rel=0.4)
+
+
+@pytest.mark.usefixtures("unwhitened")
 @pytest.mark.parametrize("optimiser", ["momentum", "adam", "muon"])
-@pytest.mark.parametrize("change", [{"rate": 1e-3}, {"rate": 1e-6}, {"steps": 512}, {"steps": 1}], ids=str)
+@pytest.mark.parametrize("change", RECIPES, ids=str)
 def test_another_recipe_leaves_the_steps_about_as_long(optimiser, change):
     changed, twin = (Course().play(100, optimiser=optimiser, steps=16) for _ in range(2))
     assert max(changed.play(1, **change).loss() / twin.play(1).loss() for _ in range(30)) < 1.5

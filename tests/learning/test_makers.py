@@ -148,6 +148,7 @@ def test_a_maker_whose_app_sends_huge_noise_costs_the_others_little(times):
     assert broken > 0.85 * sound
 
 
+@pytest.mark.usefixtures("unwhitened")
 def test_outsized_norms_hold_no_rate_for_good_where_no_weight_is_cut():
     crowd = Crowd(weights="examples")
     crowd.play(10, noise=1500)

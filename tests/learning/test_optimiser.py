@@ -228,9 +228,9 @@ def weights_after(name, rates, below_q_in=None, sent=None, clip_factor=0):
             weights, memory, took, pace = optimiser.step(learning, layer, old, mean, memory, steps, fixed)
             steps += 1
             checker.shrink(rule.shrinking, rule.rising)
-            assert checker.explains(old, weights, mean, took)
+            assert checker.explains(old, weights, mean, took, 1, pace.whitening)
             due, audited = formats.direction(
-                name, to_builtins(layer), mean, audited, steps, 1, rule.shrinking, rule.rising
+                name, to_builtins(layer), mean, audited, steps, 1, rule.shrinking, rule.rising, pace.whitening
             )
             np.testing.assert_allclose(weights - old, took * due, atol=1e-5)
         state = policy.advance(receipts, {0: pace})

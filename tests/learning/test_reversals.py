@@ -6,7 +6,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.server import Server
 from layerfold.learning.state import decode_state
+from layerfold.protocol.layout import Layer, Layout, TensorSpec
+from layerfold.protocol.settings import RoundSettings
 from tests.kit.quadratic import ANY, Crowd
 
 PUSH = np.random.default_rng(1).standard_normal(1024, np.float32)
@@ -16,7 +19,26 @@ def named(server):
     return [concern.maker for concern in server.policy.concerns()]
 
 
+@pytest.mark.parametrize(("rhythm", "size", "rounds"), [((1, -1), 0.3, 30), ((1, 1, 1, -1, -1, -1), 0.7, 96)])
+def test_a_maker_that_pushes_whitened_layers_to_and_fro_is_named_until_it_has_stopped(rhythm, size, rounds):
+    rng, found = np.random.default_rng(0), []
+    layout = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"w{i}", (16, 32)),)) for i in range(5)))
+    server = Server(layout, list(np.zeros((5, 512), np.float32)), RoundSettings(quorum=4))
+    best, push = rng.standard_normal((2, 5, 512), np.float32)
+    for sign in np.resize(rhythm, rounds).tolist() + [0] * 60:
+        deltas = 0.1 * best - server.weights + rng.standard_normal((108, 5, 512), np.float32)
+        deltas[:12] += size * sign * push
+        server.close(
+            [server.count(f"m{i // 12}", ANY, 1, dict(enumerate(own))) for i, own in enumerate(deltas)]
+        )
+        found.append(named(server))
+    assert all(each in ([], ["m0"]) for each in found) and found[rounds - 1] and not found[-1]
+    assert all(pace.whitening == 1 for pace in server.state.paces.values())
+
+
+@pytest.mark.usefixtures("unwhitened")
 def test_a_maker_that_pushes_to_and_fro_is_named():
+    """One layer shows only one kind of reversal in a round, so this and the next depend on every draw."""
     server, rng = Crowd().server, np.random.default_rng(0)
     push = rng.standard_normal(1024, np.float32)
     for sign in (1, -1) * 15:
@@ -26,6 +48,7 @@ def test_a_maker_that_pushes_to_and_fro_is_named():
     assert named(server) == ["m0"]
 
 
+@pytest.mark.usefixtures("unwhitened")
 @pytest.mark.parametrize("rhythm", [(1, 1, -1, -1), (1, 1, 1, -1, -1, -1), (1, -1, 0)], ids=str)
 def test_it_is_named_at_any_rhythm_and_only_until_it_has_stopped(rhythm):
     crowd = Crowd()

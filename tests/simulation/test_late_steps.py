@@ -24,5 +24,6 @@ async def test_momentum_goes_from_version_to_version_and_outlives_its_server(wor
         old, new = (
             decode_layer(layer, world.storage.find(each.layers[0].float32.name)) for each in (before, after)
         )
-        assert checker.explains(old, new, delta, after.round.layers[0].rate), number
+        [outcome] = after.round.layers
+        assert checker.explains(old, new, delta, outcome.rate, whitening=outcome.whitening), number
         before = after

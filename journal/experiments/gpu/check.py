@@ -1,7 +1,5 @@
 """On a CPU: gradients and steps against the product's. On a GPU: the kernels against plain PyTorch."""
 
-import contextlib
-
 import model as nn
 import numpy as np
 import product
@@ -52,7 +50,6 @@ def gradients():
 
 
 def steps(step):
-    from journal.experiments import shampoo
     from layerfold.learning import optimiser
     from layerfold.learning.rates import Rule
     from layerfold.protocol.learning_settings import LearningSettings
@@ -60,16 +57,22 @@ def steps(step):
     shape, states, worst = nn.Shape(64, 1, 256), [{}, {}], 0
     directions, layers = Directions(Job(step=step), shape), product.layout(shape).layers
     common = [torch.randn_like(each) * torch.rand_like(each) ** 3 for each in shape.zeros()]
-    with shampoo.steps_from(0)[0] if step == "shampoo" else contextlib.nullcontext():
-        for t in range(80):
-            g = [(each + torch.randn_like(each)) * (0.05 if t % 20 == 19 else 1) for each in common]
-            for i, ours in enumerate(directions(g)):
-                zeros = np.zeros(layers[i].size, np.float32)
-                taken = optimiser.step(
-                    LearningSettings(), layers[i], zeros, g[i][0].numpy(), states[i], t, Rule(1.0)
-                )
-                states[i] = taken.state
-                worst = max(worst, error(ours[0], torch.from_numpy(taken.weights)))
+    directions.shares = [share := 0.7 * (step == "product")]
+    for t in range(80):
+        g = [(each + torch.randn_like(each)) * (0.05 if t % 20 == 19 else 1) for each in common]
+        for i, ours in enumerate(directions(g)):
+            zeros = np.zeros(layers[i].size, np.float32)
+            taken = optimiser.step(
+                LearningSettings(),
+                layers[i],
+                zeros,
+                g[i][0].numpy(),
+                states[i],
+                t,
+                Rule(1.0, whitening=share),
+            )
+            states[i] = taken.state
+            worst = max(worst, error(ours[0], torch.from_numpy(taken.weights)))
     print(step, "and Adam", worst)
 
 
@@ -79,4 +82,4 @@ if __name__ == "__main__":
     else:
         gradients()
         steps("muon")
-        steps("shampoo")
+        steps("product")

@@ -66,6 +66,13 @@ class KernelRun(Run):
         phones = known[rng.choice(len(known), job.phones, replace=False)]
         tokens = self.text.draw(phones[:, 1], 1, self.dealt)
         self.load(self.download())
+        if job.choice == "lean":
+            chosen = rng.random((job.phones, self.layers)) < job.odds
+            total = torch.from_numpy(self.kernel.train_chosen(tokens, 1.0 * chosen, chosen, None).total)
+            counts = torch.from_numpy(chosen.sum(axis=0).clip(1)).float()[:, None].split([24, 1])
+            means = [total[places] / each for places, each in zip(self.places, counts, strict=True)]
+            self.step(means, chosen.sum(axis=0))
+            return
         if job.choice == "all":
             sums = (torch.from_numpy(self.kernel.sum(half)) for half in np.array_split(tokens, 2))
             self.step_on_all(*([each[places] for places in self.places] for each in sums))
@@ -89,12 +96,7 @@ class KernelRun(Run):
         if job.weights == "exact":
             counts = (phones[:, 0] == np.arange(len(MAKERS))[:, None]) @ weights
             weights *= (SHARES[:, None] * chosen.sum(axis=0) / counts.clip(1))[phones[:, 0]]
-        trained = self.kernel.train(
-            tokens,
-            chosen.argmax(axis=1),
-            lambda some, _: (1.0 * chosen[some], weights[some]),
-            Terms(self.clips),
-        )
+        trained = self.kernel.train_chosen(tokens, 1.0 * chosen, weights, Terms(self.clips))
         norms = [each[own] for each, own in zip(trained.norms.T, chosen.T, strict=True)]
         self.clips = np.array([job.clip * np.median(each) if len(each) else math.inf for each in norms])
         return trained.total, weights
@@ -109,6 +111,7 @@ def main(out, plan, *names):
             continue
         changes = plans.PLANS[plan][name]
         found = KernelRun(Job(**changes)).train(math.inf)
+        print(name, found["seconds"], *(f"{at}: {each}" for at, each in found["loss"].items()), flush=True)
         with open(out, "a") as file:
             file.write(
                 json.dumps({"name": name, "plan": plan, "job": changes} | found, separators=(",", ":")) + "\n"

@@ -1,4 +1,4 @@
-"""What one run of the simulator is asked to do. The defaults are the product's rule, on the quarter model."""
+"""What one run of the simulator is asked to do. The defaults are the rule of 0.6.0, on the quarter model."""
 
 from dataclasses import dataclass, field
 
@@ -31,7 +31,8 @@ class Job:
 
     # Who trains a layer, and for how much it counts.
     choice: str = "priced"
-    """Or `importance`; `uncorrected`, which is that without the chance ratio; or `all`."""
+    """Or `importance`; `uncorrected`, which is that without the chance ratio; or `all`; or `lean`, in
+    which `odds` are each layer's chance of each phone, and nothing is clipped."""
     slope: float = 7.0
     budget: int = 0
     """In place of each phone's own number of layers."""
@@ -53,6 +54,8 @@ class Job:
     """From this round on, a fixed rate falls as the root of the rounds."""
     depth: float = 0.0
     """The log of the top block's fixed rate over the bottom one's."""
+    by_layer: tuple[float, ...] = ()
+    """Multiplies each fixed rate."""
     hold: float = 0.0
     head_hold: float = 0.0
     """After the search, blocks keep `hold` times their common anchor, and the head this many of its own."""
@@ -61,7 +64,9 @@ class Job:
 
     # The step.
     step: str = "muon"
-    """Or `adam`, `shampoo`, `white_muon`, `eigen` or `soap`: see `steps.py`."""
+    """That is the rule of 0.6.0, and `product` is today's.
+
+    Or `adam`, `shampoo`, `white_muon`, `eigen` or `soap`: see `steps.py`."""
     head: str = "adam"
     """Or `white`."""
     row_power: float = 0.5
@@ -72,8 +77,19 @@ class Job:
     power: float = 1.0
     decay: float = 0.95
     refresh: int = 1
-    """Rounds between factorings of a covariance, after the first twenty."""
+    """Rounds between factorings of a covariance, after the first `always`."""
+    always: int = 20
     white_from: int = 0
+    centred: bool = False
+    """The covariances are of a mean less the momentum, so that they hold noise and no lasting signal."""
+    blend: float = 0.0
+    """Muon's share of a whitened step."""
+    slow: float = 0.0
+    """The weight of a second momentum, with a memory of 100 rounds."""
+    now: float = 0.0
+    """If set, the step is of the momentum plus this share of the round's mean."""
+    forgetting: float = 0.0
+    """If set, a mean's share of the momentum is this over the steps, down to 1 - `momentum`."""
     vectors: float = 0.25
     gains: dict = field(default_factory=dict)
     """By matrix: what its step is multiplied by."""

@@ -27,7 +27,7 @@ from job import Job
 from run import Run, tensor
 
 SMOKE = bool(os.environ.get("SMOKE"))
-MOST_WINDOWS = {"quarter": 2560, "standin": 1280, "pythia": 1280}
+MOST_WINDOWS = {"quarter": 2560, "standin": 1280, "pythia": 512}
 """In one pass through the model."""
 
 
@@ -57,7 +57,7 @@ def work(data, out, scratch, plan, turn, began_s, deadline_s):
     streams = [tensor(text.tokens(scratch, maker), torch.int16) for maker in range(text.MAKERS)]
     held_out = tensor(text.tokens(scratch, "held_out"), torch.long).view(-1, nn.T + 1)[:: 256 if SMOKE else 1]
     jobs, loaded, failures = list(plans.PLANS[plan].items()), {}, 0
-    while time.time() < deadline_s - 15 and failures < 3:
+    while time.time() < deadline_s - 10 and failures < 3:
         with turn.get_lock():
             index, turn.value = turn.value, turn.value + 1
         if index >= len(jobs):
@@ -83,7 +83,7 @@ def work(data, out, scratch, plan, turn, began_s, deadline_s):
             last = max(found["loss"])
             print(
                 f"{time.time() - began_s:.0f} s, {found['seconds']:.0f} s, {name}, {last}:",
-                *found["loss"][last][:2],
+                *found["loss"][last],
                 flush=True,
             )
         except Exception:

@@ -87,20 +87,15 @@ PLANS["second"] = {
     **each(BETTER, dict(rate=0.04), dict(rate=0.04, momentum=0.97), dict(rate=0.05, toward=0.7)),
 }
 
-FULL = dict(model="standin", phones=5000, rounds=300, every=30, refresh=4)
-PLANS["standin"] = {
-    "today": FULL | dict(evidence=True),
-    "whitened": FULL | WHITE | dict(measure=True),
-    "fedadam 0.004": FULL | FEDADAM | dict(rate=0.004),
-    "fedadam 0.002": FULL | FEDADAM | dict(rate=0.002),
-    "fixed": FULL | FIXED | dict(rate=0.02, head="white", head_rate=0.004),
-    "8 windows": FULL | dict(evidence=True, windows=8, rounds=40),
+FULL = dict(model="standin", phones=5000, rounds=300, every=30)
+RULES = {"0.6.0": {}, "today": dict(step="product", refresh=2)}
+PLANS["standin"] = {name: FULL | rule for name, rule in RULES.items()} | {
+    f"fedadam {rate}": FULL | FEDADAM | dict(rate=rate) for rate in (0.002, 0.005)
 }
-PYTHIA = dict(model="pythia", phones=2500, rounds=100, every=25, refresh=4)
 PLANS["pythia"] = {
-    f"{name}, {phones} phones": PYTHIA | rule | dict(phones=phones, measure=True)
-    for phones in (2500, 320, 64)
-    for name, rule in {"today": {}, "whitened": WHITE, "ridge 1": WHITE | dict(ridge=1.0)}.items()
+    f"{name}, {phones} phones": rule | dict(model="pythia", phones=phones, budget=4, rounds=120, every=20)
+    for phones in (2500, 1024)
+    for name, rule in RULES.items()
 }
 REAL = PROXY | dict(choice="priced", phones=2500)
 THIRD = (1, 0, 0) * 8 + (1,)
@@ -145,4 +140,68 @@ PLANS["sixth"] = {
     | dict(
         head="white", head_rate=0.015, vectors=1.0, gains=dict(qkv=2, up=2, out=0.5, down=0.5), rounds=240
     ),
+}
+
+# Each block gets 380 of 1,000 phones, and the head all.
+LEAN = FIXED | dict(
+    choice="lean", phones=1000, odds=(0.38,) * 24 + (1,), every=100, rate=0.04, head_rate=0.01
+)
+SIX = dict(
+    model="pythia", choice="all", rounds=120, every=20, warm=5, refresh=4, head_rate=4e-6, scored_one_in=2
+)
+PLANS["pythia-thin"] = each(
+    SIX | dict(phones=64, rounds=24, every=12, scored_one_in=8, head_rate=4e-6, warm=3, always=6, refresh=3),
+    dict(rate=0.003),
+    dict(step="shampoo", rate=0.008),
+    dict(step="shampoo", rate=0.008, centred=True),
+    dict(step="white_muon", rate=0.008, centred=True),
+    dict(step="shampoo", rate=0.006, blend=0.4),
+)
+CHEAP = LEAN | dict(phones=400, odds=(1,) * 25, rounds=400)
+PLANS["rates"] = each(
+    CHEAP,
+    dict(rate=0.04),
+    dict(rate=0.015),
+    dict(rate=0.1, fade=True),
+    dict(head="white", head_rate=0.03, vectors=2.0),
+    dict(step="adam", rate=0.01, fade=True, warm=50),
+    dict(momentum=0.6),
+    dict(centred=True),
+    dict(wd=0.05),
+    dict(rate=0.04, fade=True),
+    dict(slow=2.0, momentum=0.7),
+)
+BRIEF = CHEAP | dict(rounds=240, every=120, rate=0.025, head_rate=0.006, momentum=0.7, centred=True, warm=5)
+PLANS["brief"] = each(
+    BRIEF,
+    dict(rate=0.025),
+    dict(gains=dict(qkv=2, up=2, out=0.3, down=0.3)),
+    dict(head="white", head_rate=0.012),
+    dict(rate=0.06, knee=20),
+    dict(ridge=0.005),
+    dict(depth=-2.0),
+    dict(head_rate=0.002),
+    dict(gains=dict(qkv=3, up=1, out=1, down=1)),
+    dict(decay=0.85),
+    dict(momentum=0.01, rate=0.04),
+    dict(ahead=-2.0),
+    dict(toward=0.6, momentum=0.3, rate=0.04),
+)
+LONG = BRIEF | dict(momentum=0.99, forgetting=2.0)
+PLANS["memory"] = each(
+    LONG,
+    dict(now=0.3),
+    dict(now=0.12),
+    dict(now=0.3, forgetting=5.0),
+    dict(now=0.3, rate=0.05),
+    dict(now=0.12, rate=0.012),
+)
+CENTRED = dict(step="shampoo", centred=True)
+THIN = SIX | dict(phones=64, rounds=24, every=12, scored_one_in=8, warm=3, always=6, refresh=3)
+PLANS["pythia-thin-2"] = each(THIN, CENTRED | dict(rate=0.016), CENTRED | dict(rate=0.006, ridge=1.0))
+PLANS["memory-2"] = each(
+    LONG | dict(now=0.3), dict(blend=0.4), dict(depth=1.5), dict(head_rate=0.012), dict(ridge=1.0)
+)
+PLANS["apart"] = {
+    "own phones": LONG | dict(now=0.3, forgetting=5.0, phones=1000, odds=LEAN["odds"], every=40)
 }

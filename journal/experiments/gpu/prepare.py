@@ -58,9 +58,9 @@ def standin(data):
 
 
 def pythia(data):
-    """Weights are rounded to 8 bits or fewer and a fifth of the text is left out, so that all fits."""
+    """Weights are rounded to 8 bits or fewer and three fifths of the text are left out, so that all fits."""
     text, module = Text("pythia-70m", "large", 32, 0), subjects.load("pythia-70m").module
-    streams = {i: each[np.arange(len(each)) // 4096 % 5 > 0] for i, each in enumerate(text._streams)}
+    streams = {i: each[np.arange(len(each)) // 4096 % 5 < 2] for i, each in enumerate(text._streams)}
     kept = np.r_[
         0, 1 + np.argsort(-np.bincount(np.concatenate(list(streams.values())))[1:], kind="stable")[:16383]
     ]

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from steps import SEARCH_STEPS, Directions
 from text import Dealer
 
-from layerfold.learning import probe, rates
+from layerfold.learning import probe, rates, whitening
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
@@ -111,6 +111,7 @@ class Run:
         self.anchors = None
         self.powers = nn.new(4, shape.blocks)
         self.evidence = []
+        self.odds = tensor(job.odds)[:, None]
 
     def round(self):
         job = self.job
@@ -123,6 +124,9 @@ class Run:
             self.stream[starts[:, None] + torch.arange(T + 1, device=DEVICE)].long().split(self.model.windows)
         )
         self.model.load(self.download())
+        if job.choice == "lean":
+            self.step_on_some(batches)
+            return
         if job.choice == "all":
             halves = self.shape.zeros(), self.shape.zeros()
             for index, batch in enumerate(batches):
@@ -141,6 +145,17 @@ class Run:
         for concern in () if job.rate else policy.concerns():
             key = f"{concern.maker} {concern.kind}"
             self.named[key] = self.named.get(key, 0) + 1
+
+    def step_on_some(self, batches):
+        """Each layer gets its own random part of the phones, with no delta made for any one of them."""
+        model, sums, counts = self.model, self.shape.zeros(), nn.new(self.layers)
+        for batch in batches:
+            model.run(batch)
+            chosen = torch.rand(self.layers, len(batch), device=DEVICE, generator=self.luck) < self.odds
+            nn.add_some(model, sums, chosen.split([self.shape.blocks, 1]))
+            counts += chosen.sum(1)
+        means = [each / count for each, count in zip(sums, by_group(counts.clamp(min=1)), strict=True)]
+        self.step(means, self.job.phones * np.array(self.job.odds))
 
     def step_on_all(self, one, other):
         """From the sums of two halves of the phones."""
@@ -175,7 +190,7 @@ class Run:
 
     def probes(self):
         """For each group: a row of sampled signs for each layer's trace, then one for its recent sample."""
-        found, recent = [], (self.mean, self.directions.m)
+        found, recent = [], (self.mean, self.directions.recent)
         kinds = [
             self.state.paces[i].probe.seed[0] if i in self.state.paces else 0 for i in range(self.layers)
         ]
@@ -284,7 +299,7 @@ class Run:
 
     def feedback(self, g, on, rules):
         """The paces, and each layer's rate and its new direction's share of the trace."""
-        m, trace, paces = self.directions.m, self.trace, {}
+        m, trace, paces = self.directions.recent, self.trace, {}
         found, fresh = np.zeros((2, self.layers))
         kinds = np.random.default_rng([self.job.seed, 3, self.done]).integers(2, size=self.layers).tolist()
         products = torch.stack(
@@ -295,12 +310,15 @@ class Run:
                 low, high = (each * zz**0.5 if zz else 0 for each in rule.believed)
                 swing = -gm / (gg * mm) ** 0.5 if gg * mm else 0.0
                 pace = rule.after(min(max(gz * PHONE_RATE * rule.damping, low), high), swing)
-                paces[i] = replace(pace, probe=Probe(bytes([kinds[i]]), b""))
+                share = whitening.next_share(rule.pace, rule.whitening, -swing)
+                paces[i] = replace(pace, probe=Probe(bytes([kinds[i]]), b""), whitening=share)
+                self.directions.shares[i : i + 1] = [share] * (i < self.shape.blocks)
                 found[i] = rule.factor * pace.rate
                 fresh[i] = 1 - rates.trace_decay(pace)
             group, row = divmod(i, self.shape.blocks)
             if rule.shrinking != 1:
-                m[group][row] *= rule.shrinking
+                for each in {id(one): one for one in (m[group], self.directions.m[group])}.values():
+                    each[row] *= rule.shrinking
                 self.directions.v[group][row] *= rule.shrinking**2
             if rule.damping != 1:
                 g[group][row] *= rule.damping
@@ -332,6 +350,7 @@ class Run:
                 job.rate * np.exp(job.depth * np.linspace(-0.5, 0.5, self.shape.blocks)),
                 job.head_rate or job.rate,
             )
+            found *= np.array(job.by_layer or 1)
             found *= on * min(1, t / job.warm) * falling * (1 - (t - 1) / job.rounds if job.fade else 1)
         self.rates = found
         self.counts = counts
@@ -372,25 +391,27 @@ class Run:
         job, began_s = self.job, time.time()
         first = self.score(self.w)
         found = {
-            "loss": {0: [round(SHARES @ first, 4)]},
+            "loss": {0: [round(float(SHARES @ first), 4)]},
             "by_maker": {0: first.round(3).tolist()},
             "rates": {},
         }
         with contextlib.ExitStack() as stack:
             for name, value in job.constants.items():
                 stack.enter_context(mock.patch.object(rates, name, value))
+            if job.step != "product":
+                stack.enter_context(mock.patch.object(whitening, "is_affordable", lambda _: False))
             while self.done < job.rounds and time.time() < deadline_s:
                 self.round()
                 if job.measure and self.done in (5, 15, 30, 60, 120, 240):
                     ratios = self.powers[::2] / self.powers[1::2].clamp(min=1e-30)
                     found.setdefault("signal_over_noise", {})[self.done] = [short(each) for each in ratios]
                     self.powers.zero_()
-                if self.done in (SEARCH_STEPS, 150, job.rounds) and not job.rate:
+                if self.done in (10, 25, SEARCH_STEPS, 150, job.rounds) and not job.rate:
                     found["rates"][self.done] = short(self.rates)
                 if self.done % job.every == 0 or self.done == job.rounds:
                     others = self.averages[1:] if self.done == job.rounds else ()
                     scores = [self.score(each) for each in (self.averages[0], self.w, *others)]
-                    found["loss"][self.done] = [round(SHARES @ each, 4) for each in scores]
+                    found["loss"][self.done] = [round(float(SHARES @ each), 4) for each in scores]
                     found["by_maker"]["last"] = scores[job.fade].round(3).tolist()
                     if not SHARES @ scores[0] < SHARES @ first + 1:
                         break

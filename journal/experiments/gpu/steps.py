@@ -87,19 +87,24 @@ class Directions:
         self.squares = {}
         self.m = shape.zeros()
         self.v = shape.zeros()
+        self.recent = shape.zeros() if job.step == "product" else self.m
+        self.shares = [0.0] * shape.blocks
 
     @property
     def fresh(self):
+        if self.job.step == "product":
+            return 0.05 / (1 - 0.95**self.t)
         return max(1 - self.job.decay, 2 / (self.t + 1))
 
     @property
     def is_due(self):
-        return self.t <= 20 or self.t % self.job.refresh == 0
+        return self.t <= self.job.always or self.t % self.job.refresh == 0
 
     def __call__(self, g):
         self.t += 1
         blocks = self.adam(0, g[0]) if self.job.step == "adam" else self.blocks(g[0])
         head = self.adam(1, g[1])
+        self.recent[1] = self.m[1]
         if self.job.head != "adam":
             mean, m, d = (self.shape.parts(1, each)["words"] for each in (g[1], self.m[1], head))
             d[:] = self.whitened_head(mean, m, d)
@@ -114,17 +119,43 @@ class Directions:
     def blocks(self, g):
         job, sizes = self.job, self.shape.vectors[0]
         keep = job.momentum or min(0.95, 1 - 0.2 * min(1, SEARCH_STEPS / self.t))
+        if job.forgetting:
+            keep = min(keep, 1 - job.forgetting / (self.t + 2 * job.forgetting))
         means, old = self.shape.parts(0, g), self.shape.parts(0, self.m[0])
         pairs = [(old[name], means[name]) for name in MATRICES]
         pairs += zip(*(each["vec"][:, None].split(sizes, 2) for each in (old, means)), strict=True)
         for momentum, mean in pairs:
             momentum *= (LONGEST_MEMORY * length(mean) / length(momentum)).clamp(max=1)
+        if job.step == "product":
+            return self.as_the_product(g, keep)
+        samples = self.shape.parts(0, g - self.m[0]) if job.centred else means
         ahead = self.m[0].lerp_(g, 1 - keep).lerp(g, 1 - keep)
+        if job.now:
+            ahead = self.m[0] + job.now * g
+        if job.slow and self.t > SEARCH_STEPS:
+            ahead += job.slow * self.v[0].lerp_(g, 0.01)
         parts = self.shape.parts(0, ahead)
         for vector in parts["vec"].split(sizes, 1):
             vector *= job.vectors / length(vector[:, None])[:, 0]
         for name in MATRICES:
-            parts[name][:] = self.matrix(name, parts[name], means[name]) * job.gains.get(name, 1)
+            parts[name][:] = self.matrix(name, parts[name], samples[name]) * job.gains.get(name, 1)
+        return ahead
+
+    def as_the_product(self, g, plain):
+        w, noises = torch.tensor(self.shares).to(DEVICE)[:, None], self.shape.parts(0, g - self.m[0])
+        self.recent[0].lerp_(g, 1 - plain)
+        self.m[0].lerp_(g, (1 - w) * (1 - plain) + w * min(0.2, max(0.01, 5 / self.t)))
+        ahead = self.m[0].lerp(g, (1 - w) * (1 - plain) + w * 0.25)
+        parts = self.shape.parts(0, ahead)
+        for vector in parts["vec"].split(self.shape.vectors[0], 1):
+            vector *= (0.25 + 0.5 * w) / length(vector[:, None])[:, 0]
+        for name in MATRICES:
+            x, step = parts[name], 0
+            if min(self.shares) < 1:
+                step = (1 - w[:, None]) * (evenly(x) if self.t > SEARCH_STEPS else orthogonal(x))
+            if any(self.shares):
+                step = step + 3 * w[:, None] * self.matrix(name, x, noises[name])
+            x[:] = step
         return ahead
 
     def observe(self, name, mean):
@@ -155,6 +186,9 @@ class Directions:
         else:
             d = left.w @ x @ right.w.mT
             d = left.w.mT @ (orthogonal(d) if job.step == "white_muon" else d) @ right.w
+        if job.blend:
+            plain = orthogonal(x)
+            d = torch.lerp(d / length(d), plain / length(plain), job.blend)
         return d * (LENGTH * min(x.shape[1:]) ** 0.5 / length(d))
 
     def whitened_head(self, mean, m, adam):

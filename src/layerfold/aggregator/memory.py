@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from layerfold.aggregator.settings import KERNEL_SHARE, AggregatorSettings
 from layerfold.aggregator.state.book import Book
 from layerfold.errors import LayerfoldError
+from layerfold.learning import whitening
+from layerfold.protocol.layout import Layer
 from layerfold.protocol.messages import FileRef
 from layerfold.protocol.records import MOST_MODELS, Kit, Member, Room
 from layerfold.support import pages, spill
@@ -23,6 +25,8 @@ _USABLE_SHARE = 0.97
 """Of the pool. The rest is gaps."""
 _STEP_BYTES, _FETCH_BYTES, _NOISE_BYTES = 38, 12, 40
 """For each value of a layer: to step it, to fetch a share and give one, and to noise or unmask it."""
+_WHITENED_BYTES, _COVARIANCE_BYTES = 16, 12
+"""More to step a block that can be whitened: for each of its values, and for each of its covariances'."""
 _WIDE_TIMES = 3
 """A sum that is not on the 4-bit grid soon has a 64-bit part too."""
 _WIRE_BYTES = {"float32": 4, "bfloat16": 2, "masked": 2, "int4": 0.6}
@@ -58,6 +62,7 @@ class _Needs(NamedTuple):
     pooled_bytes: int
     wide_times: int
     layer_values: int
+    step_bytes: int
     body_bytes: int
     """The largest that the recipe asks for."""
     outsize_bytes: int
@@ -76,14 +81,15 @@ class _Needs(NamedTuple):
         """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
         log_bytes = self.log_bytes(parts)
         counting = (_BODIES_SHARE + 0.1) * parts.transfers_bytes + self.outsize_bytes + 3 * log_bytes
-        a_value = _STEP_BYTES * parts.layers_at_once + _FETCH_BYTES * self.wide_times * parts.fetches_at_once
+        fetch_bytes = _FETCH_BYTES * self.wide_times * self.layer_values
+        closing = self.step_bytes * parts.layers_at_once + fetch_bytes * parts.fetches_at_once
         always = (
             self.wide_times * self.pooled_bytes
             + self.replay_bytes(parts)
             + parts.files_bytes
             + parts.ahead_bytes
         )
-        return math.ceil((always + max(counting, a_value * self.layer_values)) / _USABLE_SHARE)
+        return math.ceil((always + max(counting, closing)) / _USABLE_SHARE)
 
     def total_bytes(self, parts: Parts) -> int:
         noise = self.is_noised * _NOISE_BYTES * parts.layers_at_once * self.layer_values
@@ -136,6 +142,7 @@ def plan(
         sum(map(book.scheme.pooled_bytes, range(len(sizes)))),
         _WIDE_TIMES if book.scheme.has_wide_sums else 1,
         sizes[0],
+        max(map(_step_bytes, book.base.layout.layers)),
         min(any_body_bytes, int(a_value_bytes * sum(sizes[: book.settings.max_layers]))),
         any_body_bytes * (any_body_bytes > _BODIES_SHARE * transfers_bytes),
         book.scheme.hides_lengths,
@@ -168,6 +175,11 @@ def plan(
     return _grown(common_bytes + share_bytes, needs, least, ample)
 
 
+def _step_bytes(layer: Layer) -> int:
+    covariances = whitening.stored_values(layer)
+    return (_STEP_BYTES + _WHITENED_BYTES * bool(covariances)) * layer.size + _COVARIANCE_BYTES * covariances
+
+
 def _common_bytes(settings: AggregatorSettings) -> int:
     return _PROGRAM_BYTES + 2 * settings.kernel_bytes
 
@@ -188,7 +200,7 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
                 parts = more if needs.total_bytes(more) <= memory_bytes else parts
     borrowed = min(
         ample.layers_at_once - parts.layers_at_once,
-        needs.replay_bytes(parts) // (_STEP_BYTES * needs.layer_values),
+        needs.replay_bytes(parts) // needs.step_bytes,
     )
     commit_bytes = math.inf if parts.commit_bytes == ample.commit_bytes else max(1, parts.commit_bytes)
     return Plan(

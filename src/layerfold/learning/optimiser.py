@@ -10,19 +10,23 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from layerfold.learning import _passes, probe
+from layerfold.learning import _passes, probe, whitening
 from layerfold.learning._passes import product as product
 from layerfold.learning.rates import MOST_TRACE_GROWTH, SEARCH_STEPS, SMALLEST_RATE, Rule, trace_decay
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.pace import Pace
-from layerfold.protocol.weights import Floats, halved, split
+from layerfold.protocol.weights import Floats, halved
 from layerfold.support.pages import Number, recycled_array
 from layerfold.support.threads import side_by_side
 
 MOMENTUM = 0.9
 MUON_MOMENTUM = (0.8, 0.95)
 """In the search a short memory lets feedback see an overshoot sooner. Later a long one evens out noise."""
+WHITENED_FORGETTING, WHITENED_MOMENTUM = 5, 0.99
+"""A whitened step remembers about the last fifth of the steps, since faint directions take long to show."""
+WHITENED_NOW = 0.25
+"""The round's own mean in a whitened step. It keeps steep directions from swinging on so long a memory."""
 LONGEST_MEMORY = 4.0
 """Of Muon's momentum, in the round's means. A mean of means is usually shorter than one."""
 AVERAGE_FROM_LAST = 8
@@ -76,17 +80,21 @@ def step(
         remembered = _borne_out(layer, mean, state) if method(settings.optimiser, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
-        moved, kept = _direction(settings, layer, mean, remembered, steps)
+        swing, share = _swing(mean, recent_of(state)), rule.whitening
+        if rule.pace:
+            share = whitening.next_share(rule.pace, share, -swing)
+        moved, kept = _direction(settings, layer, mean, remembered, steps, share)
         del remembered
         rate, pace = rule.factor, None
         if rule.pace:
             trace = state.get("trace") if rule.pace.steps > rule.pace.resumed_at else None
             if trace is not None and rule.is_linear and rule.rescaling != 1:
                 trace = trace * np.float32(min(rule.rescaling, MOST_TRACE_GROWTH))
-            pace = rule.after(_agreement(mean, trace, *rule.believed), _swing(mean, state.get("momentum")))
+            pace = rule.after(_agreement(mean, trace, *rule.believed), swing)
             rate *= pace.rate * (_warmth(pace, steps) if "variance" in kept else 1.0)
             kept["trace"] = _blend(trace, moved, trace_decay(pace))
-            pace = replace(pace, probe=probe.take(layer, kept["trace"], mean, kept["momentum"]))
+            recent = kept.get("recent", kept["momentum"])
+            pace = replace(pace, probe=probe.take(layer, kept["trace"], mean, recent), whitening=share)
         rate = max(rate, SMALLEST_RATE)
         moved *= np.float32(rate)
         moved += weights
@@ -118,8 +126,13 @@ def averaged(average: Floats, weights: Floats, age: int) -> Floats | None:
 
 
 def stored(state: Mapping[str, Floats]) -> dict[str, NDArray[np.generic]]:
-    """The trace only steers the rate, so half its bits do. That is a quarter of Muon's state."""
-    return {name: halved(each) if name == "trace" else each for name, each in state.items()}
+    """What only steers the rate needs half its bits. That saves a quarter of Muon's state."""
+    return {name: halved(each) if name in ("trace", "recent") else each for name, each in state.items()}
+
+
+def recent_of(state: Mapping[str, Floats]) -> Floats | None:
+    """The momentum that shows swings. A whitened step's is too long for that, so Muon's is kept too."""
+    return state.get("recent", state.get("momentum"))
 
 
 def method(optimiser: str, layer: Layer) -> str:
@@ -159,8 +172,11 @@ def _swing(mean: Floats, momentum: Floats | None) -> float:
 
 def _shrunk(state: Mapping[str, Floats], factor: float) -> Mapping[str, Floats]:
     """Old momentum would drown the new means, and then old variance would all but stop the layer."""
-    powers = {"momentum": 1, "variance": 2}
-    return {name: values * np.float32(factor ** powers.get(name, 0)) for name, values in state.items()}
+    powers = {"momentum": 1, "recent": 1, "variance": 2}
+    return {
+        name: values * np.float32(factor ** powers[name]) if name in powers else values
+        for name, values in state.items()
+    }
 
 
 def _risen(state: Mapping[str, Floats], mean: Floats, steps: int, most: float) -> Mapping[str, Floats]:
@@ -191,35 +207,59 @@ def _borne_out(layer: Layer, mean: Floats, state: Mapping[str, Floats]) -> Mappi
         length, asked = math.sqrt(_squares(old)[0].sum()), math.sqrt(by_row.sum())
         if length > LONGEST_MEMORY * asked:
             old *= np.float64(LONGEST_MEMORY * asked / length)
-    return {"momentum": momentum}
+    return {**state, "momentum": momentum}
 
 
 def _direction(
-    settings: LearningSettings, layer: Layer, mean: Floats, state: Mapping[str, Floats], steps: int
+    settings: LearningSettings,
+    layer: Layer,
+    mean: Floats,
+    state: Mapping[str, Floats],
+    steps: int,
+    share: float,
 ) -> tuple[Floats, dict[str, Floats]]:
     if settings.optimiser == "mean":
         return mean.copy(), {}
-    keep = _muon_momentum(steps) if method(settings.optimiser, layer) == "muon" else MOMENTUM
-    momentum = _blend(state.get("momentum"), mean, keep)
-    if method(settings.optimiser, layer) == "adam":
-        spread, ratio = (recycled_array(len(mean), np.float32) for _ in range(2))
-        variance = _blend(state.get("variance"), np.square(mean, out=spread), VARIANCE_DECAY)
-        np.sqrt(np.divide(variance, np.float32(1 - VARIANCE_DECAY ** (steps + 1)), out=spread), out=spread)
-        spread += np.float32(ADAM_FLOOR * spread.sum() / max(1, len(spread)) + ADAM_EPSILON)
-        # Momentum inherited from another optimiser has no variance to match, and could be any size.
-        np.divide(momentum, np.float32(1 - MOMENTUM ** (steps + 1)), out=ratio)
-        np.clip(np.divide(ratio, spread, out=ratio), -3, 3, out=ratio)
-        return ratio, {"momentum": momentum, "variance": variance}
-    ahead = _blend(momentum, mean, keep)
-    if settings.optimiser == "muon":
+    if method(settings.optimiser, layer) == "muon":
+        return _muon(layer, mean, state, steps, share)
+    momentum = _blend(state.get("momentum"), mean, MOMENTUM)
+    if settings.optimiser == "momentum":
+        return _blend(momentum, mean, MOMENTUM), {"momentum": momentum}
+    spread, ratio = (recycled_array(len(mean), np.float32) for _ in range(2))
+    variance = _blend(state.get("variance"), np.square(mean, out=spread), VARIANCE_DECAY)
+    np.sqrt(np.divide(variance, np.float32(1 - VARIANCE_DECAY ** (steps + 1)), out=spread), out=spread)
+    spread += np.float32(ADAM_FLOOR * spread.sum() / max(1, len(spread)) + ADAM_EPSILON)
+    # Momentum inherited from another optimiser has no variance to match, and could be any size.
+    np.divide(momentum, np.float32(1 - MOMENTUM ** (steps + 1)), out=ratio)
+    np.clip(np.divide(ratio, spread, out=ratio), -3, 3, out=ratio)
+    return ratio, {"momentum": momentum, "variance": variance}
+
+
+def _muon(
+    layer: Layer, mean: Floats, state: Mapping[str, Floats], steps: int, share: float
+) -> tuple[Floats, dict[str, Floats]]:
+    """That `share` of the step is whitened, and the rest is orthogonalised."""
+    keep, keep_ahead = _muon_momenta(steps, share)
+    kept = {"momentum": _blend(state.get("momentum"), mean, keep)}
+    ahead = _blend(kept["momentum"], mean, keep_ahead)
+    plain = np.positive(ahead, out=recycled_array(len(mean), np.float32)) if 0 < share < 1 else ahead
+    if share:
+        kept["recent"] = _blend(recent_of(state), mean, _muon_momenta(steps, 0.0)[0])
+        kept["covariances"] = whitening.whiten(
+            layer, ahead, mean, state.get("momentum"), state.get("covariances")
+        )
+    if share < 1:
         work = _orthogonalise if steps < SEARCH_STEPS else _orthogonalise_evenly
-        side_by_side([partial(work, strip) for strip in strips(layer, ahead)], ahead.nbytes)
-    return ahead, {"momentum": momentum}
+        side_by_side([partial(work, strip) for strip in strips(layer, plain)], plain.nbytes)
+    return _blend(ahead, plain, share) if 0 < share < 1 else ahead, kept
 
 
-def _muon_momentum(steps: int) -> float:
+def _muon_momenta(steps: int, share: float) -> tuple[float, float]:
+    """What the momentum keeps of itself, and how much of the step it then is."""
     early, late = MUON_MOMENTUM
-    return min(late, 1 - (1 - early) * min(1, SEARCH_STEPS / (steps + 1)))
+    plain = min(late, 1 - (1 - early) * min(1, SEARCH_STEPS / (steps + 1)))
+    whitened = min(WHITENED_MOMENTUM, max(early, 1 - WHITENED_FORGETTING / (steps + 1)))
+    return plain + share * (whitened - plain), plain + share * (1 - WHITENED_NOW - plain)
 
 
 def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
@@ -232,11 +272,8 @@ def _blend(old: Floats | None, new: Floats, keep: float) -> Floats:
 
 def strips(layer: Layer, flat: Floats) -> Iterator[Floats]:
     """Views of each tensor as matrices that are no taller than they are wide."""
-    for tensor in split(layer, flat).values():
-        if tensor.size:
-            matrix = tensor.reshape(next((length for length in tensor.shape if length > 1), 1), -1)
-            wide = matrix if matrix.shape[0] <= matrix.shape[1] else matrix.T
-            yield from np.array_split(wide, -(-len(wide) // MAX_STRIP_ROWS))
+    for wide in whitening.wide_views(layer, flat):
+        yield from np.array_split(wide, -(-len(wide) // MAX_STRIP_ROWS))
 
 
 def _orthogonalise(strip: Floats) -> None:

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from layerfold.learning import grid, rates, steering, votes, weighting
+from layerfold.learning import grid, rates, steering, votes, weighting, whitening
 from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts
 from layerfold.learning.gathering import Crowd, unheld
 from layerfold.learning.leans import Pushes
@@ -43,7 +43,9 @@ class Policy:
         self._layers = layout.layers
         self._blocks = [index for index, layer in enumerate(layout.layers) if layer.kind == "block"]
         self._quorum, self._masks = settings.quorum, settings.masking
-        self._phone_rate, self._phone_steps = settings.recipe.rate, settings.recipe.steps
+        self._phone_rate = settings.recipe.rate
+        # Apps count examples as they please, so no more than one is believed for each of a phone's steps.
+        self._examples = min(state.median_examples, settings.recipe.steps)
         self._max_share, self._most_layers = settings.max_maker_share, settings.max_layers
         self._learning = learning = settings.learning
         self._paces = paces_for(state, learning, layout.layers)
@@ -190,7 +192,9 @@ class Policy:
         ]
         units, is_linear = self._units(cohort, paces, usual), self._learning.optimiser == "momentum"
         current = [rates.converted(pace, *unit, is_linear) for pace, unit in zip(paces, units, strict=True)]
-        freedom, floors = self._freedom(seen), self._floors(cohort, current, ranges)
+        trainers = weighting.usual_trainers(self._state.coverage, cohort)
+        whitened = self._most_whitening(trainers)
+        freedom, floors = self._freedom(seen), self._floors(cohort, trainers, current, ranges)
         fastest = max((current[index].rate for index in self._blocks), default=0.0)
         return [
             rates.Rule(
@@ -209,6 +213,7 @@ class Policy:
                 rescaling=units[index][1],
                 is_linear=is_linear,
                 phones=len(cohort),
+                whitening=whitened[index],
             )
             for index, (pace, within, (lowest, highest)) in enumerate(
                 zip(current, ranges, pushes.believed.tolist(), strict=True)
@@ -220,10 +225,8 @@ class Policy:
     ) -> list[tuple[float, float]]:
         """By layer, as `rates.measured` gives them. Manifests show how lengths change, so they are rough."""
         clips, found = [self.clip(index) for index in range(len(paces))], []
-        lengths, rate = (
-            cohort.lengths(np.array(clips)).tolist(),
-            max(self._phone_rate, votes.LEAST_PHONE_RATE),
-        )
+        lengths = cohort.lengths(np.array(clips)).tolist()
+        rate = max(self._phone_rate, votes.LEAST_PHONE_RATE)
         for pace, length, clip, norm in zip(paces, lengths, clips, usual, strict=True):
             # One maker's faint deltas must not wipe the state out. A first step's clip may be a low guess.
             least = norm / votes.FAINT if pace.unit else norm
@@ -233,11 +236,17 @@ class Policy:
             )
         return found
 
-    def _floors(self, cohort: Cohort, paces: Sequence[Pace], ranges: Sequence[rates.Range]) -> list[float]:
+    def _most_whitening(self, trainers: Reals) -> list[float]:
+        if self._learning.optimiser != "muon":
+            return [0.0] * len(trainers)
+        return list(map(whitening.most_share, self._layers, (trainers * self._examples).tolist()))
+
+    def _floors(
+        self, cohort: Cohort, trainers: Reals, paces: Sequence[Pace], ranges: Sequence[rates.Range]
+    ) -> list[float]:
         """The reach limit may have held a block's own search back, so it can borrow the top blocks'."""
         anchors, blocks = [pace.anchor for pace in paces], self._blocks
         top = rates.usual_anchor([paces[index] for index in blocks[2 * len(blocks) // 3 :]])
-        trainers = weighting.usual_trainers(self._state.coverage, cohort)
         supply = steering.supply(trainers[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
@@ -245,6 +254,8 @@ class Policy:
         for index, pace in enumerate(paces):
             anchors[index] *= max(ample, rates.fullness(pace, len(cohort)))
         plenty = self._plenty(cohort, rates.FLOOR_ROUNDS)
+        whitened = sum(paces[index].whitening for index in blocks) / max(1, len(blocks))
+        plenty = max(plenty, rates.WHITENED_PLENTY * whitened)
         return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
@@ -259,18 +270,22 @@ class Policy:
         return freedom
 
     def _plenty(self, cohort: Cohort, rounds: int) -> float:
-        """Apps count examples as they please, so no more than one is believed for each of a phone's steps."""
-        examples = min(self._state.median_examples, self._phone_steps)
         weights = sum(layer.size for layer in self._layers)
-        return steering.plenty(cohort, examples, rounds, weights)
+        return steering.plenty(cohort, self._examples, rounds, weights)
 
     def _targets(self, cohort: Cohort, unused: Sequence[int] = ()) -> Reals:
         freedom = self._freedom(self._state.makers)
         plenty = self._plenty(cohort, min(self._state.rounds, steering.REMEMBERED_ROUNDS))
+        plenty = max(plenty, self._whitening_if_even(cohort))
         slope = steering.loosened(self._learning.coverage_slope, freedom, plenty, self._state.rounds)
         heads = [index for index, layer in enumerate(self._layers) if layer.kind == "head"]
         heads = heads if self._learning.coverage_slope else []
         return steering.targets(cohort, self._aimed_quorum(cohort), slope, heads, unused)
+
+    def _whitening_if_even(self, cohort: Cohort) -> float:
+        """A whitened block makes good use of its phones wherever it lies, so those are spread evenly."""
+        trainers = np.full(len(self._layers), cohort.slots.sum() / len(self._layers))
+        return sum(self._most_whitening(trainers)) / max(1, len(self._blocks))
 
     def _aimed_quorum(self, cohort: Cohort) -> int:
         if not (self._masks and cohort):

@@ -319,6 +319,8 @@ class LayerOutcome(Struct, frozen=True):
     """What it first scaled its state by. It is under 1 when the phones' deltas have become shorter."""
     rising: float = 1.0
     """The most that Adam's spread was then scaled by. It is over 1 when they have become longer."""
+    whitening: float = 0.0
+    """The share of the step that was [whitened](docs/reference/formulas.md#whitening), from 0 to 1."""
     opened: int | UnsetType = UNSET
     """In a masked round: the phones whose buckets were opened and found sound. Q counts these."""
     dropped: tuple[Dropped, ...] | UnsetType = UNSET

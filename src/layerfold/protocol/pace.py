@@ -29,3 +29,5 @@ class Pace(Struct, frozen=True, omit_defaults=True):
     """The usual size of the rounds that `anchor` was found in. 0 up to release 0.5.0."""
     resumed_at: int = 0
     """Its `steps` when another optimiser last took over. Its trace and its variance are no older."""
+    whitening: float = 0.0
+    """The share of its last step that was whitened. 0 up to release 0.6.0."""

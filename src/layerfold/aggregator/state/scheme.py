@@ -391,6 +391,7 @@ class Scheme(ABC, Generic[TotalT]):
             unit_exponent=unit_exponent(clip),
             shrinking=min(1.0, rescaling),
             rising=max(1.0, rescaling),
+            whitening=result.pace.whitening if result and result.pace else 0.0,
             total_hash=(result.total_hash or None) if result else None,
             rate=result.rate if result else 0.0,
         )

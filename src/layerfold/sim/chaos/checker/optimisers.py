@@ -24,6 +24,7 @@ class Optimiser:
         self._layer = layer
         self._steps, self._rising = 0, 1.0
         self._momentum = self._variance = np.zeros(layer.size)
+        self._covariances: dict[int, tuple[Doubles, Doubles]] = {}
 
     def knows_state(self, steps: int) -> bool:
         return bool(self._kind == "mean" or steps == self._steps)
@@ -32,7 +33,15 @@ class Optimiser:
         self._rising = rising
         self._momentum, self._variance = factor * self._momentum, factor**2 * self._variance
 
-    def explains(self, old: Floats, new: Floats, mean: Floats, rate: float, damping: float = 1.0) -> bool:
+    def explains(
+        self,
+        old: Floats,
+        new: Floats,
+        mean: Floats,
+        rate: float,
+        damping: float = 1.0,
+        whitening: float = 0.0,
+    ) -> bool:
         """Take the step, and say whether it leads from `old` to `new`."""
         if self._kind == "mean":
             return (old + np.float32(rate) * mean).tobytes() == new.tobytes()
@@ -41,13 +50,14 @@ class Optimiser:
             self._momentum = np.concatenate(
                 [by_strip(_limited, *pair).ravel() for pair in zip(*pairs, strict=True)]
             )
-        return is_step(old, new, rate * self._direction(damping * mean.astype(np.float64)))
-
-    def _direction(self, mean: Doubles) -> Doubles:
         self._steps += 1
-        new = min(0.2, max(0.05, 10 / self._steps)) if self._kind == "muon" else 0.1
-        old = 1 - new
-        self._momentum = old * self._momentum + new * mean
+        damped = damping * mean.astype(np.float64)
+        return is_step(
+            old, new, rate * (self._muon(damped, whitening) if self._kind == "muon" else self._other(damped))
+        )
+
+    def _other(self, mean: Doubles) -> Doubles:
+        self._momentum = 0.9 * self._momentum + 0.1 * mean
         if self._kind == "adam":
             if self._variance.any():
                 wanted = (mean**2).sum() * (1 - 0.99 ** (self._steps - 1)) / self._variance.sum()
@@ -56,11 +66,47 @@ class Optimiser:
             spread = np.sqrt(self._variance / (1 - 0.99**self._steps))
             spread += 0.03 * spread.mean() + 1e-15
             return np.clip(self._momentum / (1 - 0.9**self._steps) / spread, -3, 3)
-        ahead = old * self._momentum + new * mean
-        if self._kind == "momentum":
-            return ahead
+        return 0.9 * self._momentum + 0.1 * mean
+
+    def _muon(self, mean: Doubles, w: float) -> Doubles:
+        plain = min(0.2, max(0.05, 10 / self._steps))
+        b, c = (1 - w) * plain + w * min(0.2, max(0.01, 5 / self._steps)), (1 - w) * plain + w * 0.25
+        noises = matrices(self._layer, mean - self._momentum)
+        self._momentum = (1 - b) * self._momentum + b * mean
+        aheads = matrices(self._layer, (1 - c) * self._momentum + c * mean)
         strip = _even if self._steps > 50 else _orthogonal
-        return np.concatenate([by_strip(strip, matrix).ravel() for matrix in matrices(self._layer, ahead)])
+        parts = [(1 - w) * by_strip(strip, each) for each in aheads]
+        if not w:
+            self._covariances.clear()
+        for index, part in enumerate(parts if w else ()):
+            part += w * self._whitened(index, aheads[index], noises[index])
+        return np.concatenate([each.ravel() for each in parts])
+
+    def _whitened(self, index: int, ahead: Doubles, noise: Doubles) -> Doubles:
+        if ahead.shape[0] > ahead.shape[1]:
+            return self._whitened(index, ahead.T, noise.T).T
+        if len(ahead) == 1:
+            return _of_length(ahead, 0.75)
+        rows, columns = ahead.shape
+        left, right = self._covariances.get(index) or (np.zeros((rows, rows)), np.zeros((columns, columns)))
+        right = _with_sample(right, noise.T @ _divided(left, noise))
+        left = _with_sample(left, noise @ _divided(right, noise.T))
+        self._covariances[index] = left, right
+        step = _divided(left, _divided(right, ahead.T).T) * np.outer(ahead.any(axis=1), ahead.any(axis=0))
+        return _of_length(step, 2.7 * rows**0.5)
+
+
+def _of_length(matrix: Doubles, length: float) -> Doubles:
+    return np.asarray(length * matrix / (np.linalg.norm(matrix) or 1))
+
+
+def _with_sample(covariance: Doubles, sample: Doubles) -> Doubles:
+    return np.asarray(0.95 * covariance + 0.05 * len(sample) * sample / (sample.trace() or 1))
+
+
+def _divided(covariance: Doubles, matrix: Doubles) -> Doubles:
+    ridge = 0.05 * (covariance.diagonal().mean() or 1)
+    return np.asarray(np.linalg.solve(covariance + ridge * np.eye(len(covariance)), matrix), np.float64)
 
 
 def is_average(age: int, old: Floats, weights: Floats, new: Floats | None) -> bool:

@@ -196,7 +196,7 @@ class Audit:
             return
         self.tally["stepped"] += 1
         optimiser.shrink(outcome.shrinking, outcome.rising)
-        if not optimiser.explains(start, weights, mean, outcome.rate, outcome.damping):
+        if not optimiser.explains(start, weights, mean, outcome.rate, outcome.damping, outcome.whitening):
             yield Violation("counted_once", f"{name} is not the step that its total gives")
 
     def _due_age(self, after: Manifest, old_age: int) -> int:
