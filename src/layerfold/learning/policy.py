@@ -255,8 +255,11 @@ class Policy:
             anchors[index] *= max(ample, rates.fullness(pace, len(cohort)))
         plenty = self._plenty(cohort, rates.FLOOR_ROUNDS)
         whitened = sum(paces[index].whitening for index in blocks) / max(1, len(blocks))
-        plenty = max(plenty, rates.WHITENED_PLENTY * whitened)
-        return [rates.floor(*each, plenty) for each in zip(self._layers, paces, anchors, strict=True)]
+        by_kind = {"block": plenty, "head": max(plenty, rates.WHITENED_PLENTY * whitened)}
+        return [
+            rates.floor(layer, pace, anchor, by_kind[layer.kind])
+            for layer, pace, anchor in zip(self._layers, paces, anchors, strict=True)
+        ]
 
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
         """Each layer's most rate, as a share of the fastest block's.

@@ -47,8 +47,8 @@ FLOORS = {"block": 1.5, "head": 3.0}
 """In anchors. Feedback finds the best rate for the next few rounds, and an average can bear more."""
 THIN_FLOOR = 0.7
 """What those fall to as rounds get thinner for the model's size. A wide model stalled on the full ones."""
-WHITENED_PLENTY = 0.35
-"""Rounds in which every block is whitened have at least this much of the way from that to the full floors."""
+WHITENED_PLENTY = 0.5
+"""Above whitened blocks, which change faster, a head has at least this much of the way to its full floor."""
 FLOOR_ROUNDS = 64
 """The floor is full if so many rounds give plenty of text. More would not make any one step less noisy."""
 FLOOR_STEPS = 150

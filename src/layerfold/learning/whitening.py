@@ -20,7 +20,7 @@ from layerfold.support.pages import recycled_array
 from layerfold.support.threads import side_by_side
 
 EXAMPLES_A_WIDTH = (1.0, 3.0)
-"""A block's examples in a round over its width, at which whitening begins and at which it is the whole step."""
+"""A block's examples in a round over its width, at which whitening begins and at which it is complete."""
 SHARE_BY_STEADINESS = (-0.95, -0.75, 0.3, 0.6), (0, 1, 1, 0)
 """The most share, by a mean's cosine with the momentum. One that repeats or reverses it is no noise."""
 LEAST_CHANGE = 0.1
