@@ -50,7 +50,7 @@ The first caught each of eleven faults that were planted in the record of 7106. 
 | Two of "privacy went back", in 7102 | The checker was wrong, as in [the last record](record-of-the-first-fixes.md). A restore's own version comes before `resume`, and the next was above every earlier one. |
 | Rounds of over a minute | Each had a comparison, and so [waited as the manual says](../docs/guarantees.md#where-the-promises-are-silent), or lay across a rescue. |
 | A maker's masked scores left out some phones, or were missing | Each that we looked up was a compared round in which under ten phones sent one kind of report, as [the manual says](../docs/masks.md). |
-| Bodies that were sent before a close, and ended `stale` | One in 7105 led to the third find. Two in 7103 came beside cut peer ports, before the first find was fixed. One in 7103 was sent 1.1 s early while the cores were full, and **was not traced**. The rest had heard `maker_full` or `overloaded`, never reached a server, or came again after the 10 s that a close waits. |
+| Bodies that were sent before a close, and ended `stale` | One in 7105 led to the third find. Two in 7103 came beside cut peer ports, before the first find was fixed. One in 7103 was sent 1.1 s early while the cores were full, and its record is gone. [A visitor that is stopped for as long](experiments/test_starved_visitor.py) counted all 18 bodies that had reached its machine, and refused all 6 whose TLS handshake it had not begun. So that is the likely cause, and the guarantees allow it. The rest had heard `maker_full` or `overloaded`, never reached a server, or came again after the 10 s that a close waits. |
 | A few check-ins heard "this server has not joined the cluster" | While a model moved, or for up to 10 s beside a cut peer port. They were told to try again. |
 | The eighth model got no receipt in 7104 | The script sent it layers of the wrong size. |
 | 27 versions were gone after the rescue of 7107 | Two disks of three were emptied, which is beyond the promise. All 27 came while the third node was frozen, or as it thawed. It had passed `/readyz` a second before, and **ready did not mean that it had their files.** No number was used again. |

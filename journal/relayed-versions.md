@@ -40,3 +40,23 @@ With the second source added, seven nodes took 9.2 and 8.3 s. Fifteen and 55 nod
 **We guessed wrong about three nodes.** On such links a relay would halve their close too. They keep the direct way for now, since a relay makes nodes read from disks that [already bound many closes](closes-in-turn.md#figures), and we did not measure that case.
 
 The price is that nodes read and send what they used only to receive. In a short round on five nodes, their core-seconds rose from between 8.7 and 10.5 to 11. On five nodes that share one disk, a close took 3.1 s against release 0.6.0's 2.5, and the second hop is the likely cause.
+
+## No relay on a fast link
+
+The relay was why the customer's close went from 2.3 s in 0.6.0 to 3.2. In `python -m benchmarks.close`, on three cores, the time from the last step to the last layer stored rose from about 1.5 s to between 2.7 and 3.5. The step itself was no slower.
+
+| Option | Verdict |
+|---|---|
+| Relay only from six nodes | Five nodes on 1 Gbit/s would be back at 25 s, by arithmetic. |
+| Send more copies whenever a lane is free | Layers come in a burst, so lanes are busy on any link. |
+| Judge the link by how long writes take | That has the disk in it: 53 to 494 MB/s over loopback, and 28 to 99 on 1 Gbit/s. |
+| **Judge it by the kernel's delivery rate** | Chosen. The best of a few writes is several GB/s over loopback, and was never over 123 MB/s on 1 Gbit/s. |
+
+The writer sends every copy itself if most nodes' links have shown 250 MB/s for each node of the cluster. So five nodes need 10 Gbit/s, and fifteen 30. With no measure yet, it relays. The 250 is a guess at a disk, and no link between those two speeds was tried.
+
+`layerfold bench --paced --tls --lean --phones 600 --speed 12 --processes 12`, on a 32-core EPYC that ran nothing else, in turns, and all verified:
+
+| | The close, s |
+|---|---|
+| 0.6.0 | 2.90, 2.11, 2.35 |
+| With this change | 2.03, 2.31, 2.28 |

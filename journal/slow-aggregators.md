@@ -46,3 +46,5 @@ So the phones' haste gives most of the gain in mid-round, and stepping aside hel
 **The aim of 10 s is missed, and a promise stands in the way.** A close counts every body that had reached a server, and waits 2 × `flush_s` for the phones of a lost one. Nobody can know which those are: the last beat is up to 0.5 s old. The audit and `tests/simulation/test_arrived.py` both hold the seal to those 10 s.
 Ending the wait once no resend is under way should give about 6.5 s, by arithmetic. It would drop a phone that needs over 5 s to notice, so it was not built. A `flush_s` of 4 makes the same trade for an operator who wants it.
 Beginning the wait 3 s before the fence failed that test's case with a long `fence_after_s`.
+
+**We looked again, and left it.** The seal must come 10 s after the last body that the frozen server may have had, and that body may have come as the close began. So with the default `flush_s` no design closes within 10 s, unless every invited phone is counted. The 0.7 s that are left are the close itself.
