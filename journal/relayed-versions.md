@@ -60,3 +60,23 @@ The writer sends every copy itself if most nodes' links have shown 250 MB/s for 
 |---|---|
 | 0.6.0 | 2.90, 2.11, 2.35 |
 | With this change | 2.03, 2.31, 2.28 |
+
+## Small layers between sites
+
+`python -m benchmarks.close --model tenth --aggregators 1 --sites`, with sites 30 to 70 ms apart, on three crowded cores. Times are from sealed to published, for each round of one run.
+
+| Five nodes, `--mbit 1000` | The close, s |
+|---|---|
+| A request for each layer | 4.3, 4.2, 3.9 |
+| [Layers share a request](far-closes.md), and a node fetches its files one by one | 4.7, 8.5, 4.7 |
+| The same, and it fetches six at once and syncs them together | **4.1, 3.5, 3.4** |
+
+So sharing first made relayed closes worse, and we saw that only because we measured three nodes again:
+
+| Three nodes | Direct | Relayed, one file at a time |
+|---|---|---|
+| `--mbit 100`, with no sites | 11.6, 12.1 | 9.2, 7.2 |
+| `--mbit 240` | 6.5, 7.0 | 6.0, 5.7 |
+| `--mbit 1000` | **2.0, 2.1** | 4.1, 5.3 |
+
+They keep the direct way. A far node's delivery rate is low on any link, so it cannot tell the first row from the last.

@@ -426,7 +426,7 @@ def a_version(count):
 
 @pytest.mark.parametrize("count", [4, 5, 15, 55])
 def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, count, monkeypatch):
-    monkeypatch.setattr(blobs, "_SHARED_BYTES", 0)  # As for layers of full size.
+    monkeypatch.setattr(messages, "SHARED_BYTES", 0)  # As for layers of full size.
 
     async def main(cluster):
         await asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in a_version(24)))

@@ -60,6 +60,8 @@ NO_INODES = f"{FULL}: it has no inodes left for more files, as `df -i` shows"
 HAS_WHOLE = 409
 OTHER_HASH = 422
 """The bytes that were sent are not those that the blob's name promises."""
+SHARED_BYTES = 16 << 20
+"""A version's files share a request up to this size. A larger one spends its time on its bytes."""
 MAX_BATCH_BLOBS = 32
 SMALL_BYTES = 64 << 10
 ABSENT, SURELY_ABSENT = 404, 410
@@ -177,6 +179,8 @@ class Copying(Struct, frozen=True):
     blobs: list[str]
     source: str
     """The URL of a node that has them whole. It is asked first, if it is a listed one."""
+    size_bytes: int = 0
+    """Of them all."""
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):

@@ -26,8 +26,6 @@ NAMES_PER_REQUEST = 2000
 DELETE_WITHIN_S = 3.0
 """Longer than a commit's interval."""
 _COPY_S, _SLOWEST_COPY_BYTES_PER_S = 15.0, 2e6
-_SHARED_BYTES = 16 << 20
-"""A larger request spends its time on its bytes."""
 
 
 @dataclass
@@ -42,7 +40,7 @@ class _Waiting:
 
 def _fit_one_request(*batches: Batch) -> bool:
     sizes_bytes = [len(data) for batch in batches for data in batch.values()]
-    return len(sizes_bytes) <= messages.MAX_BATCH_BLOBS and sum(sizes_bytes) <= _SHARED_BYTES
+    return len(sizes_bytes) <= messages.MAX_BATCH_BLOBS and sum(sizes_bytes) <= messages.SHARED_BYTES
 
 
 class BlobClient:
@@ -101,7 +99,7 @@ class BlobClient:
         def copy(to: Peer, source: Peer) -> Awaitable[bool]:
             limit_s = _COPY_S + size_bytes / _SLOWEST_COPY_BYTES_PER_S
             return self._peers.call(
-                to.url + messages.COPY, messages.Copying(list(batch), source.url), bool, limit_s
+                to.url + messages.COPY, messages.Copying(list(batch), source.url, size_bytes), bool, limit_s
             )
 
         free_lane = functools.cache(self._version_lanes.release)

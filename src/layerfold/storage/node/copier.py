@@ -10,9 +10,12 @@ from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.node.refill import write_whole
 from layerfold.storage.node.state import NodeState
+from layerfold.support.tasks import each
 
 _FILES_AT_ONCE = 4
-"""Each is in memory whole. Eight batches at once tripled a node's peak."""
+"""Each is in memory whole, and a small batch counts as one. Eight large ones tripled a node's peak."""
+_FETCHES_AT_ONCE = 6
+"""Of a small batch, whose files would each wait a round trip."""
 _TURN_S, _FETCH_S = 10.0, 600.0
 """After a refusal the writer sends the bytes itself."""
 
@@ -30,25 +33,25 @@ class Copier:
             raise LayerfoldError(f"a copy may have up to {messages.MAX_BATCH_BLOBS} blobs")
         if not state.takes_writes:
             raise Unavailable(state.info().detail)
-        for name in asked.blobs:
+        is_small = 0 < asked.size_bytes <= messages.SHARED_BYTES
+        for some in [asked.blobs] if is_small else [[name] for name in asked.blobs]:
             if not self._room.acquire(timeout=_TURN_S):
                 raise Unavailable("it is busy with other copies")
             try:
-                self._copy_one(name, asked.source)
+                self._copy_together(some, asked.source)
             finally:
                 self._room.release()
 
-    def _copy_one(self, name: str, source: str) -> None:
-        state, fetched = (
-            self._state,
-            asyncio.run_coroutine_threadsafe(self._blobs.get(name, source), self._loop),
-        )
+    def _copy_together(self, names: list[str], source: str) -> None:
+        state = self._state
+        fetching = each(names, lambda name: self._blobs.get(name, source), _FETCHES_AT_ONCE)
+        fetched = asyncio.run_coroutine_threadsafe(fetching, self._loop)
         try:
-            data = fetched.result(_FETCH_S)
+            batch = dict(zip(names, fetched.result(_FETCH_S), strict=True))
         except (TimeoutError, concurrent.futures.CancelledError):  # An OSError would pass for the disk's.
             fetched.cancel()
-            raise Unavailable(f"it could not fetch {name} in time") from None
+            raise Unavailable(f"it could not fetch {names[0]} in time") from None
         with state.metrics.write_seconds.time():
-            write_whole(state.disk, {name: data})
-        state.metrics.stored_bytes.inc(len(data))
-        state.stored([name])
+            write_whole(state.disk, batch)
+        state.metrics.stored_bytes.inc(sum(map(len, batch.values())))
+        state.stored(names)
