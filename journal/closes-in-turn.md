@@ -55,3 +55,22 @@ A full-size close cost all servers 12 to 16 core-s in those runs, much of it wai
 
 **We left it as it is.** By a count of the products, Newton-Schulz on the Gram matrix in float64 costs twice the decomposition, and float32 [is too inexact](cost-of-the-close.md#muon). Fusing the passes would save about a tenth.
 Thirty-two such closes are about 250 core-s a round, whatever the number of phones.
+
+## One line for the cluster
+
+A server's turns do nothing for the nodes. With eight aggregators, eight full-size closes still began together, and each got an eighth of every node's link and disk. A sealed round refuses phones for all that time.
+
+| Option | Verdict |
+|---|---|
+| Each leader reads the other models' rounds first | All that wait see the same room, and all take it. |
+| A shared record, changed by the write that closes | Exact. But it must be cleared after a publish or a death, and backed up and restored. |
+| **The first model's leader keeps the line in memory** | Chosen: `closing/cluster_turns.py`. Servers already keep a connection to it. If it is lost or changes, a few closes overlap, as they all did before. |
+
+It has room for three full-size closes, which is 1.9 GB on each node: 6 s of a 2.4 Gbit/s link. A model of under 5M values does not ask. The room is fixed, so with very fast nodes the last round of many is published later than it could be.
+
+`python -m benchmarks.closes_together --aggregators 8 --dead-node`, with every total verified:
+
+| Machine | Turns | Close: median, s | Longest | The last is published after, s | Another model's uploads: p99, s |
+|---|---|---|---|---|---|
+| Three cores of a shared Xeon, files in memory, 8 models, one run | By server | 32.9 | 34.1 | 35.3 | 26.1 |
+| | And by cluster | 12.2 | 13.4 | 27.7 | 2.9 |
