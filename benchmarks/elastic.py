@@ -151,6 +151,7 @@ async def play(options: argparse.Namespace) -> figures.Figures:
             records = await load.run_all()
             watching.cancel()
         statuses = [await cluster.operator_of(name).status() for name in folders]
+        replays = sum(node.log_path.read_text().count('"replayed"') for node in cluster.aggregators)
         checked = await several.verified_figures(records, folders)
     outcomes = [one for record in records.values() for one in record.outcomes]
     began_at = min(one.started_at for record in records.values() for one in record.generators)
@@ -161,6 +162,7 @@ async def play(options: argparse.Namespace) -> figures.Figures:
         "wanted": bench.phones,
         "counted_by_each_of_the_pool": sorted(int(counted.get(node.name, 0)) for node in pool),
         "missed": sorted({one.name for status in statuses for one in status.absent}),
+        "replays": replays,
         "exit_codes": sorted({node.returncode for node in pool}),
         "at_seconds": {name: round(at - began_at, 1) for name, at in times.items()},
         "receipts_by_look": [receipts[look] for look in range(max(receipts) + 1)],
