@@ -3,6 +3,7 @@
 import asyncio
 
 import numpy as np
+import pytest
 from prometheus_client import generate_latest
 
 from layerfold.aggregator.host import Host
@@ -16,7 +17,7 @@ from layerfold.support.clock import now_s
 from tests.simulation.link import Link, Weather
 from tests.simulation.loop import Process
 from tests.simulation.peers import PeerLink
-from tests.simulation.world import SEAL_KEY, SETTINGS, simulated
+from tests.simulation.world import SEAL_KEY, SETTINGS, counted, simulated
 
 
 class Machine:
@@ -113,3 +114,21 @@ async def test_a_lost_member_of_a_pool_is_shown_for_a_while_and_pages_nobody(wor
     assert ["nodes forget" in one for one in warnings if "pool-0" in one] == [False]
     world.date_error_s = 3600
     assert (await shown())[:2] == (["fixed-1"], ["fixed-1"])
+
+
+@pytest.mark.parametrize("stores", [False, True])
+@simulated
+async def test_one_that_stores_its_sums_as_it_leaves_needs_no_replay(world, stores):
+    world.log_chance = 1.0
+    stays, leaves = await world.start(goal=4)
+    for phone in "abc":
+        await counted(leaves, world.update(phone))
+    leaves.core.drain()
+    if stores:
+        leaves.core.store_sums()
+        await world.until(lambda: not leaves.core.is_storing_sums, 5)
+    leaves.stop()
+    await asyncio.sleep(10)
+    await counted(stays, world.update("d"))
+    assert (await world.published(1)).round.phones == 4
+    assert bool(world.history.landed["replay"]) != stores

@@ -232,6 +232,15 @@ class Aggregator:
         if self._tally:
             self._tally.hurry()
 
+    def store_sums(self) -> None:
+        """Or another server would have to fetch this one's logs, and fold them again."""
+        if self._tally:
+            self._tally.hurry(flush=True)
+
+    @property
+    def is_storing_sums(self) -> bool:
+        return bool(self._tally and not (self._tally.is_flushed or self._tally.task.done()))
+
     async def leave(self) -> None:
         """Call this after `run` is cancelled."""
         await self._presence.leave()

@@ -190,6 +190,10 @@ async def _drain(host: Host, passing: PassingOn) -> None:
 
     await wait_while(lambda one: one.entrance.open + passing.open_bodies, host.settings.drain_s)
     await wait_while(lambda one: one.entrance.received, host.settings.give_up_s)
+    if host.settings.in_pool:  # Many leave at once, and few are left to replay them.
+        for one in served:
+            one.store_sums()
+        await wait_while(lambda one: one.is_storing_sums, host.settings.give_up_s)
 
 
 async def _share_memory(aggregator: Aggregator, phones: PhoneRoutes) -> None:
