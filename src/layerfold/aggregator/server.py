@@ -38,7 +38,7 @@ from layerfold.aggregator.state import workers
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.storage.interfaces import Blobs, Ledger
-from layerfold.support import descriptors, heap, logs, serving, spill, tls
+from layerfold.support import descriptors, heap, huge_heap, logs, serving, spill, tls
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire import openssl
@@ -305,6 +305,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
         "batching requests": lambda: quick.run(door),
         "collecting garbage": lambda: _collect_by_the_clock(host),
         "trimming the heap": heap.keep_trimmed,
+        "gathering the heap": huge_heap.keep_gathered,
     }
     try:
         with outfitter.equip(FIRST_SCOPE, host.first), _keeping(host.first, loops):

@@ -30,7 +30,7 @@ from layerfold.storage.node.keeper import keep
 from layerfold.storage.node.sqlite import SqliteLedger
 from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
-from layerfold.support import descriptors, heap, logs, tls
+from layerfold.support import descriptors, heap, huge_heap, logs, tls
 from layerfold.support.serving import resolve_names_apart
 from layerfold.support.supervisor import Supervisor
 from layerfold.support.threads import Pool
@@ -150,6 +150,7 @@ async def _serve_once(settings: StorageSettings, listed: Listing | None) -> Node
             if settings.start_without_silent_s:
                 loops["noting the members' progress"] = partial(progress.keep_noted, state, peers)
         loops["trimming the heap"] = heap.keep_trimmed
+        loops["gathering the heap"] = huge_heap.keep_gathered
         await _with_notice(_supervise(state, peers, loops), suspender.prepare_to_stop)
     return state
 
