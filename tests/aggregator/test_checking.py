@@ -1,6 +1,7 @@
 """Bodies that share a visit to a thread each get the verdict that they would get alone."""
 
 import asyncio
+import threading
 from unittest import mock
 
 import pytest
@@ -27,6 +28,15 @@ async def test_bodies_share_a_visit_until_it_has_enough_bytes_or_the_round_chang
     results.append(checks.of(second, sent(5)))
     assert [one.receipt for one in await asyncio.gather(*results)] == list(range(6))
     assert (visits_to(first), visits_to(second)) == ([[0, 1], [2, 3], [4]], [[5]])
+
+
+async def test_the_small_bodies_of_one_turn_are_checked_together_on_the_loop():
+    checks, scheme = Checks(), scheme_that(lambda digest: (threading.current_thread(), []))
+    checks.least_for_a_thread_bytes = 10
+    results = [checks.of(scheme, sent(number, size)) for number, size in enumerate([1, 9, 10])]
+    threads = [one.receipt for one in await asyncio.gather(*results)]
+    assert [one is threading.current_thread() for one in threads] == [True, True, False]
+    assert visits_to(scheme) == [[0, 1], [2]]
 
 
 async def test_one_that_fails_or_is_cancelled_leaves_the_others_alone():

@@ -39,6 +39,8 @@ _KINDS = {
 QUEUE_LIMIT = 4096
 """Of each kind. For check-ins that is about half a second's work."""
 _A_TURN = 16
+_A_FIRST_TURN_OF_A_BATCH = 128
+"""The loop has time then, and each step is taken for many requests while its code is in the caches."""
 _TURNS_FOR_WORK_IN_HAND = 8
 """Between two batches of queued requests. A claim takes about 20 turns, and its bodies hold memory."""
 _TURNS_TO_A_HANDLER = 8
@@ -130,7 +132,7 @@ class Door:
 
     def _on_greeted(self) -> None:
         if not self._is_admitting:
-            self._admit()
+            self._admit(_A_FIRST_TURN_OF_A_BATCH if self.hearing.is_in_batches else _A_TURN)
 
     def _admit_soon(self, turns: int = 1) -> None:
         if not self._is_admitting:
@@ -143,17 +145,17 @@ class Door:
         else:
             self._admit()
 
-    def _admit(self) -> None:
+    def _admit(self, most: int = _A_TURN) -> None:
         self._is_admitting = False
         for kind in range(len(self._queues)):
-            if self._admit_some(kind):
+            if self._admit_some(kind, most):
                 has_work = any(load.commits.waiting for load in self._load.of_every_model)
                 self._admit_soon(_TURNS_FOR_WORK_IN_HAND if has_work else 1)
 
-    def _admit_some(self, kind: int) -> bool:
+    def _admit_some(self, kind: int, most: int = _A_TURN) -> bool:
         """Whether more may be waiting."""
         queue, take_greeted = self._queues[kind], self.greetings.native.take_greeted
-        for _ in range(_A_TURN):
+        for _ in range(most):
             if greeted := take_greeted(kind):
                 link, opening, since_s = greeted
                 connection = Connection(link, opening, self)

@@ -1,10 +1,12 @@
-"""Checks whole bodies on threads, several to a visit. See journal/one-machine.md.
+"""Checks whole bodies, several to a visit to a thread. See journal/one-machine.md.
 
 A thread that checks one body at a time takes the GIL for each, and finds the caches emptied by the last.
 """
 
 import asyncio
+import functools
 import math
+from collections.abc import Callable
 
 from layerfold.aggregator.counting.log import Checked
 from layerfold.aggregator.state.scheme import AnyScheme, Sent, Verdict
@@ -26,8 +28,9 @@ def _end(result: asyncio.Future[Checked], sent: Sent, verdict: Verdict) -> None:
 
 
 class _Visit:
-    def __init__(self, scheme: AnyScheme) -> None:
-        self.scheme, self.size_bytes = scheme, 0
+    def __init__(self, scheme: AnyScheme, is_on_the_loop: bool) -> None:
+        self.scheme, self.is_on_the_loop = scheme, is_on_the_loop
+        self.size_bytes = 0
         self.waiting: dict[asyncio.Future[Checked], Sent] = {}
         self.timer: asyncio.Handle | None = None
 
@@ -36,18 +39,19 @@ class _Visit:
         self.timer.cancel()
         self.timer = None
         self.waiting = {result: sent for result, sent in self.waiting.items() if not result.done()}
+        check = functools.partial(self.scheme.check_all, list(self.waiting.values()))
+        if self.is_on_the_loop:
+            return self._end_with(check)
         try:
-            running = asyncio.get_running_loop().run_in_executor(
-                None, self.scheme.check_all, list(self.waiting.values())
-            )
+            running = asyncio.get_running_loop().run_in_executor(None, check)
         except RuntimeError as error:  # No thread could be started.
             self._end_all([error] * len(self.waiting))
         else:
-            running.add_done_callback(self._on_back)
+            running.add_done_callback(lambda done: self._end_with(done.result))
 
-    def _on_back(self, running: asyncio.Future[list[Verdict]]) -> None:
+    def _end_with(self, get_verdicts: Callable[[], list[Verdict]]) -> None:
         try:
-            verdicts = running.result()
+            verdicts = get_verdicts()
         except Exception as error:
             verdicts = [error] * len(self.waiting)
         self._end_all(verdicts)
@@ -62,7 +66,10 @@ class _Visit:
 class Checks:
     def __init__(self) -> None:
         self.least_for_a_thread_bytes = 0
-        """A smaller body is checked on the loop, in less time than a visit to a real thread would take it."""
+        """A smaller body is checked on the loop, in less time than a visit to a real thread would take it.
+
+        Those of one turn are checked together, while that code is in the caches.
+        """
         self._next: _Visit | None = None
         self._last_s = -math.inf
 
@@ -70,13 +77,15 @@ class Checks:
         """If the check has begun, a cancellation does not stop it."""
         loop = asyncio.get_running_loop()
         result: asyncio.Future[Checked] = loop.create_future()
-        if len(sent.body) < self.least_for_a_thread_bytes:
-            _end(result, sent, scheme.check_all([sent])[0])
-            return result
+        is_small = len(sent.body) < self.least_for_a_thread_bytes
         is_in_a_crowd, self._last_s = now_s() < self._last_s + _GATHER_S, now_s()
-        if not ((visit := self._next) and visit.timer and visit.scheme is scheme):
-            visit = self._next = _Visit(scheme)
-            visit.timer = loop.call_later(_GATHER_S * is_in_a_crowd, self._begin, visit)
+        visit = self._next
+        if not (visit and visit.timer and visit.scheme is scheme and visit.is_on_the_loop == is_small):
+            visit = self._next = _Visit(scheme, is_small)
+            if is_small:
+                visit.timer = loop.call_soon(self._begin, visit)
+            else:
+                visit.timer = loop.call_later(_GATHER_S * is_in_a_crowd, self._begin, visit)
         visit.waiting[result] = sent
         visit.size_bytes += len(sent.body)
         if visit.size_bytes >= _VISIT_BYTES:
