@@ -1,7 +1,7 @@
 """Has Linux put the heaps' full stretches into huge pages, which takes next to no more memory.
 
 A request runs through objects and code that the last one did not leave in the processor's table of addresses.
-In a virtual machine each miss there walks two sets of page tables. See journal/the-heap-in-huge-pages.md.
+In a virtual machine each miss there walks two sets of page tables. See journal/cold-code.md.
 """
 
 import asyncio
