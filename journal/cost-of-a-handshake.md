@@ -40,4 +40,7 @@ A nap of 50 ms gained a tenth more. An upload that arrives during a nap is owed 
 | Resuming sessions, by arithmetic | It saves the signature and keeps the key exchange, and a ticket costs more than that. |
 | Not building a chain for each handshake | Under 2% by the profile, and it would drop intermediates that lie in the authority's file. |
 
+A fleet that returns after an outage is all handshakes. `layerfold bench storm check-ins --reconnect --tls --aggregators 1 --model small --processes 2 --seconds 8` ran in turns on four cores of the shared Xeon.
+0.6.0 answered 1,979, 1,756 and 1,451 a core-second, and `ee54ea0d` 1,623, 1,480 and 2,227. So nothing was gained there. Handshakes are 72% of it, at 320 to 480 µs each.
+
 **The wall is OpenSSL's own overhead.** At 300 a second a connection costs three times the floor, and BoringSSL's handshake shows that about two fifths of OpenSSL's could go.
