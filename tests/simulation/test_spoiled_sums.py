@@ -59,8 +59,8 @@ async def test_updates_that_were_committed_and_logged_without_checks_are_applied
     first, second = await world.start(goal=6)
     world.log_chance = 1.0
 
-    def without_checks(data, codes, bits):  # as by release 0.5.0
-        return checks.read(data, codes, bits)._replace(checks=dict.fromkeys(codes, b""))
+    def without_checks(data, upload, bits):  # as by release 0.5.0
+        return checks.read(data, upload, bits)._replace(checks=dict.fromkeys(upload.codes, b""))
 
     with mock.patch.object(masked, "checks", mock.Mock(read=without_checks)):
         await fill(world)
