@@ -1,6 +1,8 @@
 """Nothing is stored or sent that the previous release would drop or misread, until an upgrade is finished."""
 
+import contextlib
 import json
+import sqlite3
 from pathlib import Path
 from typing import Literal
 
@@ -8,6 +10,8 @@ import msgspec
 import pytest
 from msgspec import UNSET, UnsetType
 
+from layerfold.errors import LayerfoldError
+from layerfold.holder.disk import FILE_NAME, Disk
 from layerfold.protocol import records
 from tests.fixtures import fields
 
@@ -51,3 +55,13 @@ def test_a_change_deep_in_a_record_is_found(changed, is_stored, has_next_format,
 
     found = list(fields.breaches(described(OLD), described(changed), has_next_format))
     assert found == [f"made_up.Inner.{breach}"] * bool(breach)
+
+
+def test_a_holders_file_of_a_later_format_is_refused_untouched(tmp_path):
+    Disk(tmp_path, "acme").close()
+    with contextlib.closing(sqlite3.connect(path := tmp_path / FILE_NAME)) as database:
+        database.executescript("UPDATE own SET format = 99; ALTER TABLE promises ADD COLUMN more")
+    before = path.read_bytes()
+    with pytest.raises(LayerfoldError, match=r"has format 99, .* use the newer release"):
+        Disk(tmp_path, "acme")
+    assert path.read_bytes() == before

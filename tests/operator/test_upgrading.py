@@ -13,7 +13,7 @@ from layerfold.sim.chaos.next_release import FORMAT, NODES_FIELD, QUORUM_FIELD, 
 from layerfold.storage import connect, gateway, transactions
 from layerfold.storage.client.joint_calls import JointCalls
 from layerfold.storage.client.ledger import LedgerClient
-from layerfold.storage.interfaces import Span, under
+from layerfold.storage.interfaces import Span, Transaction, under
 from layerfold.storage.node.datadir import MEMORY_FILE, read_memory
 from tests.kit.next_release import restart
 from tests.kit.operating import manifest_of, status_says, upload
@@ -126,6 +126,8 @@ async def test_no_read_passes_a_later_format_however_many_keys_it_has(start_clus
         await ledger.write(transactions.finish_upgrade(await ledger.read(records.STORAGE), 7))
         assert [(await ledger.read(*keys)).entries for keys in reads] == [{}] * len(reads)
         assert (await ledger.read(Span("e", "g"))).entries.keys() == {records.FORMAT}
+        await ledger.write(Transaction("test", {}, {"first": b""}))
+        assert (await ledger.read(Span("e", "g", limit=1))).entries.keys() == {"first"}
         with mock.patch.object(LedgerClient, "read", autospec=True, side_effect=LedgerClient.read) as calls:
             await ledger.read(under(records.LIVE), *reads[-1][: tracker._MOST_ASKED - 1])
             joint = JointCalls(ledger, 1.0)
@@ -138,7 +140,7 @@ async def test_no_read_passes_a_later_format_however_many_keys_it_has(start_clus
         await take(cluster, cluster.storage)
         seen = await until(lambda: ledger.read(records.FORMAT, records.STORAGE))
         assert await ledger.write(transactions.finish_upgrade(seen, FORMAT))
-        for keys in reads:
+        for keys in *reads, [Span("e", "g", limit=1)]:
             with pytest.raises(Fatal, match=TOO_OLD):
                 await ledger.read(*keys)
 

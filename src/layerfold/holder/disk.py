@@ -48,8 +48,19 @@ class Disk:
             raise
         self._last_stamp = self._stamp()
 
+    def _require_known_format(self) -> None:
+        """Before any table is touched, since a later release may have other ones."""
+        execute = self._database.execute
+        if execute("SELECT 1 FROM sqlite_master WHERE name = 'own'").fetchone():
+            for (found,) in execute("SELECT format FROM own WHERE format > ?", (_FORMAT,)).fetchall():
+                raise LayerfoldError(
+                    f"{self._path} has format {found}, and this release reads only up to {_FORMAT}: "
+                    "keep the file, and use the newer release"
+                )
+
     def _prepare(self, holder: str) -> None:
         try:
+            self._require_known_format()
             self._database.executescript("""
                 PRAGMA locking_mode = EXCLUSIVE;
                 PRAGMA journal_mode = TRUNCATE;

@@ -42,6 +42,10 @@ async def of_the_next_round(ledger: Ledger, opened: records.Round) -> int:
     return max(opened.format, stated(await ledger.read(records.FORMAT)))
 
 
+def _covers_the_format(key: str | Span) -> bool:
+    return key.start <= records.FORMAT < key.end if isinstance(key, Span) else key == records.FORMAT
+
+
 class CheckedLedger:
     """Every read fails once the ledger's format is later than this release's."""
 
@@ -54,14 +58,14 @@ class CheckedLedger:
             return await self._ledger.read(*keys, after=after)
         taken = len(keys) + (len(after.puts) + len(after.deletes) if after else 0)
         # The client may add an operation too. Aggregators leave room for both, so they make no second call.
-        added = (records.FORMAT,) * (taken + 2 <= gateway.MAX_OPERATIONS and records.FORMAT not in keys)
-        snapshot = await self._ledger.read(*keys, *added, after=after)
-        has_it = added or records.FORMAT in keys
+        is_added = taken + 2 <= gateway.MAX_OPERATIONS and not any(map(_covers_the_format, keys))
+        snapshot = await self._ledger.read(*keys, *[records.FORMAT] * is_added, after=after)
+        has_it = is_added or records.FORMAT in keys
         found = stated(snapshot if has_it else await self._ledger.read(records.FORMAT))
+        if is_added:
+            snapshot.entries.pop(records.FORMAT, None)
         self._on_format(found)
         require_known(found)
-        if added and not any(isinstance(key, Span) and key.start <= records.FORMAT < key.end for key in keys):
-            snapshot.entries.pop(records.FORMAT, None)
         return snapshot
 
     async def write(self, transaction: Transaction) -> int | None:
