@@ -19,7 +19,7 @@ So the checks of `upgrade finish` only spare servers. If it misses one, that ser
 |---|---|
 | An aggregator | States its release as it joins the first model. As the leader, it gives the next round the allowed format inside `publish`. It exits at a later format. |
 | A node | States its release, and notes the format on its disk. At a later one it exits, and that disk refuses the old program before etcd starts. It asks its fellows as it starts, so a node whose vote was suspended does not ask for it back first. |
-| A key holder | States its release in its greeting. It already refuses terms and files of a later format. |
+| A key holder | States its release in its greeting. It refuses terms and files of a later format, and now looks at a file's format before it touches a table. |
 | A command | Reads through the same check. That covers `backup`, `nodes add` and the others that never look at a round. |
 | A backup | States its ledger's format, and an earlier release refuses it. A restore takes the highest in the folder, so restoring finishes no upgrade. |
 | A rescue | Takes the highest format that a node has noted or a manifest states. If no disk that is left has seen the finish, nothing of the new format is left either, and the operator finishes again. |
@@ -86,8 +86,14 @@ The floor is the commit interval of 1.5 s. The masked run shared its cores with 
 | 7701 | The same, on later code | 8,865 | 0 | 5.9 s |
 | 7702 | `--seconds 0 --masked` | 2,231 | A rescue and a restore, after the finish | 1.4 s |
 | 7703 | `--seconds 90` | 3,306 | 24 | 7.3 s |
+| 7704 | `--seconds 120`, five nodes | 2,438 | 23 | 6.6 s |
+| 7705 | `--seconds 90 --models 4` | 7,743 | 17 | 20.9 s |
+| 7706 | `--seconds 90 --masked --private` | 1,922 | 22 | 7.9 s |
+| 7707 | `--seconds 100`, four nodes | 4,504 | 20 | 9.8 s |
 
-One run missed the target of 10 s, and its record was not kept. In the second run of that seed the cores were 0 to 14% idle during the restarts. The first also shared them with other work, and came before a draining aggregator handed its models over at once. We did not separate the two causes.
+The waits of the last five include the faults' own. Those of 7705 had a restart of every server, and a dead site followed by a restart. We did not trace which gave its 20.9 s.
+
+With no other fault, one run missed the target of 10 s, and its record was not kept. In the second run of that seed the cores were 0 to 14% idle during the restarts. The first also shared them with other work, and came before a draining aggregator handed its models over at once. We did not separate the two causes.
 
 ## Wrong guesses
 
