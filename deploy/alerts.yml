@@ -74,11 +74,11 @@ groups:
         annotations:
           summary: Aggregator {{ $labels.aggregator }} is gone or not ready. `layerfold status` says why.
       - alert: LayerfoldAggregatorsFull
-        expr: avg(layerfold_load) > 0.7
+        expr: avg(layerfold_load) > 0.55
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: The aggregators are {{ $value | humanizePercentage }} full, so the loss of a site would shrink the rounds. Add some, or see why their pool does not grow.
+          summary: The aggregators' load is {{ $value | printf "%.2f" }}, so the loss of a site would shrink the rounds. Add some, or see why their pool does not grow.
       - alert: LayerfoldAggregatorRestarting
         expr: changes(process_start_time_seconds{job="layerfold"}[10m]) >= 3
         labels: {severity: ticket}

@@ -56,7 +56,7 @@ aggregator:
 pool:
   least: 1
   most: 9
-  # The mean to keep. This leaves room for the loss of one site in three at a crest.
+  # The mean to keep. An aggregator can fall behind from 0.6, so this leaves room for the loss of one site in three.
   load: 0.4
   # Longer than a round, so that the lull between two rounds stops no pod.
   shrinkAfterSeconds: 900
