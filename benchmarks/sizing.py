@@ -50,5 +50,5 @@ def fewest(phones: int, models: int, link_gbit_s: float) -> str:
 
 if __name__ == "__main__":
     for case in (5000, 1), (50_000, 1), (50_000, 32), (200_000, 1), (200_000, 32):
-        for link in 10, 1:
+        for link in 10, 5, 1:  # At 5, links of 10 are 35% full.
             print(f"{case[0]:,} phones, {case[1]} models, {link} Gbit/s: {fewest(*case, link)}")

@@ -31,9 +31,17 @@ It was checked against the study's own script, which draws each commit's updates
 
 Ours takes each layer's mean number of updates, which overstates the bytes a little. The one measured shape agrees too: 15 + 9 servers carried 50,000 phones at 1 Gbit/s with the nodes' links as the limit, and the table asks for 15 + 15.
 
+## What separate machines then showed
+
+[A run at full size](full-size-across-sites.md) carried the whole pace on links that were 70% full, so that bound holds for carrying the rounds. But its commits took 1.5 to 3 s. Quick receipts need about half of that, so the table has a column at 35%.
+
+The same run filled a disk with the open rounds' logs. Each model's forecast kept room for its own round alone, so `status` now adds them up.
+
+No aggregator's loop was the limit there, at 30 to 47 phones a second. So 110 a second remains a figure from one machine, and what failed across sites is now put down to the links, which `status` checks.
+
 ## What it leaves out
 
 - A masked round stores sums for each maker, so its bytes are understated.
 - Passed-on uploads cross an aggregator's link twice.
-- It knows nothing of disks, or of the links between sites.
+- It knows nothing of the disks' speed, or of the links between sites.
 - `init` says what one model adds to a disk each day. Only the metrics add the models up, once rounds have run.

@@ -14,6 +14,7 @@ from layerfold.aggregator.placement.residence import STANDING_IN_S, Residence
 from layerfold.aggregator.reports import shape
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.operator import report
+from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import Member, Place
 from layerfold.sim import shapes
 from layerfold.trust.seal import SealKey
@@ -163,6 +164,14 @@ def test_status_warns_of_the_link_that_the_rounds_would_fill():
         link_gbit_s=4, models=32, nodes=9
     )
     assert "Put a CDN in front" in tallow(download_bytes=37_000_000)
+
+
+def test_status_adds_up_what_the_models_open_rounds_may_take_of_a_disk():
+    busy, idle = (shape.Demand(per_s, [], 4.5, 0, 1, working_bytes=2 * 10**9) for per_s in (1, 0))
+    nodes = [NodeHealth(name, "", True, "", free_bytes=gb * 10**9) for name, gb in {"a": 90, "b": 24}.items()]
+    assert not shape.of_disks([busy] * 12 + [idle] * 20, nodes)
+    [said] = shape.of_disks([busy] * 32, nodes)
+    assert "32 models may take 64.0 GB on each storage node, and b has 24.0 GB free" in said
 
 
 def test_status_warns_of_too_few_aggregators_to_outlast_a_site():

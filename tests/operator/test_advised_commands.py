@@ -23,6 +23,7 @@ FILLED = {
     r"\{off\}": " --without-privacy",
     r"\{bare\}": " --without-masks",
     r"\{mend\}": "endorse",
+    r"\{seats\}": "40",
     r"\{' '.join\(\w+\)\}|NAME\.\.\.|\{one.name\}|\{there\[0\]\}|\bOLD\b": "gone",
     r"\{url\}|\bURL\b(\.\.\.)?": "UNUSED_URL",
     r"(?<=^init )MODEL": "tiny.safetensors",

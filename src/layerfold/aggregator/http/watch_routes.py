@@ -49,14 +49,14 @@ async def _for_any_model(request: web.Request, *roles: tokens.Role) -> tokens.Ca
     return authenticate(state, bearer(request), *roles, for_any_model=True)
 
 
-def _of_the_shape(host: Host) -> list[str]:
-    servers, demands, nodes = host.steward.servers, [], 1
+def _of_the_shape(host: Host, storage: list[NodeHealth]) -> list[str]:
+    servers, demands, nodes = host.steward.servers, list[shape.Demand](), 1
     for one in host.served.values():
         if state := one.tracker.state:
-            share = len(place.homes) / max(1, len(servers)) if (place := one.residence.place) else 1.0
-            demands.append(shape.demand_of(state, share, host.settings.has_cdn))
+            homes = len(place.homes if (place := one.residence.place) else servers)
+            demands += filter(None, [shape.demand_of(state, homes, len(servers), host.settings.has_cdn)])
             nodes = len(state.view.storage.nodes)
-    return shape.warnings(list(filter(None, demands)), servers, nodes, host.settings)
+    return shape.warnings(demands, servers, nodes, host.settings) + shape.of_disks(demands, storage)
 
 
 class WatchRoutes:
@@ -148,7 +148,10 @@ class WatchRoutes:
                 return structs.replace(
                     with_overview(status, overview),
                     waiting_for=named(status.waiting_for),
-                    warnings=[*map(named, status.warnings), *_of_the_shape(request.app[HOST])],
+                    warnings=[
+                        *map(named, status.warnings),
+                        *_of_the_shape(request.app[HOST], status.storage),
+                    ],
                 )
         nodes = await self._health()
         if not state and outage.ledger_runs(nodes):

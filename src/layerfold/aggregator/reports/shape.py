@@ -9,9 +9,11 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.counting.backlog import LOG_OVER_SUMS
+from layerfold.aggregator.reports import forecast
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.tracker import is_paced
+from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import Member
 from layerfold.storage.coding.rule import choose_k
 from layerfold.storage.messages import majority
@@ -38,6 +40,8 @@ class Demand(NamedTuple):
     """What the aggregators send each phone."""
     homes_share: float
     """Of all aggregators."""
+    working_bytes: int = 0
+    """What its open round may hold on a node."""
 
     def stored_bytes_per_s(self, aggregators: int, interval_s: float) -> float:
         """For each layer, a commit stores the bodies or their sum, whichever is smaller."""
@@ -56,7 +60,7 @@ class Links(NamedTuple):
     into_a_node: float
 
 
-def demand_of(state: State, homes_share: float, has_cdn: bool) -> Demand | None:
+def demand_of(state: State, homes: int, aggregators: int, has_cdn: bool) -> Demand | None:
     """The phones that a paced round wants, and that are there to be had. They choose layers as of late."""
     view, book = state
     if view.config.paused or not is_paced(book):
@@ -66,12 +70,14 @@ def demand_of(state: State, homes_share: float, has_cdn: bool) -> Demand | None:
     if (last := book.base.round) and last.phones > phones:
         phones, by_layer = last.phones, [layer.toward_quorum for layer in last.layers]
     files = () if has_cdn else book.base.layer_files(settings.recipe.precision)
+    sums_bytes = sum(map(book.scheme.sum_bytes, book.open_layers))
     return Demand(
         min(settings.goal / settings.invite_s, sum(one.check_ins_per_s for one in view.traffic.values())),
         [(size, n / max(1, phones)) for size, n in zip(sizes, by_layer, strict=True)],
         book.scheme.mask_bits or BITS_A_VALUE[settings.recipe.wire],
         sum(file.size_bytes for file in files),
-        homes_share,
+        homes / max(1, aggregators),
+        forecast.working_bytes(book.base, sums_bytes, homes, len(view.storage.nodes)),
     )
 
 
@@ -84,6 +90,21 @@ def links(demands: Sequence[Demand], aggregators: int, nodes: int, interval_s: f
     piece = stored / choose_k(nodes_left, nodes)
     each = uploaded / aggregators, (downloaded + piece * nodes_left) / aggregators, piece
     return Links(*(bytes_per_s / _GBIT_BYTES for bytes_per_s in each))
+
+
+def of_disks(demands: Sequence[Demand], storage: Sequence[NodeHealth]) -> list[str]:
+    """Each model's own forecast leaves room for its own round only."""
+    busy = [one.working_bytes for one in demands if one.phones_per_s]
+    free = {
+        one.name: one.free_bytes for one in storage if one.free_bytes is not None and one.holds != "ledger"
+    }
+    name = min(free, key=free.__getitem__, default=None)
+    if len(busy) < 2 or name is None or free[name] >= sum(busy):
+        return []
+    return [
+        f"The open rounds of {len(busy)} models may take {sum(busy) / 1e9:,.1f} GB on each storage node, and "
+        f"{name} has {free[name] / 1e9:,.1f} GB free. Make room there, or pause some models."
+    ]
 
 
 def warnings(
