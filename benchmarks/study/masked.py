@@ -8,11 +8,12 @@ drawn as Gaussian noise. The lengths, and what is taken out of the mean, are the
 
 import argparse
 import json
+from functools import partial
 
 import msgspec
 import numpy as np
 
-from benchmarks.study.engine import Trained
+from benchmarks.study.engine import Engine, Trained
 from benchmarks.study.rounds import PHONE_RATE, Training
 from benchmarks.study.run import Run
 from benchmarks.study.suite import NARROW
@@ -29,6 +30,7 @@ class Masked(Training):
         super().__init__(run)
         self.maker_of = np.unique([maker for maker, _ in self.fleet.kinds], return_inverse=True)[1]
         self.unmasked, self.engine.train = self.engine.train, self.in_buckets
+        self.engine.train_chosen = partial(Engine.train_chosen, self.engine)  # It calls `train`.
 
     def make_server(self, layout, weights, settings):
         return super().make_server(layout, weights, msgspec.structs.replace(settings, masks=self.masks))
