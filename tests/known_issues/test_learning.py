@@ -2,16 +2,9 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from benchmarks.private_server import PrivateServer
-from layerfold.learning.policy import Policy
-from layerfold.learning.state import initial_state
-from layerfold.protocol.layout import Layer, Layout, TensorSpec
-from layerfold.protocol.messages import CountedLayer, Profile, Receipt
-from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Budget
-from layerfold.protocol.settings import RoundSettings
 from tests.kit.private_steps import rebound
 from tests.kit.quadratic import ANY, Crowd
 
@@ -65,21 +58,3 @@ def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run_of_thin_
 
     thin = run.Run(**suite.NARROW | {"phones": 256, "rounds": suite.LONG, "score_every": 100})
     assert rounds.Training(thin).train().rises(suite.SHORT).max() <= 0.02
-
-
-@pytest.mark.xfail(reason="a floor falls with its block's phones", raises=AssertionError, strict=True)
-def test_by_round_200_a_wide_models_bottom_third_has_a_tenth_of_the_top_thirds_floor():
-    """The shape, the quorum and roughly the anchors are those of the run in `journal/levelling.md`."""
-    layout = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"w{i}", (820, 1024)),)) for i in range(24)))
-    paces = {i: Pace(1e-3, 1.0, 200, 0.01 if i >= 16 else 0.0006) for i in range(24)}
-    state = replace(initial_state(layout), optimiser="muon", paces=paces, rounds=200, median_examples=1)
-    deciding = Policy(state, layout, RoundSettings(quorum=5))
-
-    def receipt(layers):
-        return Receipt(1, "a", "", "", 1, Profile(4), tuple(CountedLayer(i, 1.0, 1, 0.0, 0) for i in layers))
-
-    targets = deciding.targets([receipt(range(4))] * 256)
-    slots = np.repeat(range(24), np.rint(targets).astype(int)).tolist()
-    rules = deciding.rules([receipt(slots[phone::256]) for phone in range(256)])
-    floors = [rule.least for rule in rules]
-    assert sum(floors[:8]) / sum(floors[16:]) >= 0.1

@@ -68,7 +68,7 @@ def test_after_the_search_a_rate_has_a_floor_that_few_phones_lower_and_the_reach
         return floors
 
     assert next_rates(receipts * 500, examples=1)[:3] == pytest.approx([0.0051, 0.051, 1e-5], abs=5e-6)
-    assert next_rates(receipts)[:2] == pytest.approx([0.00238 / 4, 0.0238 / 4], rel=0.01)
+    assert next_rates(receipts)[:2] == pytest.approx([0.00238 / 2, 0.0238 / 2], rel=0.01)
     assert next_rates([receipts[0], receipt([5], profile=Profile(1, 3))] * 160)[0] < 1e-5
 
 
@@ -397,3 +397,22 @@ def test_makers_that_stopped_training_a_layer_lose_their_say_on_its_clip():
     for _ in range(90):
         state = policy(state).advance(sound([1], norm=1) + sound([0], "a", 1), {})
     assert policy(state).clip(0) == pytest.approx(3) and policy(state).concerns() == []
+
+
+def test_by_round_200_a_wide_models_bottom_third_has_a_tenth_of_the_top_thirds_floor():
+    """The shape, the quorum and roughly the anchors are those of the run in `journal/levelling.md`."""
+    layout = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"w{i}", (820, 1024)),)) for i in range(24)))
+    paces = {i: Pace(1e-3, 1.0, 200, 0.01 if i >= 16 else 0.0006) for i in range(24)}
+    state = msgspec.structs.replace(
+        initial_state(layout), optimiser="muon", paces=paces, rounds=200, median_examples=1
+    )
+    deciding = Policy(state, layout, RoundSettings(quorum=5))
+
+    def receipt(layers):
+        return Receipt(1, "a", "", "", 1, Profile(4), tuple(CountedLayer(i, 1.0, 1, 0.0, 0) for i in layers))
+
+    targets = deciding.targets([receipt(range(4))] * 256)
+    slots = np.repeat(range(24), np.rint(targets).astype(int)).tolist()
+    rules = deciding.rules([receipt(slots[phone::256]) for phone in range(256)])
+    floors = [rule.least for rule in rules]
+    assert sum(floors[:8]) / sum(floors[16:]) >= 0.1

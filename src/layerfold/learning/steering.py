@@ -64,10 +64,10 @@ def loosened(slope: float, freedom: Reals, plenty: float, rounds: int) -> float:
 def supply(phones: Reals) -> Reals:
     """How much of its floor each block can bear, given the phones that usually train each.
 
-    A step is as long on the mean of three phones as on the mean of three hundred.
+    A step is as long on the mean of three phones as on the mean of three hundred, with a tenth of the noise.
     """
     ample = min(phones.max(initial=0), AMPLE_PHONES)
-    return np.minimum(1, phones / ample) if ample else np.ones_like(phones)
+    return np.sqrt(np.minimum(1, phones / ample)) if ample else np.ones_like(phones)
 
 
 def targets(
