@@ -14,7 +14,6 @@ from layerfold.protocol import weights
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
-from layerfold.protocol.pace import Pace
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
 from layerfold.sim.chaos.checker.optimisers import Optimiser
@@ -95,6 +94,13 @@ def test_a_cluster_of_0_6_0_takes_it_up_with_no_jump_in_its_loss(monkeypatch, ro
     assert after[-1, 1] < before[-1, 1]
 
 
+def test_after_a_revert_it_begins_again_as_the_covariances_form():
+    (course := Regression()).play(60)
+    course.server.optimiser_states, course.server.steps = [{}], [0]
+    course.play(1)
+    assert course.server.state.paces[0].whitening == 0.1
+
+
 def test_thin_rounds_step_bit_for_bit_as_in_0_6_0(monkeypatch):
     thin = Regression(phones=4).play(60)
     as_in_0_6_0(monkeypatch)
@@ -107,8 +113,11 @@ def test_a_tallow_block_chooses_by_its_examples_for_its_width(examples, share):
 
 
 def test_a_trained_blocks_share_moves_slowly_both_ways():
-    old = Pace(0.01, steps=500, whitening=0.5)
-    assert [whitening.next_share(old, *each) for each in ((0, 0), (1, 0.9), (1, -0.5))] == [0.4, 0.4, 0.6]
+    assert [whitening.next_share(0.5, 500, *each) for each in ((0, 0), (1, 0.9), (1, -0.5))] == [
+        0.4,
+        0.4,
+        0.6,
+    ]
 
 
 @pytest.mark.parametrize(

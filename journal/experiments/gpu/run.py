@@ -310,7 +310,7 @@ class Run:
                 low, high = (each * zz**0.5 if zz else 0 for each in rule.believed)
                 swing = -gm / (gg * mm) ** 0.5 if gg * mm else 0.0
                 pace = rule.after(min(max(gz * PHONE_RATE * rule.damping, low), high), swing)
-                share = whitening.next_share(rule.pace, rule.whitening, -swing)
+                share = whitening.next_share(rule.pace.whitening, rule.pace.steps, rule.whitening, -swing)
                 paces[i] = replace(pace, probe=Probe(bytes([kinds[i]]), b""), whitening=share)
                 self.directions.shares[i : i + 1] = [share] * (i < self.shape.blocks)
                 found[i] = rule.factor * pace.rate

@@ -82,7 +82,8 @@ def step(
         remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
         swing, share = _swing(mean, recent_of(state)), rule.whitening
         if rule.pace:
-            share = whitening.next_share(rule.pace, share, -swing)
+            last = rule.pace.whitening if "covariances" in state else 0.0  # A revert drops those.
+            share = whitening.next_share(last, rule.pace.steps, share, -swing)
         moved, kept = _direction(settings, layer, mean, remembered, steps, share)
         del remembered
         rate, pace = rule.factor, None

@@ -14,7 +14,6 @@ import numpy as np
 from layerfold.learning import covariances
 from layerfold.learning._passes import product
 from layerfold.protocol.layout import Layer
-from layerfold.protocol.pace import Pace
 from layerfold.protocol.weights import Floats, split
 from layerfold.support.pages import recycled_array
 from layerfold.support.threads import side_by_side
@@ -44,13 +43,13 @@ def most_share(layer: Layer, examples: float) -> float:
     return float(np.interp(examples / max(rows for rows, _ in _shapes(layer)), EXAMPLES_A_WIDTH, (0, 1)))
 
 
-def next_share(pace: Pace, most: float, steadiness: float) -> float:
+def next_share(last: float, steps: int, most: float, steadiness: float) -> float:
     """Muon takes the first step, and those on means that are nearly all signal. It follows them sooner."""
-    if not pace.steps:
+    if not steps:
         return 0.0
     wanted = min(most, float(np.interp(steadiness, *SHARE_BY_STEADINESS)))
-    change = max(LEAST_CHANGE, 1 / (pace.steps + 1))
-    return round(min(max(wanted, pace.whitening - change), pace.whitening + change), 3)
+    change = max(LEAST_CHANGE, 1 / (steps + 1))
+    return round(min(max(wanted, last - change), last + change), 3)
 
 
 def is_affordable(layer: Layer) -> bool:
