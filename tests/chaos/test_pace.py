@@ -71,7 +71,7 @@ def test_twelve_rounds_must_fit_45_s_in_which_no_key_holder_fails(
     async def main():
         publishing = asyncio.ensure_future(scene.publish())
         try:
-            await run._inject(scene, SimpleNamespace(seed=0, seconds=300), faults, report)
+            await run._inject(scene, SimpleNamespace(seed=0, seconds=300, upgrade=False), faults, report)
         finally:
             publishing.cancel()
 

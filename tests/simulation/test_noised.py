@@ -226,11 +226,12 @@ async def test_a_round_that_is_ended_thin_or_reverted_opens_nothing_and_costs_no
         server.core.tracker.holders.closed = None
     world.configure(paused=False)
     await played(world)
-    assert world.opened_noise(3, 2, "acme")[1] == world.opened_noise(1, 2, "acme")[0]
+    in_the_weights = None if reverts else world.opened_noise(1, 2, "acme")[0]
+    assert world.opened_noise(3, 2, "acme")[1] == in_the_weights
 
 
 @simulated
-async def test_a_revert_after_the_seal_is_paid_for(world):
+async def test_a_revert_after_the_seal_is_paid_for_and_its_noise_is_not_taken_back(world):
     await world.start()
     for holder in world.holders.values():
         holder.silent_on = "release"
@@ -238,6 +239,10 @@ async def test_a_revert_after_the_seal_is_paid_for(world):
     await world.until(lambda: world.history.landed["votes"])
     world.configure(ended_round=1, revert=records.Revert("id", 1, world.history.refs[0]))
     assert (reverted := await world.published(1)).reverted_to == 0 and reverted.privacy.rho > 0
+    for holder in world.holders.values():
+        holder.silent_on = None
+    await played(world)
+    assert world.opened_noise(2, 2, "acme")[1] is None
 
 
 @simulated

@@ -43,11 +43,11 @@ class Stored(Struct, frozen=True):
 
 class Noises:
     def __init__(
-        self, number: int, applied: cover.Applied, holders: Holders, ledger: Ledger, blobs: Blobs
+        self, number: int, applied: cover.Applied | None, holders: Holders, ledger: Ledger, blobs: Blobs
     ) -> None:
         self._number = number
         self._applied = applied
-        """Empty if no round under this release has had the holders' noise."""
+        """None if release 0.6.0 may have added noise, since it did not list what reached the weights."""
         self._holders, self._ledger, self._blobs = holders, ledger, blobs
         self.stored: dict[str, list[Stored]] = {}
         """By drawer and strand. None is added once the round is sealed, so all aggregators make one plan."""
@@ -77,7 +77,9 @@ class Noises:
     def gather_stand_ins(self, view: View, round: Round, maker: str, has_room: bool) -> None:
         """A draw that takes another back has twice the variance, for which the terms must have made room."""
         if cover.can_stand_in(round, answering := self._holders.last_greetings):
-            for drawer in cover.to_ask(round, maker, self.stored, answering, self._applied, self._failures):
+            for drawer in cover.to_ask(
+                round, maker, self.stored, answering, self._applied or {}, self._failures
+            ):
                 self._fetch(view, round, drawer, 1, may_take_back=has_room)
 
     def _fetch(self, view: View, round: Round, drawer: Drawer, draws: int, may_take_back: bool) -> None:
@@ -103,8 +105,8 @@ class Noises:
         await asyncio.sleep(_AGAIN_S)
 
     def _hint(self, drawer: Drawer, strand: int, may_take_back: bool) -> dict[int, int] | None:
-        if not (self._applied or drawer.stand_in):
-            return None
+        if self._applied is None:
+            return {} if drawer.stand_in else None
         return self._applied.get(drawer.name, {}).get(strand, {}) if may_take_back else {}
 
     async def _store(

@@ -66,7 +66,9 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             self._schedule = noise.schedule(round.period, start.base.layout)
             if makers := view.config.makers.keys() & view.config.holders.keys():
                 self._due_bits = self._bits(self._rooms(makers, MOST_STRANDS))
-        self._noises = Noises(self.number, self.learning.noised, *services)
+        has_stepped = any(one.applied for one in self.base.round.layers) if self.base.round else False
+        is_unlisted = has_stepped and not self.learning.noised
+        self._noises = Noises(self.number, None if is_unlisted else self.learning.noised, *services)
         self._is_withheld = False
         self._score_sums: dict[str, tuple[list[int], Bucket]] | None = None
         """By maker, with the bucket that they are of."""
