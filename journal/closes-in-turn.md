@@ -74,3 +74,8 @@ It has room for three full-size closes, which is 1.9 GB on each node: 6 s of a 2
 |---|---|---|---|---|---|
 | Three cores of a shared Xeon, files in memory, 8 models, one run | By server | 32.9 | 34.1 | 35.3 | 26.1 |
 | | And by cluster | 12.2 | 13.4 | 27.7 | 2.9 |
+| A 32-core EPYC with one disk, 12 models, `--memory-gb 14`, three runs in turns | By server | 12.3, 7.5, 21.9 | 16.3, 8.0, 22.3 | 23.2, 14.6, 26.4 | 11.1, 3.9, 10.1 |
+| | And by cluster | 10.3, 5.6, 8.8 | 14.1, 11.3, 11.1 | 26.9, 20.6, 25.8 | 4.6, 3.4, 5.4 |
+
+The EPYC's runs differ by up to three times, and we take its disk for the cause. The line made the typical close shorter in each pair, and the longest in two. The last version came 4 and 6 s later in two pairs.
+**The aim of 10 s for every close is still missed there,** by 1 to 4 s. Two live nodes wrote 15 GB to that one disk, at about 0.6 GB/s, so three closes at once take 6 s or more. A room that follows the nodes' measured pace was not built.

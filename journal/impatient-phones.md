@@ -42,3 +42,18 @@ The last column is below 1 where uploads came after the close, and were refused 
 **So haste is not quite free:** each of those rounds was 7 to 16% longer. Phones and servers shared the cores, so that has the phones' own extra handshakes in it. No body was sent twice, and the cost cannot grow with the overload, since a phone leaves only once.
 
 A sound server may take 0.5 s for its first word, since it [hears requests in batches](cost-of-waking.md). With 32 models and a load generator on three full cores, 656 of 4,400 uploads left a sound server. On such a machine the phone's own loop is what is late.
+
+## With the servers on cores of their own
+
+The runs above could not tell the servers' cost from the phones'. So these give each aggregator one core, and the phones the rest of a 32-core EPYC that ran nothing else:
+`layerfold bench --model small --lean --tls --phones 9000 --senders 3000 --processes 16 --aggregators 2 --aggregator-cores 1 --storage-nodes 3 --no-churn`. The doors dropped about a sixth of the probes. The runs alternated, and all were verified.
+
+| Phones | The round, s | Servers' core-s | ... in handshakes | Receipt p99, s | Bytes sent over bytes counted |
+|---|---|---|---|---|---|
+| Patient | 12.0, 11.5, 12.0 | 25.4, 24.4, 25.1 | 5.3, 4.9, 5.4 | 1.6, 1.4, 1.6 | 1.00 |
+| Hasty | 13.6, 17.3, 12.5 | 24.9, 33.5, 22.7 | 5.4, 8.1, 4.9 | 1.5, 2.6, 1.3 | 1.00 |
+
+The machine's host withheld 16 core-s during the second hasty run, and 15 during the first patient one. That may have fallen outside the rounds.
+
+**So it is not shown that haste makes no overload worse.** In two pairs of three it cost the servers nothing, and no body was sent twice. But those rounds were still 0.6 and 1.6 s longer, and the third cost a third more.
+Our guess is that a phone which leaves a full server loses its second in the queue, and that the last such phone ends the round. That would be a fixed second, and not a share. A round of several minutes would tell, and we did not run one.
