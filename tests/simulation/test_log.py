@@ -171,7 +171,7 @@ def test_a_replay_skips_what_a_stored_sum_holds_and_a_double_one_is_refused(stor
 
 def test_the_storms_catch_a_double_replay_too():
     with mock.patch.object(backlog, "is_owed", lambda *_: True), pytest.raises(AssertionError):
-        hunt(run_seed, recorded=23, among=300)
+        hunt(run_seed, recorded=29, among=300)
 
 
 @simulated

@@ -74,7 +74,7 @@ def test_the_storm_catches_a_server_that_takes_its_commits_with_it(monkeypatch):
     leave_at_any_moment(monkeypatch)
     monkeypatch.setattr(Presence, "move_out", forgetful)
     with pytest.raises(AssertionError):
-        hunt(moving, 0, among=60)
+        hunt(moving, 1, among=60)
 
 
 @simulated

@@ -18,9 +18,9 @@ from tests.simulation.world import simulate
 # Each with the seed that finds it.
 GUARDS = {
     ("claim", records.CLAIMS): 0,
-    ("commit", records.ROUND): 46,
+    ("commit", records.ROUND): 13,
     ("commit", records.SEQUENCE): 25,
-    ("commit", records.STORAGE): 5,
+    ("commit", records.STORAGE): 11,
     ("close", records.ROUND): 2,
 }
 JUDGES = {"is_durable": 0, "does_its_part": 0}
@@ -76,7 +76,7 @@ def test_a_second_attempt_that_takes_a_live_claim_is_found(monkeypatch):
 
     monkeypatch.setattr(Finder, "_search", search)
     with pytest.raises(AssertionError, match="twice"):
-        hunt(impatiently, 0, among=30)
+        hunt(impatiently, 3, among=30)
 
 
 def test_a_seed_repeats_exactly():
