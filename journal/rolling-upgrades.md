@@ -84,6 +84,7 @@ The floor is the commit interval of 1.5 s. The masked run shared its cores with 
 | 7700 | `--seconds 0` | 1,513 | 0 | 1.9 s |
 | 7701 | `--seconds 0 --models 5` | 10,611 | 0 | **10.9 s** |
 | 7701 | The same, on later code | 8,865 | 0 | 5.9 s |
+| 7708 | `--seconds 0 --models 5` | 10,634 | 0 | 6.5 s |
 | 7702 | `--seconds 0 --masked` | 2,231 | A rescue and a restore, after the finish | 1.4 s |
 | 7703 | `--seconds 90` | 3,306 | 24 | 7.3 s |
 | 7704 | `--seconds 120`, five nodes | 2,438 | 23 | 6.6 s |

@@ -243,11 +243,12 @@ LINES = {
 """What each sets, and its arguments. `n` is 0 in the earlier one, and 1 in the later."""
 LEFT_OUT = {
     "change nothing in a cluster": "certs, check-receipts, check-tls, export, figures, holders list, "
-    "keys generate, makers list, models list, nodes list, receipts, scores, status, token, voucher",
+    "keys generate, makers list, models list, nodes list, receipts, scores, status, token, "
+    "upgrade check, voucher",
     "start servers or phones": "aggregator, bench add-models, bench fleet, bench slice, bench storm, "
-    "bench verify, chaos, demo, holder, install, simulate, storage, up",
+    "bench verify, chaos, demo, holder, install, rehearse, simulate, storage, up, upgrade pods",
     "only note what they saw": "backup, evaluate",
-    "add what no later command replaces": "runnable",
+    "add what no later command replaces": "runnable, upgrade finish",
     "need servers stopped": "keys replace-all, nodes declare-lost, replace-seal-key, restore",
     "race each other in tests/storage": "nodes add, nodes move-ledger, nodes replace, nodes retire",
 }
