@@ -33,8 +33,29 @@ Over half of the 6 s is likely one holder's single thread: 3.2 s by a bare test,
 
 Each is one run, and all were verified. Of the first's 2,234 core-seconds, the aggregators' loops took 683, their handshakes 442, and the holders 720. The longest uploads were those that the kill caught.
 
-**The run of 20,000 at full size missed the waits by far, and we have not traced why.** It offered about 2 GB/s, and 3 at a wave's crest, to four aggregators. Uploads that were open at the kill took up to 175 s, and the round took 308 s for 133 s of invitations. An aggregator had up to 4.8 GB of files on its disk. Handshakes cost 11 ms a phone against 2 in the small run, which suggests many retries.
-One guess is routing by maker: a dead aggregator's phones all go to the next one, which then has twice its load. The host also kept the machine's cores waiting for 97 s in all. A third of the pace kept its receipts' waits, at a third of the cost for each phone, which points to overload. The next step is the full pace with no kill.
+### Full size
+
+The first run of 20,000 had two causes that we found, and at least one that we did not.
+
+- **The uploads of 175 s were mostly the phones' links.** The slowest simulated phones have 1 Mbit/s, and one that the kill catches sends its body twice. In a run of 3,200, the longest upload took 76.9 s, and the slowest link needed 75.8.
+- **[Memory for uploads refused phones that files could have taken](bugs/uploads-of-six-seconds-were-refused.md).** That held a server to about 16 phones a second.
+
+With that mended, the same command took 262 s in place of 308, and counted about 120 phones a second of the 150 that came. **It still missed:** p99 36 s, the longest upload 157 s, a close of 1.6 s, 67 core-ms a phone, 2.5 GB. That is one verified run, on a host that kept the cores waiting for 640 s in all.
+The servers refused 37,600 times as `overloaded`. Three quarters of the 212 GB went through scratch files, on the disk that the nodes and etcd also use, and a commit took 1.0 s against 0.2 in small runs. So the door of commits is the likely next wall, behind that disk or the working threads. We did not separate the two.
+
+### A hostile phone
+
+`python -m benchmarks.hostile_phone` sends garbage from the largest maker in every round, through real servers and holders, under ε = 8. With 10,000 small updates a round, and every sum of codes verified:
+
+| Round | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Phones' layers that were lost | 19.1% | 0.73% | 0.75% | 0.75% |
+
+So the target of 1% is met for a phone that keeps coming. The round that finds its maker whole loses all of that maker's part. The benchmark is a trial, so it may use all the draws that it wants, as a real round of that size may too.
+
+### 32 models
+
+They [still miss by far](bugs/overfull-loops-count-almost-nothing.md) on four aggregators, and the restart was never reached. With 12 models at 80 phones a second, code that only masks need had 17% of the loops' samples. A quarter of that greeted holders, once for each model, and a server's models now share those greetings.
 
 ## The cost
 
@@ -52,6 +73,16 @@ One guess is routing by maker: a dead aggregator's phones all go to the next one
 | **One pass in C gives a body's hash, its checksums and its checks.** | 4.4 ms to 1.9 ms for a body of 11.2 MB. The hash alone takes 1.1 ms. |
 | **A row's shape is worked out once for each round.** | Reading an envelope asked for it thirty times. A holder's 0.67 ms an envelope became 0.36 ms, in one run each. |
 | [A cell's updates folded in pieces](experiments/masked_folds_in_pieces.patch), so that the cell passes through memory once | 1.9 ms to 1.7 ms a body, which is under 1% of a round. Reading the bodies is the limit. Not kept. |
+
+A later profile found only small things. Each was timed alone on one shared core of an Intel Xeon, unless it says otherwise.
+
+| Change | By itself |
+|---|---|
+| An envelope's offsets are worked out once, a body is parsed once, and a small layer's check skips its empty groups | A small body's check 715 to 271 µs, and a holder's envelope 325 to 268 µs |
+| A fold fetches a page ahead | 2.2 to 1.8 ms a body in a bare loop. Smaller pieces for the hashes gave a tenth more, and were not taken. One core reads about 6.5 GB/s. |
+| A layer is rotated back once, and the two directions of agreement forward | Three rotations in place of one for each maker. Not timed. |
+
+With those, three pairs of 2,000 phones on four cores of a busy machine took 34, 29 and 27 core-s plain, and 91, 69 and 48 masked. All were verified. The ratios are 2.69, 2.39 and 1.78, but the machine's other load fell as they ran, so they show no gain.
 
 ### Where the wall is
 
