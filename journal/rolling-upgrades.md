@@ -86,6 +86,7 @@ The floor is the commit interval of 1.5 s. The masked run shared its cores with 
 | 7701 | The same, on later code | 8,865 | 0 | 5.9 s |
 | 7708 | `--seconds 0 --models 5` | 10,634 | 0 | 6.5 s |
 | 7702 | `--seconds 0 --masked` | 2,231 | A rescue and a restore, after the finish | 1.4 s |
+| 7709 | `--seconds 0 --masked --models 4` | 6,609 | The same | 5.8 s |
 | 7703 | `--seconds 90` | 3,306 | 24 | 7.3 s |
 | 7704 | `--seconds 120`, five nodes | 2,438 | 23 | 6.6 s |
 | 7705 | `--seconds 90 --models 4` | 7,743 | 17 | 20.9 s |
