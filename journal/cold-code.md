@@ -47,6 +47,20 @@ That is 0.84, and etcd alone is still 0.61.
 | No fast bins in `malloc`, and a cache of 1,000 blocks for each thread | A handshake took 521 and 517 µs, against 535 and 529. The cache can be set only before the process starts. |
 | The interpreter's and OpenSSL's code in huge pages | Not built. It must be copied to writable memory and mapped over itself, which a hardened service may not do. |
 
+## The customer's round
+
+`layerfold bench --paced --tls --lean --processes 2` at `ee54ea0d`, side by side with 0.6.0 on the same four cores. Each row is one round, and all were verified.
+Its phones share their connections for check-ins, and download on others, so it gains nothing from [kept connections](one-connection-a-turn.md).
+
+| Core-s | All | Downloads | Loops | Uploads and handshakes | Working threads | Nodes | etcd | Receipt p99, s | Close, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.6.0 | 343 | 149 | 47 | 21 | 72 | 32 | 22 | 3.0 | 8.0 |
+| Now | 231 | 79 | 41 | 17 | 52 | 23 | 20 | 2.9 | 8.0 |
+| 0.6.0, `--cdn` | 162 | | 38 | 15 | 63 | 27 | 19 | 1.8 | 4.5 |
+| Now, `--cdn` | 128 | | 32 | 12 | 46 | 20 | 18 | 1.7 | 4.5 |
+
+That is 0.67 and 0.79, where the aim was 0.6. A little earlier, `--sealed-files` took 162 beside the default's 211, with downloads at 22 against 70.
+
 ## The wall
 
 In a paced round of 1,700 full-size updates, by `perf`, downloads are half of an aggregator: a third of that is the cipher, and a quarter the kernel clearing a socket's pages. No other function is over 6%.

@@ -19,6 +19,8 @@ A phone trains for about 45 s. The servers closed an idle connection after 30 s,
 | The Java binding drops its connections when a call ends | Or each phone that was turned away would hold one for 30 s. |
 
 A connection that has died in silence costs what a frozen server does: the phone [leaves it after 1 s](impatient-phones.md), before any byte of the body.
+One that the server closes just as the upload begins sends the phone on at once. By aiohttp's source, the Python client may then log "Cannot write to closing transport", which a run across sites did.
+With 30 ms of delay on one machine and a server killed, 5,389 phones logged none, and no more bodies were cut short than the load cuts on purpose.
 
 ## Checking in at a home
 

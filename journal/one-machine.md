@@ -97,6 +97,19 @@ Its three turns waited 56, 126 and 35 s in all for the host's cores, and 0.6.0's
 So flat out costs 0.75, where we wanted 0.6. The close and the storage nodes were slower than in 0.6.0: the nodes took 9.1, 11.7 and 10.0 core-s against 7.6, 8.4 and 9.4.
 Flower 1.42 on eight cores of that machine took 48 and 51 such updates a second, at 6.9 and 6.4 core-s a GB, in one run. [It has taken 115](../docs/performance.md#flat-out) on another such host, so we claim no ratio from this.
 
+Later, on a quiet host, with both releases on Python 3.11.7 and the first table's command. The new side is `44a942c4`. Flower ran after each of its rounds: `flower_round.py --tls --update-bytes 4240000 --phones 448 --rounds 2 --cores 8`.
+
+| | Updates a second | Servers, core-s | Core-s a GB | Receipt p99, s | Close, s |
+|---|---|---|---|---|---|
+| 0.6.0 | 282, 299, 283 | 128, 115, 120 | 3.01, 2.74, 2.85 | 4.7, 3.8, 4.2 | 1.9, 2.1, 2.0 |
+| Now | 381, 370, 394 | 87, 88, 84 | 2.07, 2.09, 2.01 | 1.9, 1.9, 1.9 | 1.9, 1.7, 1.7 |
+| Flower 1.42, the better round of two | 48, 128, 145 | | 6.63, 3.13, 2.67 | | |
+
+That is 1.35 times 0.6.0's rate, at 0.72 of its cost. By medians it is 3.0 times Flower's rate, where the aim was 8, and 0.66 of its cost a byte, where the aim was 0.65. Against Flower's best run it is 2.6 and 0.77.
+A storage node's peak memory was 0.22 GB, against 0.12 in 0.6.0. An aggregator's was 2.3 against 2.6.
+
+The loop took 16.3 s of a round of 26.3, in whose first seconds and close it has little to do. So it was about 70% busy while uploads flowed, and it shares the GIL with the threads. At 1.6 ms an update, one loop cannot pass 610 a second.
+
 ## The wall
 
 **We did not find all of it.** In the last runs one loop was busy for under three fifths of the round, and the aggregator used under three of its eight cores. Three workers used about five.
