@@ -1,7 +1,9 @@
 """Rehearsed rounds of a tiny model. The training runs in the test's own process, except under the command."""
 
+import contextlib
 import json
 import math
+import re
 
 import msgspec
 import numpy as np
@@ -21,7 +23,7 @@ from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.protocol.settings import RoundSettings
 from layerfold.protocol.update import encode_update
-from layerfold.sim.rehearsal import player, report, users
+from layerfold.sim.rehearsal import crew, player, report, session, users
 from layerfold.sim.rehearsal.judge import Judge
 from layerfold.sim.rehearsal.progress import alone_in
 from layerfold.sim.rehearsal.run import Options, Run, Watcher, first_version
@@ -158,6 +160,26 @@ async def test_the_command_gives_a_real_clusters_curve(stage, start_cluster):
     assert real[-1] < real[0] and rehearsed == pytest.approx(real, abs=(real[0] - real[-1]) / 100)
     assert json.loads((out / "results.json").read_text()) == results
     assert (out / "curves.png").read_bytes().startswith(b"\x89PNG")
+
+
+async def test_settings_that_diverge_are_a_result_and_the_others_go_on(stage, monkeypatch):
+    monkeypatch.setattr(crew, "started", lambda *_: contextlib.nullcontext(Here()))
+    wild = replace(PLAIN, recipe=RecipeSettings(rate=3.0))
+    checkpoint = open_checkpoint(str(stage.place / "model"), Patterns(), {})
+    follow = player.Player.follow
+
+    def diverging(self, invitation, *rest):
+        if invitation.recipe.rate > 1 and invitation.round > 1:
+            self.trainer.parameters[0][0].detach().fill_(math.nan)
+        return follow(self, invitation, *rest)
+
+    monkeypatch.setattr(player.Player, "follow", diverging)
+    given = {"wild": wild, "tame": PLAIN}, Options(rounds=2, passages=4), stage.place, None, False, []
+    results = await session.rehearse(checkpoint, stage.folder, *given)
+    assert [(one.has_failed, one.points[-1].round) for one in results.values()] == [(True, 1), (False, 2)]
+    assert any(
+        re.search(r"round 2 failed on .*\.txt: the loss is nan", line) for line in report.lines(results)
+    )
 
 
 async def test_a_dry_run_says_what_a_budget_buys(stage):

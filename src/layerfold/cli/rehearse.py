@@ -108,3 +108,5 @@ def rehearse(
         results = run_stoppably(playing, f"stopped. To go on, run it again{' without --afresh' * afresh}")
         written = session.write(results, out)
     show(as_json, results, *report.lines(results), f"Wrote {' and '.join(map(str, written))}.")
+    if any(result.has_failed for result in results.values()):
+        raise typer.Exit(1)

@@ -147,7 +147,8 @@ class _Rounds:
                 if (outcome := await self._workers.run(_turn, *given)) in (_COUNTED, _LATE, _SILENT):
                     outcomes[outcome] += 1
                 else:
-                    waiting.append(user)
+                    # A server that is a moment behind must not change who comes.
+                    (waiting.appendleft if outcome == "round_closing" else waiting.append)(user)
                     await asyncio.sleep(_POLL_S)
                 if outcome == _COUNTED:
                     return

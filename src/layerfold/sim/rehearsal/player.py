@@ -34,6 +34,10 @@ _TEXTS_KEPT = 32
 _TRIM_THRESHOLD, _MMAP_MAX = -1, -4
 
 
+class TrainingFailed(LayerfoldError):
+    """As when settings have made the weights diverge."""
+
+
 class Passages(NamedTuple):
     """Some of one maker's held-out text."""
 
@@ -134,7 +138,7 @@ def update(
             player.trainer.layout, deltas, max(1, len(windows)), invitation.recipe.known_wire
         )
     except LayerfoldError as error:
-        raise LayerfoldError(f"round {invitation.round} failed on {user.paths[0]}: {error}") from None
+        raise TrainingFailed(f"round {invitation.round} failed on {user.paths[0]}: {error}") from None
     path.write_bytes(body)
     return True
 

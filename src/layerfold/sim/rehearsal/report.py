@@ -30,9 +30,11 @@ class Result(Struct, frozen=True, kw_only=True):
     upload_mb: float
     """The mean of a turn's. Under masks it is the least that the layers' codes would take."""
     notes: list[str]
+    has_failed: bool
+    """A phone could not train, as when the weights diverge. The notes say why."""
 
     @classmethod
-    def of(cls, run: Run, notes: Sequence[str]) -> "Result":
+    def of(cls, run: Run, notes: Sequence[str], has_failed: bool = False) -> "Result":
         progress, settings = run.progress, run.settings
         manifest, period = progress.version, progress.version.privacy and progress.version.privacy.period
         layers = [file.size_bytes for file in manifest.layer_files(settings.recipe.known_precision)]
@@ -58,6 +60,7 @@ class Result(Struct, frozen=True, kw_only=True):
             download_mb=sum(layers[period.first_layer if period else 0 :]) / _MB,
             upload_mb=upload_bytes / max(1, progress.uploads) / _MB,
             notes=notes,
+            has_failed=has_failed,
         )
 
 
@@ -92,7 +95,7 @@ def lines(results: Mapping[str, Result]) -> list[str]:
         found += result.notes
     summary = (
         [
-            name,
+            name + " (failed)" * result.has_failed,
             last.round,
             f"{last.days:.2f}",
             _epsilon(last),

@@ -17,6 +17,7 @@ from layerfold.privacy import accounting, worth
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.rehearsal import crew, report
 from layerfold.sim.rehearsal.judge import Judge
+from layerfold.sim.rehearsal.player import TrainingFailed
 from layerfold.sim.rehearsal.progress import Point
 from layerfold.sim.rehearsal.run import Options, Run, Watcher, first_version
 from layerfold.sim.rehearsal.scale import Scale
@@ -75,9 +76,16 @@ async def rehearse(
             for name, run in runs.items():
                 notes = objections[name] + run.scale.notes(len(folder.users), options.rounds)
                 tell(*(f"{name}: {note}" for note in notes))
-                await _play(name, run, workers, judge, options.rounds)
-                notes += [f"The budget was spent in round {run.done:,}."] * (run.done < options.rounds)
-                results[name] = report.Result.of(run, notes)
+                failure = None
+                try:
+                    await _play(name, run, workers, judge, options.rounds)
+                except TrainingFailed as error:  # That is a result too, and the other settings go on.
+                    failure = str(error)
+                    notes.append(f"The run ended, since {failure}")
+                    tell(f"{name}: {notes[-1]}")
+                if run.done < options.rounds and not failure:
+                    notes.append(f"The budget was spent in round {run.done:,}.")
+                results[name] = report.Result.of(run, notes, has_failed=bool(failure))
     return results
 
 
