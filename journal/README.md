@@ -202,6 +202,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A second client, from the protocol alone](second-client.md)
 - [The phone library plans from its battery and memory](planning-on-the-phone.md)
 - [A release that a keyboard can run](runnable-model.md)
+- [Rehearsing on your own model and text](rehearsals.md)
 - [Judging a version by words](judging-by-words.md)
 - [Tokenizers are judged by their ids](tokenizers-by-ids.md)
 
