@@ -28,9 +28,16 @@ from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support import tls
 from layerfold.trust import keys
 from tests.support.python_tls import server_context
-from tests.trust.callers import layerfold, until
+from tests.trust.callers import layerfold
 
 POOL = "pool.fl.test"
+
+
+async def until(probe):
+    """Thirteen servers may share a loaded core or two, and each look costs nine handshakes."""
+    async with asyncio.timeout(240):
+        while not await probe():
+            await asyncio.sleep(1)
 
 
 def certs(folder, **changes):
