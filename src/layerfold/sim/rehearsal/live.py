@@ -36,6 +36,7 @@ from layerfold.support import drafts
 from layerfold.support.tasks import each
 
 _POLL_S = 0.2
+_MOST_TRIES = 100
 _COUNTED, _LATE, _SILENT = "counted", "late", "with too little text"
 
 
@@ -138,6 +139,8 @@ class _Rounds:
         """Sends the goal's phones, and waits for the round's version. Those turned away try again later."""
         settings = (await self._operator.status(history=0)).round.settings
         waiting, outcomes = deque(self._folder.arrivals(settings, self._seed, number)), Counter[str]()
+        takes_anyone = not (settings.invite_s or settings.budget)
+        refused: Counter[User] = Counter()
 
         async def fill_a_place(_: int) -> None:
             while waiting and not await self._is_published(number):
@@ -147,8 +150,10 @@ class _Rounds:
                 if (outcome := await self._workers.run(_turn, *given)) in (_COUNTED, _LATE, _SILENT):
                     outcomes[outcome] += 1
                 else:
-                    # A server that is a moment behind must not change who comes.
-                    (waiting.appendleft if outcome == "round_closing" else waiting.append)(user)
+                    # A server that is a moment behind, or busy, must not change who comes.
+                    refused[user] += 1
+                    is_passing = outcome == "not_sampled" and takes_anyone and refused[user] < _MOST_TRIES
+                    (waiting.appendleft if is_passing or outcome == "round_closing" else waiting.append)(user)
                     await asyncio.sleep(_POLL_S)
                 if outcome == _COUNTED:
                     return
