@@ -188,6 +188,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [5,000 phones are a thin round for a wide model](wide-models.md)
 - [Steps that swing, which feedback could not see](swings.md)
 - [Learning in large rounds: the evidence for the next rule](large-rounds.md)
+- [Whitening becomes the default](whitening.md)
 
 ### Models and phones
 

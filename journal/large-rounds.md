@@ -1,7 +1,7 @@
 # Learning in large rounds: the evidence for the next rule
 
 The aims are two: today's loss at round 600 in 40% of the rounds, and 95% of full-model FedAdam's gain on a sixth of its uploads.
-**The best rule that we found needs 53% of the rounds and has 82% of the gain. Both aims are missed, and the default is unchanged.**
+**The best rule that we found needs 53% of the rounds and has 82% of the gain. Both aims are missed, and the default is unchanged.** It [changed later](whitening.md).
 
 Everything here ran on CPUs. We asked for a GPU seven times and got none, so **the full stand-in with 5,000 phones has still not been run.** [A simulator](experiments/gpu/README.md) is ready for that.
 

@@ -74,4 +74,4 @@ We had suspected the cap on the borrowed floor. But longer steps bought nothing,
 A short branch favours the top, and this model had little pre-training, so a longer run or another model may differ.
 
 The study's low Q matters. Under the default, prices aim at 38 of 256 phones for every block from the first round. With 1,024 phones or more the least share is 5% again. We did not run those sizes under today's rule.
-`tests/known_issues/test_learning.py` shows the floors of round 200.
+The floors were [raised later](whitening.md#the-lowest-blocks).

@@ -155,6 +155,12 @@ def test_outsized_norms_hold_no_rate_for_good_where_no_weight_is_cut():
     assert crowd.server.rates[0] > 1.5 * Crowd().server.policy.rules([])[0].pace.rate
 
 
+def test_outsized_norms_cost_a_whitened_layer_little_where_no_weight_is_cut():
+    noisy, quiet = Crowd(weights="examples"), Crowd(weights="examples")
+    assert noisy.play(40, noise=1500) > quiet.play(40) - 0.05 > 0.85
+    assert noisy.server.state.paces[0].whitening == 1
+
+
 def test_a_maker_is_not_cut_for_leaning_on_a_block_that_reach_holds_back():
     def weight(reach):
         """One phone in four of each maker reaches the bottom block, or all do. m0's lean there."""
