@@ -11,3 +11,5 @@
 **Cost.** That model gained 0.020 by it, and a narrow one lost 0.004 and 0.009. At full size, [200 rounds](../levelling.md#at-full-size-and-under-masks) lost 0.009, and the bottom third was still starved.
 
 **Test.** `test_no_model_is_so_wide_that_its_bottom_blocks_stay_starved_if_phones_reach_them`, in `tests/learning/test_policy.py`. It replaces an assertion that they did stay so.
+
+**Later.** A thin block's floor now falls as the root of its phones, which is 2.6 times the floor in that run. **The wide model was not run again.** On the quarter model with 256 phones, the bottom third [moved nearly twice as far](../whitening.md#the-lowest-blocks), and `tests/learning/test_policy.py` holds the floors.
