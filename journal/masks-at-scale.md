@@ -55,7 +55,7 @@ So the target of 1% is met for a phone that keeps coming. The round that finds i
 
 ### 32 models
 
-They [still miss by far](bugs/overfull-loops-count-almost-nothing.md) on four aggregators, and the restart was never reached. With 12 models at 80 phones a second, code that only masks need had 17% of the loops' samples. A quarter of that greeted holders, once for each model, and a server's models now share those greetings.
+They [still miss by far](bugs/overfull-loops-count-almost-nothing.md) on four aggregators, and the restart was never reached. With `--aggregators 8`, on a quiet host, 50,648 of 50,000 were acknowledged, through the kill of one aggregator and then of every server. After the second, hardly any receipt came for 20 to 25 s. **But not every model had published at 220 s,** 70 s past the deadline, when we stopped the run. So it has no verified total, wait or close, and we do not know what held those rounds. With 12 models at 80 phones a second, code that only masks need had 17% of the loops' samples. A quarter of that greeted holders, once for each model, and a server's models now share those greetings.
 
 ## The cost
 
@@ -82,7 +82,7 @@ A later profile found only small things. Each was timed alone on one shared core
 | A fold fetches a page ahead | 2.2 to 1.8 ms a body in a bare loop. Smaller pieces for the hashes gave a tenth more, and were not taken. One core reads about 6.5 GB/s. |
 | A layer is rotated back once, and the two directions of agreement forward | Three rotations in place of one for each maker. Not timed. |
 
-With those, three pairs of 2,000 phones on four cores of a busy machine took 34, 29 and 27 core-s plain, and 91, 69 and 48 masked. All were verified. The ratios are 2.69, 2.39 and 1.78, but the machine's other load fell as they ran, so they show no gain.
+With those, three pairs of 2,000 phones on four cores of a busy machine took 34, 29 and 27 core-s plain, and 91, 69 and 48 masked. All were verified. The ratios are 2.69, 2.39 and 1.78, but the machine's other load fell as they ran, so they show no gain. One verified pair of the command above, on 32 quiet cores of an AMD EPYC, took 80 and 180 core-s: **2.26, which still misses 2.0.** Both figures are higher than the earlier ones, so the hosts differ, and the lower ratio is not shown to be these changes' doing.
 
 ### Where the wall is
 
