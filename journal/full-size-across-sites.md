@@ -23,3 +23,5 @@ Commit `f6c981fb` with the first rule for uneven commits. Twelve aggregators of 
 We had guessed that the door of commits was the first cause, since it gave the refusals. It was only the messenger.
 
 **The second question** is the same, with those mended and with machines of eight cores.
+
+**The third question:** with updates a tenth the size, so that links are no limit, do six aggregators and three storage nodes meet the waits across sites? And does every receipt hold when a site loses its power in mid-round, and then all the rest do? One machine cannot drop a disk's unsynced writes.
