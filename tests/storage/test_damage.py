@@ -1,6 +1,7 @@
 """A bit flips in the database of a running member."""
 
 import asyncio
+import bisect
 import contextlib
 import errno
 import fcntl
@@ -21,7 +22,9 @@ from layerfold.storage.node.datadir import read_memory
 from layerfold.storage.node.etcd import database, inspection, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
 from layerfold.storage.node.etcd.comparison import Copy, Witness, judge
+from layerfold.support.clock import now_s
 from tests.kit.node_faults import flip_a_bit, flipped, one_node_in_this_process, value_at, write_over
+from tests.simulation.world import simulate
 from tests.storage.rig import Node, Rig, until
 
 KEPT = b'"a value to keep"'
@@ -233,7 +236,8 @@ async def test_every_member_comes_to_have_a_vote_on_the_copies(tmp_path):
         await until(all_are_original)
 
 
-async def test_ledgers_are_compared_a_page_at_a_time(monkeypatch):
+@pytest.mark.parametrize("at_once", [1, 16])
+async def test_ledgers_are_compared_a_page_at_a_time(monkeypatch, at_once):
     keys = [*(f"claim/{n}" for n in range(2500)), *(f"{records.COMMIT}{n}" for n in range(200)), "z"]
     ledger = {key.encode(): gateway.KeyValue(key.encode(), 1, b"1") for key in sorted(keys)}
     ledgers = {"own": ledger, "same": ledger, "other": ledger | {b"z": gateway.KeyValue(b"z", 1, b"2")}}
@@ -249,11 +253,32 @@ async def test_ledgers_are_compared_a_page_at_a_time(monkeypatch):
     monkeypatch.setattr(EtcdAdmin, "page", answer)
     monkeypatch.setattr(EtcdAdmin, "ping", lambda _: asyncio.sleep(0))
     own, *others = (EtcdAdmin(None, url) for url in ("own", "same", "other", "silent"))
-    mine, (same, other, silent) = await inspection.copies(own, others)
+    mine, (same, other, silent) = await inspection.copies(own, others, at_once)
     assert (len(mine.hashes), same, silent) == (len(keys), mine, None)
     assert not mine.is_confirmed_by(other)
     assert max(map(len, pages)) <= 1000
     assert max(sum(one.key.startswith(records.COMMIT.encode()) for one in page) for page in pages) <= 64
+
+
+def test_a_start_compares_the_ledger_of_32_models_in_few_round_trips(monkeypatch):
+    names = [f"{records.COMMIT}{n:04}" for n in range(300)] + ["live/round", "version/1"]
+    keys = sorted(f"{records.SCOPES}{model:016x}/{name}" for model in range(32) for name in names)
+
+    async def answer(admin, span, revision=0, decode=None):
+        await asyncio.sleep(1)
+        found = keys[bisect.bisect_left(keys, span.start) : bisect.bisect_left(keys, span.end)]
+        return 7, [gateway.KeyValue(key.encode(), 1, b"") for key in found[: span.limit]]
+
+    async def round_trips(at_once):
+        began_s = now_s()
+        mine, [theirs] = await inspection.copies(EtcdAdmin(None, "own"), [EtcdAdmin(None, "other")], at_once)
+        assert len(mine.hashes) == len(keys) and mine.is_confirmed_by(theirs)
+        return now_s() - began_s
+
+    monkeypatch.setattr(EtcdAdmin, "page", answer)
+    monkeypatch.setattr(EtcdAdmin, "ping", lambda _: asyncio.sleep(0))
+    assert simulate(lambda _: round_trips(1)) > 500
+    assert simulate(lambda _: round_trips(inspection._PAGES_AT_A_START)) < 60
 
 
 async def test_old_records_can_be_read_while_a_second_node_has_never_joined(tmp_path):

@@ -21,11 +21,22 @@ from layerfold.storage.node.etcd.comparison import Copy, Witness
 from layerfold.storage.node.etcd.folder import COPIED
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
+from layerfold.support.sharing import spawn
+
+_PAGES_AT_A_START = 16
+"""Each costs two round trips, and a round of many models has hundreds. A member that serves reads one."""
 
 
 class Finding(NamedTuple):
     verdict: comparison.Verdict
     differing: list[str]
+
+
+class _Page(NamedTuple):
+    span: Span
+    found: list[KeyValue]
+    copy: Copy
+    decode: protobuf.Decoder
 
 
 class Inspection:
@@ -65,7 +76,8 @@ class Inspection:
         running = [info for info in others.values() if info.running]
         running.sort(key=lambda info: (not info.serving, not _is_original(info), random.random()))
         for asked in (running[:2], running):
-            mine, theirs = await copies(self._own, [EtcdAdmin(self._peers, one.ledger_url) for one in asked])
+            witnesses = [EtcdAdmin(self._peers, one.ledger_url) for one in asked]
+            mine, theirs = await copies(self._own, witnesses, 1 if state.serving else _PAGES_AT_A_START)
             answers = zip(asked, theirs, strict=True)
             heard = {info.name: Witness(copy, _is_original(info)) for info, copy in answers if copy}
             differing = [
@@ -104,27 +116,40 @@ def _is_original(info: NodeInfo) -> bool:
     return bool(info.report and info.report.original)
 
 
-async def copies(own: EtcdAdmin, witnesses: Sequence[EtcdAdmin]) -> tuple[Copy, list[Copy | None]]:
+async def copies(
+    own: EtcdAdmin, witnesses: Sequence[EtcdAdmin], pages_at_once: int = 1
+) -> tuple[Copy, list[Copy | None]]:
     """None for a witness that fails. Each page has its own revision, since etcd keeps old ones for 30 s."""
     mine, theirs = list[Copy](), {witness: list[Copy]() for witness in witnesses}
-    decode = protobuf.page_decoder()
+    room = asyncio.Semaphore(pages_at_once)
 
-    async def read(witness: EtcdAdmin, span: Span, revision: int, found: list[KeyValue]) -> None:
+    async def confirm(witness: EtcdAdmin, page: _Page) -> None:
         try:
-            if not theirs[witness]:
+            if not (confirmed := theirs.get(witness, [])):
                 await witness.ping()  # A member that is still starting accepts calls, and holds them.
-            page = await witness.page(span, revision, decode=decode)
-            theirs[witness].append(mine[-1] if page == (revision, found) else Copy.of(*page))
+            answer = await witness.page(page.span, page.copy.revision, decode=page.decode)
+            confirmed.append(page.copy if answer == (page.copy.revision, page.found) else Copy.of(*answer))
         except Unavailable:
-            del theirs[witness]
+            theirs.pop(witness, None)
+
+    async def compare(span: Span) -> None:
+        """The spans that follow need only this member's page, so they do not wait for the witnesses'."""
+        async with room:
+            revision, found = await own.page(span, decode=(decode := protobuf.page_decoder()))
+            mine.append((page := _Page(span, found, Copy.of(revision, found), decode)).copy)
+            if len(found) >= span.limit:
+                keys = [one.key.decode(errors="replace") for one in found]
+                tasks.extend(spawn(compare(rest)) for rest in paging.rest_of(span, min(keys), max(keys)))
+            await asyncio.gather(*(confirm(witness, page) for witness in list(theirs)))
 
     await own.ping()
-    left = deque(paging.parts_of(FIRST_SCOPE))
-    while left:
-        revision, found = await own.page(span := left.popleft(), decode=decode)
-        mine.append(Copy.of(revision, found))
-        await asyncio.gather(*(read(witness, span, revision, found) for witness in list(theirs)))
-        if len(found) >= span.limit:
-            keys = [one.key.decode(errors="replace") for one in found]
-            left.extendleft(reversed(paging.rest_of(span, min(keys), max(keys))))
+    tasks = deque(spawn(compare(span)) for span in paging.parts_of(FIRST_SCOPE))
+    try:
+        while tasks:
+            await tasks[0]
+            tasks.popleft()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
     return Copy.joined(mine), [Copy.joined(theirs[one]) if one in theirs else None for one in witnesses]
