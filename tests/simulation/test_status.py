@@ -32,6 +32,7 @@ from tests.simulation.world import KEY, counted, simulated
 def request_to(server, headers, **more):
     host = SimpleNamespace(first=server.core, spokesman=server.core, listed=records.Models())
     host.served, host.steward = {"": server.core}, SimpleNamespace(servers={})
+    host.settings = server.core.settings
     request = make_mocked_request("GET", "/", headers, app={HOST: host}, **more)
     request[AGGREGATOR] = server.core
     return request

@@ -79,6 +79,12 @@ async def _counts_a_stale_update(stage: Stage) -> bool:
     return any(receipt.round > history.updates[receipt.digest].round for receipt in receipts)
 
 
+async def _commits_a_phone_twice(stage: Stage) -> bool:
+    await stage.load.progress()
+    commits = stage.switches.marks(planted.COMMITTED)
+    return len({one.rpartition("-")[0] for one in commits}) < len(commits)
+
+
 async def _steps_below_quorum(stage: Stage) -> bool:
     await stage.load.progress()
     manifest = await stage.load.reader.manifest(stage.load.reader.seen_version)
@@ -122,6 +128,7 @@ async def _loses_a_blob(stage: Stage) -> bool:
 
 _ATTEMPTS: dict[str, Callable[[Stage], Awaitable[bool]]] = {
     **dict.fromkeys(planted.MISCOUNTS, _publishes_a_wrong_sum),
+    "second_attempt": _commits_a_phone_twice,
     "stale_update": _counts_a_stale_update,
     "skipped_quorum": _steps_below_quorum,
     EARLY_FORMAT: _steps_below_quorum,

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.counting import log
+from layerfold.aggregator.counting.commit import Committer
 from layerfold.aggregator.counting.finder import Fate, Finder
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.state.reads import Fresh
@@ -19,6 +20,7 @@ from layerfold.aggregator.state.tracker import Tracker
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import OwnSum, RunningSum, Summed
 from layerfold.protocol import records, tickets
+from layerfold.protocol.receipt_table import Table
 from layerfold.sim.chaos import planted_in_masks
 from layerfold.sim.chaos.switches import EARLY_FORMAT, Mark, Switch
 from layerfold.storage.coding import rule
@@ -46,6 +48,8 @@ SPOIL_ONE = "spoil_one"
 """The switch that makes one sum wrong."""
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"
 """Marks, each followed by a round, an owner and a layer."""
+COMMITTED = "committed-"
+"""A mark, followed by a round, a phone and the incarnation that committed it."""
 
 
 def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
@@ -54,7 +58,7 @@ def plant(ledger: Ledger, is_on: Switch, once: Switch, mark: Mark) -> None:
 
     _miscount_one_layer(strikes, mark)
     _replay_twice(is_on)
-    _count_second_attempts(is_on)
+    _count_second_attempts(is_on, mark)
     planted_in_masks.plant(is_on, strikes, mark)
     _serve_uncommitted_updates(strikes, mark)
     _mark_shares_from_storage(is_on, mark)
@@ -87,9 +91,9 @@ def _miscount_one_layer(strikes: Switch, mark: Mark) -> None:
     patch.object(Tally, "_commit", commit).start()
 
 
-def _count_second_attempts(is_on: Switch) -> None:
+def _count_second_attempts(is_on: Switch, mark: Mark) -> None:
     """A phone that has come here is taken to have left its first server for good, which frees its claim."""
-    real_search = Finder._search
+    real_search, real_commit = Finder._search, Committer.commit
 
     async def search(self: Finder, *arguments: Any) -> dict[str, Fate]:
         fates = await real_search(self, *arguments)
@@ -97,7 +101,14 @@ def _count_second_attempts(is_on: Switch) -> None:
             return {phone: fate._replace(holder=None) for phone, fate in fates.items()}
         return fates
 
+    async def commit(self: Committer, receipts: Table, *rest: Any) -> list[str] | None:
+        needless = await real_commit(self, receipts, *rest)
+        for phone in receipts.phones if needless is not None and is_on("second_attempt") else ():
+            mark(f"{COMMITTED}{self._round}-{phone.encode().hex()}-{self._me.id}")
+        return needless
+
     patch.object(Finder, "_search", search).start()
+    patch.object(Committer, "commit", commit).start()
 
 
 def _replay_twice(is_on: Switch) -> None:
