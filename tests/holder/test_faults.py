@@ -106,6 +106,32 @@ async def test_four_wiped_before_the_vote_or_after_it_lose_nothing_even_if_the_r
             assert {tuple(sorted(rows)) for rows in shares.rows.values()} == {(4, 5, 6, 7, 8)}
 
 
+async def test_holders_that_are_being_sent_a_round_again_are_not_said_to_be_down(nine):
+    operator, fetches, within_s = await played(nine), [], 1
+
+    async def slow_storage(marks):
+        fetches.append(marks)
+        await asyncio.Event().wait()
+
+    async with nine.connect() as holders:
+        votes = await holders.certify(operator.round, operator.plan().digest, LONG_S)
+        while len(fetches) < operator.round.thresholds.shares:
+            assert within_s < LONG_S
+            fetches.clear()
+            with pytest.raises(Unavailable) as raised:
+                await holders.shares(operator.round, operator.plan(), 0, votes, slow_storage, None, within_s)
+            within_s *= 2
+        assert "being sent the envelopes" in str(raised.value)
+        assert "bring them back" not in str(raised.value)
+
+        async def failed_storage(marks):
+            raise Unavailable("no disk has them")
+
+        with pytest.raises(Unavailable, match="cannot be read: no disk has them"):
+            await holders.shares(operator.round, operator.plan(), 0, votes, failed_storage, None, LONG_S)
+        await opens_whole(holders, operator, votes)
+
+
 async def test_a_holder_that_lies_while_another_is_down_spoils_nothing(nine, monkeypatch):
     operator = await played(nine)
     liar, down, *_ = sorted(client.first_asked(operator.round))

@@ -31,6 +31,10 @@ _GREETING_S, _LONGEST_GREETING_S, _HEARING_S = 2.0, 9.0, 10.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
+_CATCHING_UP = (
+    "Enough of them answer, and are being sent the envelopes that they lack. "
+    "Leave them running, since a restart begins that again"
+)
 
 
 class SecondPlan(LayerfoldError):
@@ -373,6 +377,7 @@ class Holders:
         first, keyless = set(links) if shut else first_asked(round) & links.keys(), set[str]()
 
         voters = first & {vote.holder for vote in votes}
+        catching_up = set[str]()
 
         def are_spares_needed() -> bool:
             return len(voters - keyless - self.troubles.keys()) < needed.shares
@@ -382,7 +387,12 @@ class Holders:
                 async with asyncio.timeout(_SPARES_AFTER_S):
                     while name not in first and not are_spares_needed():
                         await asyncio.sleep(_GRACE_S)
-            answer = await links[name].shares(round, request, fetch, order)
+
+            def fetch_lacking(marks: Sequence[bytes]) -> Awaitable[Iterable[Bytes]]:
+                catching_up.add(name)
+                return fetch(marks)
+
+            answer = await links[name].shares(round, request, fetch_lacking, order)
             keyless.update([] if answer.has_key else [name])
             return answer
 
@@ -393,12 +403,14 @@ class Holders:
                 return 0 if first <= answers.keys() else _PATIENCE_S
             return 0 if voters <= answers.keys() else _GRACE_S
 
-        answers, _ = await _gather({name: ask(name) for name in links}, within_s, more_s)
+        answers, refusals = await _gather({name: ask(name) for name in links}, within_s, more_s)
         keyed = len(answers.keys() - keyless)
         is_final = len(answers) == needed.holders
         is_final |= is_ended and links.keys() - self._removed <= answers.keys()
         if not is_final and keyed < needed.shares:
-            missing = self._waiting_for(round.positions.keys() - answers)
+            catching_up -= answers.keys() | refusals.keys() | self.troubles.keys()
+            will_suffice = keyed + len(catching_up) >= needed.shares
+            missing = _CATCHING_UP if will_suffice else self._waiting_for(round.positions.keys() - answers)
             raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
         rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
