@@ -55,7 +55,32 @@ So the target of 1% is met for a phone that keeps coming. The round that finds i
 
 ### 32 models
 
-They [still miss by far](bugs/overfull-loops-count-almost-nothing.md) on four aggregators, and the restart was never reached. With `--aggregators 8`, on a quiet host, 50,648 of 50,000 were acknowledged, through the kill of one aggregator and then of every server. After the second, hardly any receipt came for 20 to 25 s. **But not every model had published at 220 s,** 70 s past the deadline, when we stopped the run. So it has no verified total, wait or close, and we do not know what held those rounds. With 12 models at 80 phones a second, code that only masks need had 17% of the loops' samples. A quarter of that greeted holders, once for each model, and a server's models now share those greetings.
+They [still miss by far](bugs/overfull-loops-count-almost-nothing.md) on four aggregators, and the restart was never reached. With 12 models at 80 phones a second, code that only masks need had 17% of the loops' samples. A quarter of that greeted holders, once for each model, and a server's models now share those greetings.
+
+**Eight aggregators carry them,** through the kill of one aggregator and then of every server. We stopped a first such run at 220 s, with 50,648 phones acknowledged and some round unpublished, and feared that it was stuck. Two more ran to the end, and published all 32 models:
+
+`layerfold bench --models 32 --masked --aggregators 8 --seconds 150 --processes 14 --timeout 420 --timeline`, on 20 cores of a shared Intel Xeon.
+
+| | First run | Second run |
+|---|---|---|
+| Phones counted, of a goal of 50,000 | 50,717 | 51,237 |
+| Receipt p99 and longest, until every server was killed, s | 1.67, 6.43 | 1.75, 5.23 |
+| From that kill to a new upload's receipt, first model and last, s | 21.7, 26.9 | 13.4, 18.0 |
+| A whole close, median and worst, s | 24.8, 60 | 12.6, 31.8 |
+| The last version, s from the start | 218 | 182 |
+| Totals verified | Yes | Yes |
+
+Watching disturbed the first: we listed the models throughout, and ran 21 `status` commands at once in the middle of its closes. The second had two. Its servers also came back from the kill with the new words for `status`, below.
+
+**No round was stuck.** Three waits add up, and the first run's 218 s is about where we had stopped the earlier one. That run's state was not examined, so the same cause there is an inference.
+
+1. A round's clock stands still while the servers are down, so the deadline moves by the outage.
+2. The small models, whose buckets are short, then close about `quorum_wait_s` later, which is 15 s here. So nearly all closes overlap.
+3. **The kill takes the nine holders too, and they keep envelopes only in memory.** The closes must send them nine tenths of 50,000 phones again, and each holder checks each envelope. That work is otherwise spread over the round. For 20 s of the second run, every holder used about 0.8 of a core, against 0.1 before, and the servers together 16 of the 20 cores. The largest model went from its seal to its version in 26 s and 45 s.
+
+Meanwhile `status` [said that the holders did not answer](bugs/holders-that-caught-up-looked-down.md), which was wrong.
+
+Two things might shorten such a close, and neither was tried. The leader could refill a holder as soon as its greeting shows a restart, while the round is still open. And after 5 s the two spare holders are asked as well, so all nine are sent everything where five would do.
 
 ## The cost
 
