@@ -74,8 +74,8 @@ Watching disturbed the first: we listed the models throughout, and ran 21 `statu
 
 **No round was stuck.** Three waits add up, and the first run's 218 s is about where we had stopped the earlier one. That run's state was not examined, so the same cause there is an inference.
 
-1. A round's clock stands still while the servers are down, so the deadline moves by the outage.
-2. The small models, whose buckets are short, then close about `quorum_wait_s` later, which is 15 s here. So nearly all closes overlap.
+1. The outage holds back the last tenth of the phones, so the nine largest models begin to close only at about the deadline, and together.
+2. The small models, whose buckets are short, begin about 15 s later, which fits `quorum_wait_s` here. So nearly all closes overlap.
 3. **The kill takes the nine holders too, and they keep envelopes only in memory.** The closes must send them nine tenths of 50,000 phones again, and each holder checks each envelope. That work is otherwise spread over the round. For 20 s of the second run, every holder used about 0.8 of a core, against 0.1 before, and the servers together 16 of the 20 cores. The largest model went from its seal to its version in 26 s and 45 s.
 
 Meanwhile `status` [said that the holders did not answer](bugs/holders-that-caught-up-looked-down.md), which was wrong.
