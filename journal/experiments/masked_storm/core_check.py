@@ -622,7 +622,7 @@ class Check:
             times = sorted(at - self.setup["t0"] for at in firsts.values())
             for began, ended in itertools.pairwise(times):
                 self.must(
-                    self.see("s between versions", ended - began) < 60,
+                    self.see("s between versions", ended - began) < 50 + self.models[model]["deadline_s"],
                     "C20 N2",
                     model,
                     f"had no version from {began:.0f} to {ended:.0f} s",

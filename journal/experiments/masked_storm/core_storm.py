@@ -577,7 +577,7 @@ async def case(folder, control):
                 await storm.loss(loss)
         storm.note("calm", t0=time.time())
         for model, number in dict(storm.highest).items():
-            if not await cluster.published(number + 2, 90, model):
+            if not await cluster.published(number + 2, 80 + 2 * MODELS[model]["deadline_s"], model):
                 storm.note("stalled", model=model, words=await cluster.words(model))
         storm.is_over = True
         await load

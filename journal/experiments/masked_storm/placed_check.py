@@ -81,7 +81,7 @@ print("bodies sent 0.15 to 1 s before a close:", tried)
 for model in of["setup"][0]["models"]:
     times = sorted(at for (step, own, _), at in steps.items() if (step, own) == ("published", model))
     for began, ended in itertools.pairwise(times):
-        if ended - began > 40:
+        if ended - began > 30 + of["setup"][0]["models"][model]["deadline_s"]:
             asked = [
                 o
                 for o in of["check_in"]
@@ -150,3 +150,4 @@ print(
     f"cores idle {sum(idle) / len(idle):.0%}, and under 5% in {sum(one < 0.05 for one in idle)} of {len(idle)} samples"
 )
 print("tables:", len(list(itertools.groupby(one["table"] for one in of["table"]))), "ended:", bool(of["end"]))
+print("provisional batches of claims:", sum(one["batches"] for one in of["provisional"]))

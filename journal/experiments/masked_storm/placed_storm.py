@@ -22,6 +22,7 @@ from pathlib import Path
 parser = argparse.ArgumentParser()
 parser.add_argument("--no-url", action="store_true")
 parser.add_argument("--peak", action="store_true", help="each fault begins at a close, beside a flood")
+parser.add_argument("--paced", action="store_true", help="long rounds, whose claims are provisional")
 parser.add_argument("--old", help="the Python of release 0.6.0")
 parser.add_argument("--roles", nargs="*", default=["aggregators", "storage", "holders"])
 parser.add_argument("--only", nargs="*", help="the aggregators' faults to deal")
@@ -36,6 +37,8 @@ from core_storm import BASE, BUDGET, MAKERS, MODELS, WORKERS, empty, options
 from layerfold import storage
 from layerfold.local.cluster import Placement
 from layerfold.protocol import records
+from layerfold.storage import scopes
+from layerfold.storage.interfaces import Span
 
 sys.argv[1:] = every_word
 PLAIN = BASE | {"goal": 12, "quorum": 4, "privacy": "off"} | json.loads(options.settings)
@@ -43,6 +46,11 @@ MODELS |= {"de": PLAIN, "fr": PLAIN, "it": PLAIN | {"goal": 30}}
 MODELS["noised"] = BASE | BUDGET | {"goal": 48, "quorum": 10, "masks.bits": 12, "simulated_phones": "true"}
 MODELS["masked"] |= {"goal": 40}
 WORKERS |= {"plain": 6, "private": 9, "masked": 15, "de": 3, "fr": 3, "it": 9, "noised": 15}
+PACED = ("plain", "it", "masked") if mine.paced else ()
+for name in PACED:
+    MODELS[name] = MODELS[name] | {"goal": 500, "invite_s": 60, "deadline_s": 65, "phone_s": 6}
+    WORKERS[name] = 24
+core_storm.WAYS |= {"twice": 20, "rival": 20} if PACED else {}
 SERVERS = contextvars.ContextVar("servers", default=())
 
 
@@ -59,6 +67,7 @@ class Storm(core_storm.Storm):
     def __init__(self, *given):
         super().__init__(*given)
         self.apps, self.jobs, self.scopes, self.table, self.length_s = {}, {}, {"plain": ""}, {}, None
+        self.stubs = set()
 
     async def http(self, kind, about, method, path, token, body=None, url=None, *rest, **more):
         if kind == "put" and url and (named := SERVERS.get()) and method == "PUT" and "parted" not in about:
@@ -112,6 +121,12 @@ class Storm(core_storm.Storm):
                 ):
                     seen = await cluster.ledger.read(records.PLACEMENT)
                     table = seen.decoded(records.PLACEMENT, records.Placement) or {}
+                    for model in self.scopes.keys() & PACED:
+                        ends = (scopes.key_in(self.scopes[model], records.CLAIMS + end) for end in ("", "~"))
+                        keys = (await cluster.ledger.read(Span(*ends))).entries
+                        stubs = {key for key in keys if "//" in key} - self.stubs
+                        self.stubs |= stubs
+                        self.note("provisional", model=model, batches=len(stubs), t0=time.time())
                     self.table = {m: table[s] for m, s in self.scopes.items() if s in table}
                     self.note(
                         "table",
