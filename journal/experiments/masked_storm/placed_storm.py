@@ -23,6 +23,7 @@ parser = argparse.ArgumentParser()
 parser.add_argument("--no-url", action="store_true")
 parser.add_argument("--peak", action="store_true", help="each fault begins at a close, beside a flood")
 parser.add_argument("--paced", action="store_true", help="long rounds, whose claims are provisional")
+parser.add_argument("--upgrade", type=float, help="go to a made-up release and back, and finish after so long")
 parser.add_argument("--old", help="the Python of release 0.6.0")
 parser.add_argument("--roles", nargs="*", default=["aggregators", "storage", "holders"])
 parser.add_argument("--only", nargs="*", help="the aggregators' faults to deal")
@@ -67,7 +68,7 @@ class Storm(core_storm.Storm):
     def __init__(self, *given):
         super().__init__(*given)
         self.apps, self.jobs, self.scopes, self.table, self.length_s = {}, {}, {"plain": ""}, {}, None
-        self.stubs = set()
+        self.stubs, self.is_finished = set(), False
 
     async def http(self, kind, about, method, path, token, body=None, url=None, *rest, **more):
         if kind == "put" and url and (named := SERVERS.get()) and method == "PUT" and "parted" not in about:
@@ -168,7 +169,33 @@ class Storm(core_storm.Storm):
         return (name != "compare" or self.rng.random() < 0.2) and await super().order(name, *given)
 
     async def backer(self):
-        await asyncio.gather(super().backer(), self.come_and_go())
+        await asyncio.gather(super().backer(), self.come_and_go(), self.upgrader())
+
+    async def upgrader(self):
+        """`revive` installs the chosen release. `finish` may be asked for while servers still lack it."""
+        while mine.upgrade and not self.is_finished and not self.is_calm:
+            if rig.now() - rig.BEGAN < mine.upgrade:
+                self.cluster.program = "layerfold" if self.cluster.program == rig.NEXT else rig.NEXT
+                rig.say("going to", self.cluster.program)
+                await self.sleep(self.rng.uniform(40, 60))
+                continue
+            self.cluster.program = rig.NEXT
+            if await self.cli("upgrade", "finish", "--yes"):
+                self.is_finished = True
+                rig.say("the upgrade is finished")
+                self.note("finished", t0=time.time())
+            await self.sleep(5)
+
+    async def roll(self, nodes):
+        """Some of them, by SIGTERM, each once the last is ready."""
+        for node in self.rng.sample(nodes, max(2, len(nodes) * 2 // 3)) if mine.upgrade else ():
+            if self.cluster.install(node, self.cluster.program) and node.running:
+                t0 = time.time()
+                await node.stop(40)
+                with contextlib.suppress(rig.LayerfoldError):
+                    await node.start()
+                    await node.ready(30)
+                self.note("fault", what="upgrade", nodes=[node.name], t0=t0, t1=time.time())
 
     async def at_a_close(self):
         step, end = b'"event": "%s"' % self.rng.choice([b"closing", b"sealed", b"reduced"]), time.time() + 8
@@ -339,7 +366,15 @@ class Storm(core_storm.Storm):
         """A node that another fault has down has not crashed."""
         down = [node for node in nodes if not node.running]
         await asyncio.sleep(6 if down else 0)
+        for node in down if self.is_finished else ():
+            self.cluster.install(node, rig.NEXT)
         await super().revive(down)
+        await self.roll(nodes)
+
+    async def loss(self, what):
+        for node in self.cluster.nodes if self.is_finished else ():
+            self.cluster.install(node, rig.NEXT)
+        await super().loss(what)
 
     async def collect(self):
         for app in self.apps.values():
@@ -349,4 +384,8 @@ class Storm(core_storm.Storm):
 
 
 rig.Cluster, core_storm.Storm = Cluster, Storm
+if mine.upgrade:  # `watch` reads the ledger.
+    from layerfold.sim.chaos import next_release
+
+    (reading := next_release.running()).__enter__()
 rig.main(core_storm.case, 1.5 * options.seconds + 600, isolated=True)
