@@ -24,6 +24,7 @@ parser.add_argument("--no-url", action="store_true")
 parser.add_argument("--peak", action="store_true", help="each fault begins at a close, beside a flood")
 parser.add_argument("--paced", action="store_true", help="long rounds, whose claims are provisional")
 parser.add_argument("--upgrade", type=float, help="go to a made-up release and back, and finish after so long")
+parser.add_argument("--pool", action="store_true", help="all aggregators but three come and go")
 parser.add_argument("--old", help="the Python of release 0.6.0")
 parser.add_argument("--roles", nargs="*", default=["aggregators", "storage", "holders"])
 parser.add_argument("--only", nargs="*", help="the aggregators' faults to deal")
@@ -61,6 +62,7 @@ class Cluster(rig.Cluster):
         own = {}
         if role == "aggregator":
             own = {"site": f"site-{int(index) % 3}"} | ({"url": ""} if mine.no_url else {})
+            own |= {"in_pool": True} if mine.pool and int(index) >= 3 else {}
         return Placement(place.host, place.prefix, place.env, own)
 
 
@@ -68,7 +70,7 @@ class Storm(core_storm.Storm):
     def __init__(self, *given):
         super().__init__(*given)
         self.apps, self.jobs, self.scopes, self.table, self.length_s = {}, {}, {"plain": ""}, {}, None
-        self.stubs, self.is_finished = set(), False
+        self.stubs, self.resting, self.is_finished = set(), set(), False
 
     async def http(self, kind, about, method, path, token, body=None, url=None, *rest, **more):
         if kind == "put" and url and (named := SERVERS.get()) and method == "PUT" and "parted" not in about:
@@ -169,7 +171,25 @@ class Storm(core_storm.Storm):
         return (name != "compare" or self.rng.random() < 0.2) and await super().order(name, *given)
 
     async def backer(self):
-        await asyncio.gather(super().backer(), self.come_and_go(), self.upgrader())
+        await asyncio.gather(super().backer(), self.come_and_go(), self.upgrader(), self.scaler())
+
+    async def scaler(self):
+        """Any number leave at once. One in five is killed, and not drained."""
+        pool = self.cluster.aggregators[3:] if mine.pool else []
+
+        async def change(node):
+            t0, what = time.time(), self.rng.choice([*["leave"] * 4, "lose"])
+            if node.name in self.resting:
+                self.cluster.install(node, self.cluster.program)
+                await node.start(wait=False)
+                return self.resting.discard(node.name)
+            self.resting.add(node.name)
+            await (node.stop(60) if what == "leave" else node.kill())
+            self.note("fault", what=what, nodes=[node.name], t0=t0, t1=time.time(), code=node.returncode)
+
+        while pool and not self.is_calm:
+            await self.sleep(self.rng.uniform(8, 20))
+            await asyncio.gather(*map(change, self.rng.sample(pool, self.rng.randint(1, len(pool)))))
 
     async def upgrader(self):
         """`revive` installs the chosen release. `finish` may be asked for while servers still lack it."""
@@ -210,7 +230,8 @@ class Storm(core_storm.Storm):
                 await asyncio.sleep(0.005)
 
     async def aimed(self):
-        rng, cluster, nodes = self.rng, self.cluster, self.cluster.aggregators
+        rng, cluster = self.rng, self.cluster
+        nodes = [one for one in cluster.aggregators if one.name not in self.resting]
         kinds = ["kill", "kill", "stop", "pause", "pause", "slow", "cut_peers", "cut_one_peer", "cut_inward"]
         kinds += [
             "cut_storage",
@@ -364,11 +385,11 @@ class Storm(core_storm.Storm):
 
     async def revive(self, nodes):
         """A node that another fault has down has not crashed."""
-        down = [node for node in nodes if not node.running]
+        down = [node for node in nodes if not node.running and node.name not in self.resting]
         await asyncio.sleep(6 if down else 0)
         for node in down if self.is_finished else ():
             self.cluster.install(node, rig.NEXT)
-        await super().revive(down)
+        await super().revive([node for node in down if node.name not in self.resting])
         await self.roll(nodes)
 
     async def loss(self, what):
