@@ -25,6 +25,7 @@ parser.add_argument("--peak", action="store_true", help="each fault begins at a 
 parser.add_argument("--paced", action="store_true", help="long rounds, whose claims are provisional")
 parser.add_argument("--upgrade", type=float, help="go to a made-up release and back, and finish after so long")
 parser.add_argument("--pool", action="store_true", help="all aggregators but three come and go")
+parser.add_argument("--turns", action="store_true", help="the whole cluster has room for one close")
 parser.add_argument("--old", help="the Python of release 0.6.0")
 parser.add_argument("--roles", nargs="*", default=["aggregators", "storage", "holders"])
 parser.add_argument("--only", nargs="*", help="the aggregators' faults to deal")
@@ -57,6 +58,11 @@ SERVERS = contextvars.ContextVar("servers", default=())
 
 
 class Cluster(rig.Cluster):
+    def _write_node(self, node, role, own):
+        if mine.turns and role == "aggregator":
+            self.install(node, "journal.experiments.masked_storm.tight_servers")
+        super()._write_node(node, role, own)
+
     def _placement(self, name):
         place, (role, _, index) = super()._placement(name), name.partition("-")
         own = {}
