@@ -49,19 +49,34 @@ def falls(seen):
     return [one for one in seen if (at := bisect.bisect_left(times, one[0])) and highest[at - 1] > one[2]]
 
 
-def muon(state, mean, damping, steps):
-    """formulas.md, The server's step, for one square strip."""
-    state = state * min(1, 4 * np.linalg.norm(mean) / (np.linalg.norm(state) or 1))
-    share = np.clip(10 / steps, 0.05, 0.2)
-    state = (1 - share) * state + share * damping * mean
-    x = ((1 - share) * state + share * damping * mean).reshape(-1, round(len(mean) ** 0.5))
+def whitened(x, noise, sides):
+    def inverse(c):
+        return np.linalg.inv(c + 0.05 * c.diagonal().mean() * np.eye(len(c))) if c.any() else np.eye(len(c))
+
+    left, right = sides or (np.zeros(x.shape),) * 2
+    right = 0.95 * right + 0.05 * len(x) * (s := noise.T @ inverse(left) @ noise) / s.trace()
+    left = 0.95 * left + 0.05 * len(x) * (s := noise @ inverse(right) @ noise.T) / s.trace()
+    y = inverse(left) @ x @ inverse(right)
+    return (left, right), 2.7 * len(x) ** 0.5 * y / np.linalg.norm(y)
+
+
+def muon(state, mean, damping, steps, w):
+    """formulas.md, The server's step, for one square strip. `state` is the momentum and the covariances."""
+    momentum, sides = state
+    momentum = momentum * min(1, 4 * np.linalg.norm(mean) / (np.linalg.norm(momentum) or 1))
+    noise, plain = damping * mean - momentum, (1 - w) * np.clip(10 / steps, 0.05, 0.2)
+    momentum = momentum + (plain + w * np.clip(5 / steps, 0.01, 0.2)) * noise
+    ahead = momentum + (plain + w / 4) * (damping * mean - momentum)
+    x = ahead = ahead.reshape(-1, round(len(mean) ** 0.5))
     squares = (x * x).sum(0)
     even = np.sqrt(squares / squares.mean() + 0.01) if steps > 50 else 1
     x = x / even / np.linalg.norm(x / even)
     for _ in range(5):
         a = x @ x.T
         x = 3.4445 * x + (-4.7750 * a + 2.0315 * a @ a) @ x
-    return state, (x / even).ravel() * np.linalg.norm(x) / np.linalg.norm(x / even)
+    sides, white = whitened(ahead, noise.reshape(x.shape), sides) if w else (None, 0)
+    step = (1 - w) * x / even * np.linalg.norm(x) / np.linalg.norm(x / even) + w * white
+    return (momentum, sides), step.ravel()
 
 
 class Check:
@@ -259,7 +274,7 @@ class Check:
         return np.frombuffer(data, "<f4", offset=8 + int.from_bytes(data[:8], "little")).astype("f8")
 
     def rounds(self):
-        self.states = {None: 0}
+        self.states = {None: (0, None)}
         for (model, number), one in sorted(self.versions.items()):
             manifest, name = one["manifest"], f"{model} {number}"
             if not (record := manifest["round"]):
@@ -359,9 +374,10 @@ class Check:
             self.counts["averages"] += 1
         if (state := self.states.get((old.get("state") or {}).get("name"))) is None:
             return None
-        given = outcome.get("damping", 1), new["steps"]
+        given = outcome.get("damping", 1), new["steps"], outcome.get("whitening", 0)
+        self.counts["whitened steps"] += given[2] > 0
         self.states[new["state"]["name"]], due = muon(
-            state := state * outcome.get("shrinking", 1), mean, *given
+            state := (state[0] * outcome.get("shrinking", 1), state[1]), mean, *given
         )
         rest = step / outcome["rate"] - due
         rounding = np.linalg.norm(np.spacing(self.weights(one, at).astype("f4"))) / outcome["rate"]
