@@ -120,7 +120,9 @@ class Peer:
             self.came += more
         size = 5 + int.from_bytes(self.came[3:5])
         assert self.came[:3] == b"\x17\3\3" and size <= 5 + FULL + 17
-        inner = self.theirs.cipher.decrypt(self.theirs.nonce(), bytes(self.came[5:size]), bytes(self.came[:5]))
+        inner = self.theirs.cipher.decrypt(
+            self.theirs.nonce(), bytes(self.came[5:size]), bytes(self.came[:5])
+        )
         del self.came[:size]
         if inner[-1] == DATA:
             self.plain += inner[:-1]
@@ -220,7 +222,9 @@ def held_by(node):
 
 async def case(folder, control):
     rng, wrong, counts = random.Random(SEED), [], Counter()
-    async with rig.Cluster(folder, 0, 1, 1, tls=True, aggregator_settings={"commit_interval_s": 0.1}) as cluster:
+    async with rig.Cluster(
+        folder, 0, 1, 1, tls=True, aggregator_settings={"commit_interval_s": 0.1}
+    ) as cluster:
         rig.write_model(path := folder / "model.safetensors", 1, WIDTH)
         settings = rig.ROUNDS | {"goal": 5000, "deadline_s": 3000, "recipe.wire": "float32"}
         await cluster.command("init", path, "--yes", *(f"--set={k}={v}" for k, v in settings.items()))

@@ -23,7 +23,9 @@ parser = argparse.ArgumentParser()
 parser.add_argument("--no-url", action="store_true")
 parser.add_argument("--peak", action="store_true", help="each fault begins at a close, beside a flood")
 parser.add_argument("--paced", action="store_true", help="long rounds, whose claims are provisional")
-parser.add_argument("--upgrade", type=float, help="go to a made-up release and back, and finish after so long")
+parser.add_argument(
+    "--upgrade", type=float, help="go to a made-up release and back, and finish after so long"
+)
 parser.add_argument("--pool", action="store_true", help="all aggregators but three come and go")
 parser.add_argument("--turns", action="store_true", help="the whole cluster has room for one close")
 parser.add_argument("--old", help="the Python of release 0.6.0")

@@ -89,7 +89,9 @@ async def case(folder, control):
                 return True, f"{how}, {disk}: the open round was lost: {await cluster.words()}"
             for older in range(number + 1):
                 try:
-                    await cluster.operator.file((await cluster.operator.manifest(older)).layers[0].float32.name)
+                    await cluster.operator.file(
+                        (await cluster.operator.manifest(older)).layers[0].float32.name
+                    )
                 except rig.LayerfoldError as error:
                     wrong.append(f"{how}, {disk}: version {older}: {error}")
     return bool(wrong), f"{receipts} receipts in {number} versions {wrong[:3]}"

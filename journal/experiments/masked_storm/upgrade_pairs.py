@@ -11,7 +11,7 @@ import rig
 OLD, NEXT = "layerfold", rig.NEXT
 PLAIN = rig.ROUNDS | {"goal": 4, "quorum": 3, "deadline_s": 900}
 PRIVATE = {k: v for k, v in PLAIN.items() if k != "privacy"} | {"simulated_phones": "true"}
-PRIVATE |= {"privacy.epsilon": 50, "privacy.rounds": 40, "privacy.turns": 1, "privacy.layers": 1}
+PRIVATE |= {"privacy.epsilon": 30, "privacy.rounds": 40, "privacy.turns": 1, "privacy.layers": 1}
 MODELS = {"plain": PLAIN, "private": PRIVATE}
 
 
@@ -52,7 +52,12 @@ async def case(folder, control):
                 await asyncio.gather(*(one.start() for one in cluster.aggregators))
                 words = ["--name", name, "--last-version", highest[name], "--yes", "--without-masks"]
                 for _ in range(3):
-                    if await run(program, "resume", *words, *(of_private if name == "private" else ["--without-privacy"])):
+                    if await run(
+                        program,
+                        "resume",
+                        *words,
+                        *(of_private if name == "private" else ["--without-privacy"]),
+                    ):
                         break
                     await asyncio.sleep(4)
 
@@ -101,7 +106,8 @@ async def case(folder, control):
         await restart(cluster.nodes, OLD, cluster.nodes)
         await run(OLD, "restore", backups)
         rig.need(await run(OLD, "restore", sorted(backups.glob("backup-*"))[-2]), "going back")
-        await resume(OLD, "--spent", 49.5)  # The numbers have jumped, so they do not tell.
+        await resume(OLD, "--spent", 30)  # The numbers have jumped, so they do not tell.
+        await run(OLD, "settings", "--set", "privacy.epsilon=50", "--name", "private", "--yes")
         await play("after going back")
     return bool(wrong), str(wrong)
 
