@@ -7,14 +7,18 @@ No client may ever read the flipped value. The test prints what the nodes say, a
 
 import asyncio
 import contextlib
+import random
+import signal
 import time
 
 import pytest
 
 from layerfold.errors import Unavailable
+from layerfold.protocol import records
 from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.node.datadir import read_memory
-from tests.storage.rig import Rig
+from tests.kit.node_faults import flip_a_bit
+from tests.storage.rig import Rig, until
 from tests.storage.test_damage import KEPT, damage_the_value, write_as_an_older_release
 
 
@@ -51,3 +55,41 @@ async def test_no_client_reads_the_flipped_value(tmp_path, has_checksum, then):
             rotten.wipe()
             rotten.start()
             assert await watch("the bad disk is emptied", 60)
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_a_start_finds_one_flipped_record_among_many_pages_while_a_witness_fails(tmp_path, seed):
+    """The record has no checksum, so only the comparison can find it."""
+    rng = random.Random(seed)
+    async with Rig(tmp_path, 3) as rig:
+        keys = [f"{records.SCOPES}{m:016x}/{records.COMMIT}{n:04}" for m in range(32) for n in range(200)]
+        for at in range(0, len(keys), 100):
+            await rig.set(dict.fromkeys(keys[at : at + 100], b"1"))
+        await write_as_an_older_release(rig, key := rng.choice(keys) + "x", KEPT)
+        rotten, witness, _ = rng.sample(rig.nodes, 3)
+        await until(lambda: KEPT in (rotten.data / "etcd/member/snap/db").read_bytes())
+        await rig.set({"later": b"1"})
+        await asyncio.sleep(1)
+        rotten.kill()
+        await flip_a_bit(rotten, KEPT)
+        rotten.start()
+
+        async def disturb():
+            await until(rotten.info)
+            await asyncio.sleep(rng.uniform(0.5, 4))
+            witness.signal(signal.SIGSTOP) if seed % 2 else witness.kill()
+            await asyncio.sleep(8)
+            witness.signal(signal.SIGCONT) if seed % 2 else witness.start()
+
+        disturbing, served = asyncio.create_task(disturb()), False
+        async with asyncio.timeout(120):
+            while not (served and disturbing.done()):
+                with contextlib.suppress(Unavailable):
+                    own = LedgerClient(rig.peers, only=rotten.url, deadline_s=1)
+                    assert (served := (await own.read(key)).entries[key].value) == KEPT
+                await asyncio.sleep(0.05)
+        await disturbing
+        await rig.ready()
+        assert ["ledger_set_aside" in node.log.read_text() for node in rig.nodes] == [
+            node is rotten for node in rig.nodes
+        ]
