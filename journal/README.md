@@ -326,3 +326,4 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A quick run, and a quicker whole suite](quick-tests.md)
 - [A record of requests under faults, after the first fixes since 0.6.0](record-of-the-first-fixes.md)
 - [A record of requests under faults, after placement and the work on cost](independent-record-of-placement-and-cost.md)
+- [A record of requests under faults, after rolling upgrades, pools and whitening](independent-record-of-upgrades-and-pools.md)

@@ -63,7 +63,10 @@ async def case(folder, control):
         for node in cluster.aggregators:
             for said in map(json.loads, node.log_path.read_text().splitlines()):
                 if said["event"] == "closing":
-                    name, at = (said.get("model", "first"), said["round"]), datetime.fromisoformat(said["time"])
+                    name, at = (
+                        (said.get("model", "first"), said["round"]),
+                        datetime.fromisoformat(said["time"]),
+                    )
                     closings[name] = min(closings.get(name, 9e9), at.timestamp())
     early = [(closings[model, n] - at, got) for model, n, at, got in sent if (model, n) in closings]
     refused = sorted(round(s, 3) for s, got in early if got in ("round_closing", "stale") and s > 0)

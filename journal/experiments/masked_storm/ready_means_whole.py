@@ -2,7 +2,7 @@
 
     ready_means_whole.py [NODES]
 
-Versions and an open round are written while a minority is away. It comes back, and the other nodes then get an
+Versions and an open round are written while a minority is away. It returns, and the other nodes then get an
 old or an empty disk, a minority at a time, each as soon as the last is ready. Nothing may be lost.
 """
 

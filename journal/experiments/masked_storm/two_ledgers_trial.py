@@ -86,7 +86,8 @@ async def test_a_start_finds_one_flipped_record_among_many_pages_while_a_witness
             while not (served and disturbing.done()):
                 with contextlib.suppress(Unavailable):
                     own = LedgerClient(rig.peers, only=rotten.url, deadline_s=1)
-                    assert (served := (await own.read(key)).entries[key].value) == KEPT
+                    served = (await own.read(key)).entries[key].value
+                    assert served == KEPT
                 await asyncio.sleep(0.05)
         await disturbing
         await rig.ready()
