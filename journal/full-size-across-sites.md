@@ -24,4 +24,62 @@ We had guessed that the door of commits was the first cause, since it gave the r
 
 **The second question** is the same, with those mended and with machines of eight cores.
 
-**The third question:** with updates a tenth the size, so that links are no limit, do six aggregators and three storage nodes meet the waits across sites? And does every receipt hold when a site loses its power in mid-round, and then all the rest do? One machine cannot drop a disk's unsynced writes.
+## The pace is kept, and the waits are missed
+
+Two rounds, with twelve machines for phones, which were 30 ms from both live sites. An aggregator lost its power at a crest, and was started again 2 s later. Every model published, and **every total was recomputed and matched.**
+There were no downloads, and no step was whitened. We took seed 43 because its models are the smallest of 60 seeds, 0.88 billion values against a median of 1.36, so that they might fit the disks. The mean update is 4.2 MB with any seed.
+
+| | `bbab9e3f` and two later fixes | `e4b74698` | Target |
+|---|---|---|---|
+| Phones counted | 197,864 | **201,809** | 200,000 |
+| Uploaded, GB | 838 | 854 | |
+| The last receipt, s from the start | 570 | 612 | 600 |
+| Last byte to receipt: typical, slowest 1%, longest, s | 2.4, **8.9**, 54 | 2.3, **9.8**, 66 | 3 and 30 |
+| The slowest 1% of the uploads that were open at the kill, s | 20 | 39 | |
+| The whole close: half, 90% and the last, s | The disks filled | 31, 42, **58** | 10 |
+| The last version, s from the start | 924 | 636 | |
+
+**Receipts wait for the links.** An aggregator took in 1.3 Gbit/s and sent 1.6, through one tunnel that carries about 2.3 each way alone. Its connections lost 1 to 5% of their bytes in bursts, and ran at 0.2 to 0.4 Gbit/s.
+A commit took 1.05 s at the median and 2.1 s at the 90th percentile. Claims and the ledger were 0.45 s of that, and the rest was sending 3.5 times its bytes. The largest, of 100 to 190 MB, took 3 to 6 s, and a phone may wait for two. Two thirds of the slowest 1% only did that.
+The arithmetic allows links 70% full. Then a commit's bytes alone take 1.05 s of each 1.5, so that sizing could never give a p99 of 3 s. [The manual](../docs/performance.md#sizing) now has a column for 35%. We did not run that shape, which would need about twice these machines.
+
+**Closes wait for the storage nodes.** All 32 rounds fall due within a minute or so, and each node must take every version beside the last commits. The nodes took in 1.5 to 2.4 Gbit/s then, which is all that their links and disks carry. The slowest close had added and stepped in 1.6 s, and stored for 45.
+The [line of closes](closes-in-turn.md) was in force, and a model of 4.5 million values still stored for 18 s. We have not traced why the line let in more than the nodes could take.
+
+**The first of the two filled its disks.** Logs of commits may grow to eight times a model's sums on each of its homes, and took 16 GB of each node's 25. With no room, no round could publish for four minutes, and so none could free its logs. Once we had moved version 0 to a second disk, all closed with no command.
+For the second we moved it beforehand, and two nodes still ran out for a moment near the end. `status` now adds up all models' open rounds, and warns.
+A log earns its checkpoint by the sums' size in memory, though they are stored in about a third of that. Charging what is stored would cut those 16 GB to about 6, for about 8% more bytes in commits. That is not built.
+
+## A tenth of the size, on few servers
+
+Here links are no limit, and the question is the round trips. Six aggregators of four cores and three storage nodes stood in three sites, of which one was cut off. Rounds lasted 300 s at 333 phones a second, an aggregator lost its power halfway, and all totals matched.
+
+| | Counted of 100,000 | Receipts: typical, slowest 1%, longest, s | Closes: half and last, s |
+|---|---|---|---|
+| [Before](where-the-time-goes.md#on-separate-machines), on two cores each | 62,372 | 2.8, 148, 282 | 20, 42 |
+| `ee54ea0d` | 94,385 | 2.5, 39, 73 | 14, 26 |
+| The same, but phones leave a silent server after 1.8 s, not 1 | 101,871 | 2.2, 30, 54 | 19, 34 |
+
+No model starved. But **four loops cannot carry the crests on these machines,** whose hosts stole up to half of their time. A commit took 0.6 s while the loops had room, and 1.2 to 2.6 s once they were full.
+Phones then left servers that were only busy, 39,000 times, and were passed back to them. The longer patience made that 27,000, and doubled the other refusals. One pair cannot tell its gain from the hosts' luck, so the clients are unchanged.
+This is [the open bug of overfull loops](bugs/overfull-loops-count-almost-nothing.md).
+
+## Power cuts
+
+One machine cannot drop a disk's unsynced writes. So the same nine servers, all live and 50 ms apart, took 167 phones a second. One site lost its power and its links at 145 s, and never came back. At 265 s both others lost their power, and were started 2 s later. Nobody typed a command.
+
+**All 66,885 receipts held,** and every total matched. The goals were 66,667.
+
+| | |
+|---|---|
+| Before any fault: receipts typical, slowest 1%, longest | 1.6, 2.7, 3.9 s |
+| From just before the first cut to the second | 1.7, 4.7, 13 s |
+| Uploads that were open at the first cut had their receipts in | 11 s |
+| The first receipt after the second cut | **78 s**, against a target of 30 |
+| The longest wait, in the crowd that had gathered meanwhile | 209 s |
+
+A minute of those 78 s was [a bug](bugs/a-start-compared-ledgers-a-page-at-a-time.md), since fixed. The crowd then took a further minute to come back to the full pace.
+
+## A dozen servers
+
+**The last question:** do nine aggregators and three storage nodes meet the waits at a tenth of the size, since they leave six loops for the crests and not four?
