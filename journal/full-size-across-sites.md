@@ -44,7 +44,7 @@ A commit took 1.05 s at the median and 2.1 s at the 90th percentile. Claims and 
 The arithmetic allows links 70% full. Then a commit's bytes alone take 1.05 s of each 1.5, so that sizing could never give a p99 of 3 s. [The manual](../docs/performance.md#sizing) now has a column for 35%. We did not run that shape, which would need about twice these machines.
 
 **Closes wait for the storage nodes.** All 32 rounds fall due within a minute or so, and each node must take every version beside the last commits. The nodes took in 1.5 to 2.4 Gbit/s then, which is all that their links and disks carry. The slowest close had added and stepped in 1.6 s, and stored for 45.
-The [line of closes](closes-in-turn.md) was in force, and a model of 4.5 million values still stored for 18 s. We have not traced why the line let in more than the nodes could take.
+The [line of closes](closes-in-turn.md#one-line-for-the-cluster) was in force, and a model of 4.5 million values still stored for 18 s. We have not traced why the line let in more than the nodes could take.
 
 **The first of the two filled its disks.** Logs of commits may grow to eight times a model's sums on each of its homes, and took 16 GB of each node's 25. With no room, no round could publish for four minutes, and so none could free its logs. Once we had moved version 0 to a second disk, all closed with no command.
 For the second we moved it beforehand, and two nodes still ran out for a moment near the end. `status` now adds up all models' open rounds, and warns.
@@ -83,3 +83,15 @@ A minute of those 78 s was [a bug](bugs/a-start-compared-ledgers-a-page-at-a-tim
 ## A dozen servers
 
 **The last question:** do nine aggregators and three storage nodes meet the waits at a tenth of the size, since they leave six loops for the crests and not four?
+
+**Yes, just.** On `7edca576` they counted 100,269 phones, and every total matched. Receipts took 1.5 s at the median, **2.95 s** at the slowest 1% and 17 s at most. The slowest close took **7.4 s**, and a commit 0.58 s at the median.
+That is one run. In another just before it the slowest close took 7.0 s and a commit 0.65 s, but we lost its phones' records, so it has no waits and was not verified.
+The hosts stole less than in the runs on six aggregators, so not all of the gain is the two more loops'.
+
+## Where the walls are
+
+| Wall | What would move it |
+|---|---|
+| At full size, a commit's bytes times 3.5 through a link of 2.3 Gbit/s | Links of 10 Gbit/s, which allow three nodes and so a factor of 2. We had none. |
+| Every version to every node, within a minute | The same links and faster disks, or rounds that do not all end together |
+| One loop an aggregator, at about 100 phones a second across sites | More aggregators, and admission that sees a full loop |
