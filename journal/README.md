@@ -12,37 +12,37 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 
 ### Counting each update exactly once
 
-1. **[Aggregators add updates up before they store anything.](sums-or-copies.md)** A receipt must outlast lost disks, and the plain way is to copy every upload to most of the nodes. Committing running sums instead took a round of 400 phones from about 86 core-seconds to 34.
-2. **[A commit stores the updates themselves when they are smaller than the sums.](commit-log.md)** Uploads shrank to 4 bits a value and the sums did not, so commits became the largest cost. Storing whichever is smaller took a round's stored bytes from 52.8 GB to 25.5.
-3. **[Sums are exact integers, and each update is rounded on its own scale.](fold-arithmetic.md)** Any server can then redo a sum in any order, and get the same bits. When updates were a hundredth of the guessed size, one shared 32-bit scale gave an error of 1.1e-3, and own scales 3.8e-6. Sums of 64 bits cost 2.7 times as much to fold.
-4. **[An aggregator that is in doubt about a write fences itself.](claims-and-seats.md)** It never tries to undo the write. One rule then covers a stuck claim, commit or close. This was decided by reasoning, and its price is that phones send a few seconds of uploads again.
-5. **[A close takes the sums from the aggregators' memory.](live-sums.md)** Storing every aggregator's 180 MB and reading it back grew with the cluster. With 16 aggregators, a first round's close fell from 43.8 s to 8.5, on a busy machine.
+1. **[Aggregators add updates up before they store anything.](sums-or-copies.md)** A receipt must outlast lost disks, and the plain way is to copy every upload to most of the nodes. Committing running sums instead took a round of 400 phones from about 86 core-seconds to 34. Once uploads had shrunk to 4 bits, [storing the updates whenever they are the smaller](commit-log.md) took a round's stored bytes from 52.8 GB to 25.5.
+2. **[Sums are exact integers, and each update is rounded on its own scale.](fold-arithmetic.md)** Any server can then redo a sum in any order, and get the same bits. When updates were a hundredth of the guessed size, one shared 32-bit scale gave an error of 1.1e-3, and own scales 3.8e-6. Sums of 64 bits cost 2.7 times as much to fold.
+3. **[An aggregator that is in doubt about a write fences itself.](claims-and-seats.md)** It never tries to undo the write. One rule then covers a stuck claim, commit or close. This was decided by reasoning, and its price is that phones send a few seconds of uploads again.
+4. **[A close takes the sums from the aggregators' memory.](live-sums.md)** Storing every aggregator's 180 MB and reading it back grew with the cluster. With 16 aggregators, a first round's close fell from 43.8 s to 8.5, on a busy machine.
 
 ### Serving many phones
 
-6. **[Each phone is told when it is wanted.](come-back-times.md)** Two million phones that asked in every round would cost at least 1,600 core-seconds in handshakes. With waits that are set from the fleet's size, ten minutes of check-ins cost 36.
-7. **[Uploads have 4 bits a value, and downloads 6.](packed-codes.md)** A round of 5,000 phones then moves 21.5 GB up and 191 GB down, in place of 150 and 944. That cost the stand-in about 0.006 nats of loss.
-8. **[A loop in C, on threads of its own, runs TLS and moves the bytes.](one-path.md)** Every decision stays in Python. With Python's own TLS on one core, a ten-minute round had counted 345 of its 5,000 phones.
-9. **[Only three aggregators read every commit, and the others read a summary.](bookkeepers.md)** The ledger's load had grown with the square of the aggregators. With 64 of them, its reads fell from 19.4 MB a second to 1.8.
-10. **[Each model has an aggregator of its own](several-models.md), and [lives on only a few servers.](placement.md)** One model's trouble then costs no other model a replay. The other servers pass its phones on, so the cost follows models plus servers, and not their product.
+5. **[Each phone is told when it is wanted.](come-back-times.md)** Two million phones that asked in every round would cost at least 1,600 core-seconds in handshakes. With waits that are set from the fleet's size, ten minutes of check-ins cost 36.
+6. **[Uploads have 4 bits a value, and downloads 6.](packed-codes.md)** A round of 5,000 phones then moves 21.5 GB up and 191 GB down, in place of 150 and 944. That cost the stand-in about 0.006 nats of loss.
+7. **[A loop in C, on threads of its own, runs TLS and moves the bytes.](one-path.md)** Every decision stays in Python. With Python's own TLS on one core, a ten-minute round had counted 345 of its 5,000 phones.
+8. **[Each model lives on only a few aggregators.](placement.md)** The others pass its phones on, so the cost follows models plus servers, and not their product. In runs of 32 models and about 200,000 phones, the commits fell from 31,463 to 11,276. [Each model also fails by itself.](several-models.md)
 
-### Storage
+### Storage and upgrades
 
-11. **[Blobs are stored in erasure-coded pieces, and not as copies.](coded-storage.md)** With copies, each node took over half of all bytes, so more nodes made a cluster slower. On links of 100 Mbit/s, five nodes went from 13 MB a second to 33, and fifteen carry 80.
-12. **[No node trusts its own disk when it starts.](start-up-rule.md)** Plain etcd loses a committed write if one member's disk is put back from an old copy. A model check broke the first rule and four more that seemed complete. The rule that stands was safe in all 2.7 million states of three nodes.
-13. **[A large cluster keeps its ledger on machines of its own.](ledger-machines.md)** At 50,000 phones a round, blobs filled the links that etcd needed. Moving etcd took the 99th percentile of a ledger call from 2.5 s to 0.4.
+9. **[Blobs are stored in erasure-coded pieces, and not as copies.](coded-storage.md)** With copies, each node took over half of all bytes, so more nodes made a cluster slower. On links of 100 Mbit/s, five nodes went from 13 MB a second to 33, and fifteen carry 80.
+10. **[No node trusts its own disk when it starts.](start-up-rule.md)** Plain etcd loses a committed write if one member's disk is put back from an old copy. A model check broke the first rule and four more that seemed complete. The rule that stands was safe in all 2.7 million states of three nodes.
+11. **[The nodes suspend a silent node's vote.](suspended-votes.md)** The rule for starting made a restart beside a dead node wait for an operator. In a simulation with guessed rates of faults, and an operator who comes in an hour, suspension took a year's waits from 6.7 minutes to 0.9. Its price is that the survivor of a second failure cannot go on with the suspended node.
+12. **[One key in the ledger says which format may be written.](rolling-upgrades.md)** A new release writes nothing new until the operator raises that key, and an old one can read nothing afterwards. So servers upgrade one at a time, and can go back. Against a made-up next release, the longest upload with one model rose only from 1.6 s to 1.8. Two runs with several models had waits of over 10 s.
 
 ### Learning from a few layers on each phone
 
-14. **[Prices steer phones to the layers that lack them.](price-controller.md)** Left alone, 77% of 5,000 phones trained the top block and 8 to 23 the bottom one, which needs 20. With prices, only about one round in 60 had a block more than 25% off its target.
-15. **[A layer that few phones can reach learns more slowly.](drift.md)** Cheap phones hold different text, and no weighting can stand in for phones that never train a layer. Slowing such layers took the excess loss from 0.316 to 0.266, where weighting alone gave 0.311.
-16. **[Each layer finds its own learning rate.](feedback-rates.md)** The best rate differs about fifty times between pre-trained models, so no table of rates is safe. With a table, one round had taken pythia-70m's loss from 3.09 to 8.03.
+13. **[Prices steer phones to the layers that lack them.](price-controller.md)** Left alone, 77% of 5,000 phones trained the top block and 8 to 23 the bottom one, which needs 20. With prices, only about one round in 60 had a block more than 25% off its target. No price can stand in for phones that cannot reach a layer, so [such a layer learns more slowly](drift.md).
+14. **[Each layer finds its own learning rate.](feedback-rates.md)** The best rate differs about fifty times between pre-trained models, so no table of rates is safe. With a table, one round had taken pythia-70m's loss from 3.09 to 8.03.
+15. **[In a large round, each block whitens its step.](whitening.md)** Dividing by the covariance of the noise lets faint directions learn sooner. With 2,500 phones it reached the same loss in 55 to 57% of the rounds, and took the share of FedAdam's gain from 73% to 82%. The aims were 40% and 95%.
 
 ### Privacy, phones and checking
 
-17. **[A private round trains only the top four layers.](private-learning.md)** Each layer gets the same noise, and the layers share the phones. At ε = 8, opening four layers in place of nine gained more than any rule for the rate: a loss of 4.123 against 4.212.
-18. **[Secure aggregation uses lattice masks, whose keys are split among the makers.](masks.md)** A phone is then online only once. The two usual protocols would have needed 60 MB from each phone, and one of them needs it online four times.
-19. **[The phone library multiplies by the weights itself, straight from the downloaded files.](phone-trainer.md)** PyTorch needed 400 to 1,400 MB, and runs on no phone. The library trains six layers in 89 to 116 MB, and in under 0.7 of the time.
+16. **[A private round trains only the top four layers.](private-learning.md)** Each layer gets the same noise, and the layers share the phones. At ε = 8, opening four layers in place of nine gained more than any rule for the rate: a loss of 4.123 against 4.212.
+17. **[Secure aggregation uses lattice masks, whose keys are split among the makers.](masks.md)** A phone is then online only once. The two usual protocols would have needed 60 MB from each phone, and one of them needs it online four times.
+18. **[The phone library multiplies by the weights itself, straight from the downloaded files.](phone-trainer.md)** PyTorch needed 400 to 1,400 MB, and runs on no phone. The library trains six layers in 89 to 116 MB, and in under 0.7 of the time.
+19. **[A release can be one ONNX file that a keyboard runs.](runnable-model.md)** The usual quantiser kept 83% of distilgpt2's first choices. Giving each input two terms of 7 bits keeps 97.8%, in 85 MB, at 14 to 16 ms a key.
 20. **[The real aggregator is tested in simulated time, under a seeded scheduler.](simulation.md)** The promises can break only in orders of events that real processes almost never produce. When 17 guards were taken out of the ledger's transactions one at a time, the tests caught 15. By our reasoning, safety does not need the other two.
 
 ## Every entry, by subject
@@ -77,7 +77,6 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The width of the sums, and the passes over an update](fold-arithmetic.md)
 - [Making every close finish, with all that had arrived](finishing-every-close.md)
 - [Upgrading a running cluster's ledger](ledger-format-2.md)
-- [Upgrading one server at a time](rolling-upgrades.md)
 - [Shares as records, and a close from live sums](live-sums.md)
 - [Counting what had arrived before the close](arrived-work.md)
 - [Closes in turn](closes-in-turn.md)
@@ -262,6 +261,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [An aggregator that drains leaves no record](aggregators-that-leave.md)
 - [A pool of aggregators that follows the load](elastic-pool.md)
 - [Sizing: few servers with fast links](sizing.md)
+- [Upgrading one server at a time](rolling-upgrades.md)
 - [Pruning backups](pruning-backups.md)
 - [Backups in an object store](backups-in-an-object-store.md)
 - [One new format of the ledger, for placement, voters and upgrades](ledger-format-7.md)
