@@ -15,14 +15,14 @@ class Ailment(enum.IntEnum):
     SLOW_STORAGE = enum.auto()
     """It has not shown, in this close, that the storage nodes answer it and take its writes promptly."""
     STALLING = enum.auto()
-    """Its process keeps stopping for a moment: `stalls.py`."""
+    """The aggregator's process keeps stopping for a moment: `stalls.py`."""
     SLOW = enum.auto()
     """That, and enough of the others are well to take its phones."""
     SCRATCH_FAILED = enum.auto()
     """Only slow uploads need that disk, so a server without it is better than none."""
     SCRATCH_HANGS = enum.auto()
     DEPARTING = enum.auto()
-    """It will drain as soon as its models have other homes."""
+    """The aggregator will drain as soon as its models have other homes."""
     DRAINING = enum.auto()
 
 

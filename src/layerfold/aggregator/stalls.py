@@ -25,7 +25,7 @@ _WORDS = "its process keeps stalling: look at the machine's processors and memor
 _STALL_S = 0.7
 """A timer that is this late. A loop that is merely full is far less so, and has its own refusals."""
 _WITHIN_S = 6.0
-"""It is slow once it has stalled twice in this time, and until it has not for as long."""
+"""A process is slow once it has stalled twice in this time, and until it has not for as long."""
 _LOOK_EVERY_S = 0.5
 
 
@@ -53,7 +53,7 @@ def can_be_spared(view: View, my_id: str) -> bool:
 
 
 async def step_aside_if_slow(tracker: Tracker, me: Incarnation, fitness: Fitness) -> None:
-    """It also takes the lead from one who has. What it has found ends with the incarnation."""
+    """A well server also takes the lead from a slow one. What this finds ends with the incarnation."""
     try:
         await _watch(tracker, me, fitness)
     finally:

@@ -32,7 +32,7 @@ class Greeting(Struct, frozen=True):
     most_strands: Annotated[int, Meta(ge=1)] = 1
     """How many draws of one maker's noise it makes, and opens, in one round."""
     knows_stand_ins: bool = False
-    """It draws noise for another maker's bucket, and opens a bucket that has enough such draws."""
+    """The holder draws noise for another maker's bucket, and opens a bucket that has enough such draws."""
     is_stopping: bool = False
     """The holder will stop as soon as no round holds it, so new terms must not count on it."""
     certificates: Annotated[tuple[Expiry, ...], Meta(max_length=2)] = ()

@@ -160,7 +160,7 @@ class Draws:
         applied: Mapping[int, int] | None = None,
         maker: str = "",
     ) -> Draw:
-        """It is a stand-in's if `maker` names another than the holder's own."""
+        """The draw is a stand-in's if `maker` names another than the holder's own."""
         maker = maker or self._maker
         if found := self._draws.get((round.digest, maker, strand)):
             return found

@@ -143,7 +143,7 @@ class Frame:
         return plain[: self.values]
 
     def facing(self, direction: Floats) -> Floats:
-        """Its product with rotated values is that of `direction` with what `restore` makes of them."""
+        """A vector whose product with rotated values is that of `direction` with them, once restored."""
         plain = np.zeros(padded(self.values), np.float32)
         plain[: self.values] = direction
         self._unscale(plain)

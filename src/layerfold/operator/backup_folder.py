@@ -56,7 +56,7 @@ class Index(Struct, frozen=True, kw_only=True):
 
     format: int = BACKUP_FORMAT
     ledger_format: int = 0
-    """That of the records in it. Releases up to 0.6.0 do not say."""
+    """The format of the records in this backup. Releases up to 0.6.0 do not say."""
     taken_at: float
     sequence: int = 0
     """Above that of every backup that was in the folder before it. 0 up to release 0.3.0."""

@@ -19,7 +19,7 @@ class BudgetPlan(Struct, frozen=True, kw_only=True):
     days: float
     """If each round lasts until its deadline."""
     layers: list[str]
-    """Those that will train."""
+    """The layers that will train."""
     all_layers: int
     phones: int
     """In a round."""

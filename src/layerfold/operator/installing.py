@@ -45,7 +45,7 @@ Restart = Literal["none", "in_turn", "all_at_once"]
 class Server(NamedTuple):
     host: str
     role: str
-    """Its unit's."""
+    """As the server's systemd unit names it."""
     port: int
     in_turns: rolling.Server
 
@@ -88,7 +88,7 @@ class _Installer(NamedTuple):
         await _all(_wait_for(server, path, self.wait_s) for server, path in paths.items())
 
     async def restart_in_turn(self, hosts: Sequence[str]) -> None:
-        """Those that are not ready go first, since they may be what keeps the others from stopping."""
+        """Hosts that are not ready go first, since they may be what keeps the others from stopping."""
 
         async def replace(host: str) -> None:
             due = await self.ready()

@@ -26,7 +26,7 @@ class _Pod(NamedTuple):
 
 
 def _pod_of(found: Item | None, its_set: Item) -> _Pod:
-    """One that is ending, or not made yet, comes back with the present values."""
+    """A pod that is ending, or not made yet, comes back with the present values."""
     if found is None or "deletionTimestamp" in found["metadata"]:
         return _Pod("", "", False, False)
     own, conditions = found["metadata"], found["status"].get("conditions", ())

@@ -25,7 +25,7 @@ class Standing(Struct, frozen=True):
     rounds: dict[str, int]
     """The format of each model's open round, by the model's name."""
     servers: list[upgrades.Server]
-    """Those that answer."""
+    """The servers that answer."""
 
     def behind(self, ledger_format: int) -> list[str]:
         return [name for name, own in self.rounds.items() if own < ledger_format]

@@ -74,7 +74,7 @@ class CheckIn(Struct, frozen=True):
     lacks_account: bool | UnsetType = UNSET
     """The app bounds its epsilon, and has no record of what it has spent. It is told `counted_in`."""
     homes: Annotated[tuple[str, ...], Meta(max_length=MOST_SERVERS)] | UnsetType = UNSET
-    """Those of the last answer, if the phone has followed them."""
+    """The homes that the last answer named, if the phone has followed them."""
 
 
 class FileRef(Struct, frozen=True):
@@ -418,7 +418,7 @@ class Manifest(Struct, frozen=True, kw_only=True):
     model: str | UnsetType = UNSET
     """Its id, unless that is empty."""
     ledger_format: int | UnsetType = UNSET
-    """That of the servers' records when it was made, if above 7. Phones ignore it."""
+    """The format of the servers' records when this version was made, if above 7. Phones ignore it."""
 
     @property
     def is_private(self) -> bool:
@@ -444,7 +444,7 @@ class Release(Struct, frozen=True, omit_defaults=True):
     int8_signature: str = ""
     """Present if the release ships in 8 bits. A phone that ignores it gets float32."""
     runnable_signature: str = ""
-    """It says which runnable model the target has, or that it has none."""
+    """The signed statement says which runnable model the target has, or that it has none."""
 
     def runnable_statement(self, token: str) -> bytes:
         file = self.target.runnable

@@ -80,7 +80,7 @@ class NodeHealth(Struct, frozen=True):
     free_files: int | None = None
     """The inodes that are left, beyond the reserve for etcd. None if its file system has no limit."""
     is_starting: bool = False
-    """It keeps the ledger, and waits to start its etcd member."""
+    """The node keeps the ledger, and waits to start its etcd member."""
     release: str = ""
     seen_format: int = 0
     """The highest format that it has known the ledger to have."""

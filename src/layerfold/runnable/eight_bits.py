@@ -117,7 +117,7 @@ class Product(nn.Module):
 
 
 class Table(nn.Embedding):
-    """Its matrix may be the head's too."""
+    """An embedding whose matrix may be the head's too."""
 
     matrix: Matrix
 

@@ -46,7 +46,7 @@ class Step(nn.Module):
 
 
 class _Cache(transformers.DynamicCache):
-    """It gives back only what is new, so that no call copies the rest out."""
+    """A cache that gives back only what is new, so that no call copies the rest out."""
 
     def __init__(self, parts: list[Tensor]) -> None:
         super().__init__()

@@ -266,7 +266,7 @@ class _Change:
     """The names that the node which goes may have."""
     has_checked: bool = False
     has_grown: bool = False
-    """Its last step added a voter."""
+    """The change's last step added a voter."""
     when_held_up: Callable[[], Awaitable[None]] | None = None
 
     def __post_init__(self) -> None:

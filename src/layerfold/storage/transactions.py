@@ -123,7 +123,7 @@ def upgrade(seen: Seen, opened: records.Round, ledger_format: int) -> Transactio
 
 
 def finish_upgrade(seen: Seen, ledger_format: int) -> Transaction:
-    """It fails if a server has come since, but only to spare that one, which could read nothing more."""
+    """The write fails if a server has come since, only to spare that one, which could read nothing more."""
     guards = unchanged(seen, records.FORMAT, records.ROSTER, records.STORAGE, records.RESCUE)
     return Transaction("finish", guards, {records.FORMAT: encode(ledger_format)}, witness=records.FORMAT)
 

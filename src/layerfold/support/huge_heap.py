@@ -23,11 +23,11 @@ _MAPPING = re.compile(
     rb"\n([0-9a-f]+)-([0-9a-f]+) rw-p 0+ 00:00 0 .*"
     rb"(?:\n[A-Z].*)*?\nRss: +(\d+).*(?:\n[A-Z].*)*?\nAnonHugePages: +(\d+).*(?:\n[A-Z].*)*?\nVmFlags:(.*)"
 )
-"""One that no file backs, in `smaps`."""
+"""A mapping that no file backs, in `smaps`."""
 
 
 def _blocks(smaps: bytes) -> Iterator[int]:
-    """Their addresses. Memory that was asked for in huge pages, or in small ones, is left as it is."""
+    """The blocks' addresses. Memory that was asked for in huge pages, or in small ones, is left as it is."""
     for start, end, held_kib, huge_kib, flags in _MAPPING.findall(smaps):
         small_bytes = (int(held_kib) - int(huge_kib)) << 10
         if small_bytes >= _LEAST_FULL * _BLOCK_BYTES and {b"hg", b"nh"}.isdisjoint(flags.split()):
@@ -36,7 +36,7 @@ def _blocks(smaps: bytes) -> Iterator[int]:
 
 
 def gather() -> None:
-    """It changes no byte, so a mapping may come or go meanwhile. Linux before 6.1 refuses, at no cost."""
+    """No byte changes, so a mapping may come or go meanwhile. Linux before 6.1 refuses, at no cost."""
     libc, are_held = ctypes.CDLL(None), ctypes.create_string_buffer(_PAGES)
     for start in _blocks(Path("/proc/self/smaps").read_bytes()):
         block = ctypes.c_void_p(start), ctypes.c_size_t(_BLOCK_BYTES)

@@ -20,7 +20,7 @@ class _Digest(ctypes.Structure):
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
-    """Its calls from here are too short to give up the GIL for."""
+    """The library's calls from here are too short to give up the GIL for."""
     library = ctypes.PyDLL(importlib.import_module("xxhash._xxhash").__file__)
     library.XXH3_createState.restype, library.XXH3_128bits_digest.restype = ctypes.c_void_p, _Digest
     library.XXH3_64bits_digest.restype = ctypes.c_uint64

@@ -86,7 +86,7 @@ class _Round:
         self.joined_s = book.elapsed_s(now_s) - _CATCHING_UP_WINDOWS * window_s
         """By the round's clock. It is above 0 only for a process that came late."""
         self.unserved_s = now_s - book.served.elapsed_s(now_s)
-        """It grows while the cluster serves nobody. The invitations' times allow for this much."""
+        """This time grows while the cluster serves nobody. The invitations' times allow for it."""
         self.invitations, self.entrants = Invitations(), Entrants()
         self.waiting = Waiting(book)
         self.invited: dict[str, float] = {}

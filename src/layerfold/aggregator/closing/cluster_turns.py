@@ -23,7 +23,7 @@ class _Place:
     values: int
     since_s: float
     until_s: float
-    """It counts until then, unless there is news of it."""
+    """The place counts until then, unless there is news of its round."""
     is_closing: bool = False
 
 

@@ -121,7 +121,7 @@ def stepped_aside(view: View) -> set[str]:
 
 
 def layers_to_reduce(view: View, left: dict[int, str], me: str, stuck: bool) -> list[int]:
-    """Its own, and then a part of those of the fenced or stalling. The leader takes any that are stuck."""
+    """This server's layers, then some of a fenced or stalling one's. The leader takes any that are stuck."""
     if mine := [layer for layer, owner in left.items() if owner == me]:
         return mine
     if stuck and view.leader == me:

@@ -27,7 +27,7 @@ class _Place(NamedTuple):
     values: int
     since_s: float
     until_s: float
-    """It counts until then, unless there is news of it."""
+    """The place counts until then, unless there is news of its round."""
 
 
 def _share(values: int) -> float:

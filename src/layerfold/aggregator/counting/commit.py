@@ -116,6 +116,6 @@ class Committer:
         return None
 
     async def _are_false(self, stubs: Mapping[str, int]) -> bool:
-        """Those of a published round are swept."""
+        """A published round's stubs are swept, so their absence proves nothing."""
         seen = await self._tracker.ledger.read(*stubs, records.ROUND)
         return round_in(seen).number == self._round and transactions.unchanged(seen, *stubs) != stubs

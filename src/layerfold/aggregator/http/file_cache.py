@@ -54,7 +54,7 @@ def bundled(state: State) -> list[str | None]:
 
 
 def runnables(state: State) -> dict[str, int]:
-    """Those that are shipped, with their sizes."""
+    """The runnable models that are shipped, with their sizes."""
     shipped = state.view.shipping.shipped() + channels.shipped(state.view.channels)
     return {ref.runnable.name: ref.runnable.size_bytes for ref in shipped if ref.runnable}
 

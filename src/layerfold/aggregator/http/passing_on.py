@@ -97,7 +97,7 @@ class PassingOn:
             task.cancel()
 
     def _lines_to(self, names: list[str], aggregator: Aggregator) -> Iterator[Line]:
-        """It ends early where this server's own turn comes."""
+        """The lines to those servers, in order. They end early where this server's own turn comes."""
         for name in names:
             if name == self._steward.name:
                 aggregator.residence.note_homes_failed(now_s())

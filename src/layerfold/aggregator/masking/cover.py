@@ -45,7 +45,7 @@ def was_stood_in_for(applied: Applied, maker: str) -> bool:
 
 
 def of(round: Round, maker: str, stored: Mapping[str, Sized], due_draws: int) -> list[Drawer]:
-    """Those whose draws the plan would take now. Empty while the maker's phones must sit out."""
+    """The drawers whose draws the plan would take now. Empty while the maker's phones must sit out."""
     if len(stored.get(maker, ())) >= due_draws:
         return [Drawer(maker)]
     stand_ins, needed = _stand_ins(stored, maker), round.thresholds.shares

@@ -29,7 +29,7 @@ class Untold:
         self._telling: asyncio.Task[None] | None = None
 
     def look(self, view: View, round: Round) -> None:
-        """It waits for nothing, and reads for one lost aggregator at a time."""
+        """This call waits for nothing, and reads for one lost aggregator at a time."""
         lost = view.sequences.keys() - view.members.keys() - self._seen
         if lost and (self._telling is None or self._telling.done()):
             self._seen.add(owner := min(lost))

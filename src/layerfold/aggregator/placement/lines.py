@@ -35,7 +35,7 @@ _RETRIES_A_SILENCE = 3
 
 
 class _End:
-    """It reads even while its writes are stuck. Two ends that each waited to write would wait for ever."""
+    """An end reads even while its writes are stuck. Two that each waited to write would wait for ever."""
 
     def __init__(self, link: Link) -> None:
         self._link, self._fd = link, link.fd
@@ -150,7 +150,7 @@ class Asking(_End):
                 waiting.set_result(reply)
 
     def _look(self) -> None:
-        """It reads first, since the silence may have been this server's own stall."""
+        """The line is read first, since the silence may have been this server's own stall."""
         self._watch = None
         if self._waiting:
             self.read()

@@ -85,7 +85,7 @@ class Residence:
             self.on_wanted()
 
     def may_leave(self, view: View, my_id: str, now_s: float) -> bool:
-        """One that has committed stays to the round's end, since its sums would have to be replayed."""
+        """A server that has committed stays to the round's end, or its sums would have to be replayed."""
         if (
             self.place is None
             or self.is_wanted(now_s)

@@ -69,7 +69,7 @@ class Steward:
 
     @property
     def _away(self) -> dict[str, tuple[str, float]]:
-        """Those of them that keep their models, since they may only be restarting."""
+        """The servers that have lately left and keep their models, since they may only be restarting."""
         since_s = now_s() - _AWAY_IN_POLLS * self._poll_s
         return {name: left for name, left in self._gone.items() if left[1] > since_s}
 
@@ -127,7 +127,7 @@ class Steward:
         return tuple(dict.fromkeys(filter(None, urls)))[:MOST_SERVERS]
 
     def homes(self, scope: str) -> tuple[str, ...]:
-        """Their addresses, for a phone's next check-in. None of them unless it could reach each."""
+        """The homes' addresses, for a phone's next check-in. Empty unless a phone could reach each."""
         place, servers = self._table.get(scope), self.servers
         urls = (
             [one.url.rstrip("/") if (one := servers.get(name)) else "" for name in place.homes]

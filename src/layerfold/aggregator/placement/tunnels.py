@@ -46,7 +46,7 @@ def split_frames(data: bytes) -> tuple[list[bytes], bytes]:
 
 
 class Tunnels:
-    """It owns their connections. The phones' door hears in batches, which would delay each hop again."""
+    """Owns the tunnels' connections. The phones' door hears in batches, which would delay each hop."""
 
     def __init__(self, settings: AggregatorSettings, sockets: Sockets, key: SealKey) -> None:
         self._sockets, self._name, self.idle_s = sockets, settings.name, settings.idle_s
@@ -58,7 +58,7 @@ class Tunnels:
 
     @cached_property
     def _lane(self) -> Lane:
-        """Its threads start with the first body, which many clusters never pass on."""
+        """The lane's threads start with the first body, which many clusters never pass on."""
         return Lane(self.hearing, "passing", self._threads, 0)
 
     greetings = uploads = downloads = property(lambda self: self._lane)

@@ -294,7 +294,7 @@ class Tracker:
         raise Unavailable("rounds are being published faster than this server can read them")
 
     def is_bookkeeper(self, view: View) -> bool:
-        """One that has yet to join is, if there is room for it. So is a visitor, if there is no digest."""
+        """A server that has yet to join is one if there is room. So is a visitor, if there is no digest."""
         most = self._settings.bookkeepers
         is_senior = self.my_id in view.seniors[:most] or len(view.members) < most + self.is_visiting
         is_needed = view.round.phase != "open" and self.state and self.state.book.scheme.needs_all_receipts

@@ -45,7 +45,7 @@ class View:
         self.absent: frozenset[str | Span] = frozenset()
         """What was asked for with this view and not found, such as the claims of phones that check in."""
         self.claims: dict[str, Entry] = {}
-        """Those that were asked for with it and found, by key."""
+        """The claims that were asked for with this view and found, by key."""
         self.revision = snapshot.revision
         self.revision_of = snapshot.revision_of
         self.round = round_in(snapshot)

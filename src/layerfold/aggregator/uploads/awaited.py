@@ -64,7 +64,7 @@ class Awaited:
             self.drop(attempt)
 
     def given_up(self, now_s: float) -> list[GivenUp]:
-        """Those whose phones asked last come last. This drops the ones that have stopped asking."""
+        """The bodies whose phones asked last come last. This drops those that have stopped asking."""
         found = []
         for key in list(self._attempts):
             lost = [one for one in self._attempts[key] if one.stage is Stage.GIVEN_UP]

@@ -40,7 +40,7 @@ class Seen(msgspec.Struct):
     checked_in_at: float = 0
     """The Unix time of that check-in. If the date is earlier, it has been set back."""
     homes: tuple[str, ...] = ()
-    """Those that its answer named."""
+    """The homes that the answer to the last check-in named."""
     left_under: dict[str, str] = {}
     """By the id of each model that gave a release: the hash of the token under which a namesake then gave
     one, or nothing. A release is signed for its token, so one for a later token is no replay."""

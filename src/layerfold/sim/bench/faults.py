@@ -50,7 +50,7 @@ class Struck:
 
 @asynccontextmanager
 async def lit_nodes(cluster: LocalCluster, faults: Faults) -> AsyncIterator[list[Node]]:
-    """Those outside the dark site. A dark server's kernel still takes connections, and says nothing more."""
+    """The nodes outside the dark site. A dark server's kernel takes connections, and says nothing more."""
     roles = (cluster.storage, cluster.ledger_nodes, cluster.aggregators) if faults.dark else ()
     dark = [node for nodes in roles for node in nodes[USUAL_SITES - 1 :: USUAL_SITES]]
     try:

@@ -46,7 +46,7 @@ def _noted(folders: Iterable[Path], round: Round) -> list[Noted]:
 def _masked_draw(
     round: Round, frame: arithmetic.Frame, layer: int, draw: Noted
 ) -> tuple[arithmetic.Ints, memoryview]:
-    """Its key and its codes."""
+    """The draw's key and its codes."""
     assert round.terms.budget
     budget, padded = round.terms.budget, arithmetic.padded(frame.values)
 

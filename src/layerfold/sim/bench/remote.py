@@ -44,7 +44,7 @@ async def add_models(
     speed: float,
     rules: Mapping[str, Any],
 ) -> None:
-    """They are left paused, until the first slice starts."""
+    """The models are left paused, until the first slice starts."""
     async with connect(cluster.storage, cluster.cluster_tls) as storage:
         for model in models:
             checkpoint = await asyncio.to_thread(shapes.filled, model.layout(shape), 0)

@@ -43,7 +43,7 @@ MISCOUNTS = ("double_count", "dropped_update", "zombie_live_sum")
 PIECE_TOO_FEW = "piece_too_few"
 """No answer shows this one until disks are lost, and the run then stops at the blob that is gone."""
 STALE_VISITOR = "stale_visitor"
-"""It needs enough models for placement."""
+"""This bug needs enough models for placement."""
 SPOIL_ONE = "spoil_one"
 """The switch that makes one sum wrong."""
 WRONG, FROM_STORAGE = "wrong_share-", "stored_share-"

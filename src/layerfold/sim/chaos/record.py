@@ -56,7 +56,7 @@ class Secrets(Struct, frozen=True):
     layers: dict[int, tuple[bytes, bytes, float]]
     """Its key in int32, in float32 what its codes open to under that, and its delta's norm."""
     is_hostile: bool = False
-    """Its codes are garbage, so each of its buckets must be dropped."""
+    """The phone's codes are garbage, so each of its buckets must be dropped."""
 
 
 class Given(Struct, frozen=True):
@@ -82,7 +82,7 @@ class Drawn(Struct, frozen=True):
     """By layer, the secret of the draw that it takes back."""
     place: int = 0
     maker: str = ""
-    """That of the bucket which it is for."""
+    """The maker of the bucket that this draw is for."""
 
 
 class Greeted(Struct, frozen=True):

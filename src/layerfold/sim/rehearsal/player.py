@@ -85,7 +85,7 @@ class Player:
         return Words(self.tokenizer)
 
     def windows(self, user: User, recipe: Recipe, rng: np.random.Generator) -> list[Tensor]:
-        """Those that `train_and_submit` trains on, which first draws the ones to score."""
+        """The windows that `train_and_submit` trains on. It first draws the ones to score."""
         text = self.text(user.paths)
         text.held_out(recipe, self.module, rng)
         return self.known(text.batches(recipe, self.module, rng), user.paths)

@@ -38,7 +38,7 @@ class Inputs(Struct, frozen=True, kw_only=True):
 
     model: str
     text: str
-    """These two are hashes."""
+    """`model` and `text` are hashes."""
     settings: RoundSettings
     phones: int
     seed: int

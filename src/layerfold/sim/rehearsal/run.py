@@ -102,7 +102,7 @@ class Run:
         return Version(self._keeper.shelf, self.progress.version, self.settings.recipe.known_precision)
 
     async def play(self, workers: Workers, judge: Judge, watcher: Watcher) -> None:
-        """It saves every minute, and when it ends or is stopped. A round is saved whole or not at all."""
+        """The run is saved every minute, and when it ends or stops. A round is saved whole or not at all."""
         progress, keeper, options = self.progress, self._keeper, self._options
         if not self.done:
             keeper.shelf.write({name: self._first.shelf.read(name) for name in progress.needed()})

@@ -22,7 +22,7 @@ class Scale(NamedTuple):
 
     @classmethod
     def of(cls, settings: RoundSettings, folder: Folder, asked: int | None) -> "Scale":
-        """It plays fewer phones than were `asked` for if the folder cannot fill such a round."""
+        """A rehearsal plays fewer phones than were `asked` for if the folder cannot fill such a round."""
         real = worth.phones_a_round(settings)
 
         def with_goal(goal: int) -> RoundSettings:

@@ -17,7 +17,7 @@ from layerfold.support import files
 
 
 class Shelf:
-    """It has as much of `Blobs` as a round's arithmetic needs."""
+    """A folder with as much of `Blobs` as a round's arithmetic needs."""
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder

@@ -48,7 +48,7 @@ def _summed_loss(module: nn.Module, batch: Tensor) -> Tensor:
 
 
 class _CrossEntropy(torch.autograd.Function):
-    """It makes one array of the logits' size and type, where the library's makes four of float32."""
+    """A loss that makes one array of the logits' size and type, where the library's makes four of float32."""
 
     @staticmethod
     def forward(context: Any, logits: Tensor, wanted: Tensor, shares: Tensor) -> Tensor:

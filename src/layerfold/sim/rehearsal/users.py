@@ -32,7 +32,7 @@ class User(NamedTuple):
     size_bytes: int
 
     def rng(self, seed: int, number: int) -> np.random.Generator:
-        """It draws the text and the layers of the user's turn in that round."""
+        """The generator that draws the text and the layers of the user's turn in that round."""
         return np.random.default_rng([seed, number, int(self.phone, 16)])
 
     def profile(self, layout: Layout, settings: RoundSettings) -> Profile:

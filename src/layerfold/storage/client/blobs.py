@@ -91,7 +91,7 @@ class BlobClient:
             self._waiting = None
 
     async def _put_on_each(self, batch: Batch, peers: Sequence[Peer]) -> None:
-        """Its lane is free again once the nodes can copy it from each other."""
+        """The batch's lane is free again once the nodes can copy the batch from each other."""
         await self._version_lanes.acquire()
         self._close(batch)
         size_bytes, paces, passing_on = sum(map(len, batch.values())), self._version_paces, None

@@ -40,7 +40,7 @@ class _Joint:
         self.calls: dict[str, _Call] = {}
         self.keys: dict[str | Span, None] = {}
         self.transaction = dataclasses.replace(transactions.nothing(), is_provisional=True)
-        """It is provisional only while every call in it is."""
+        """The transaction is provisional only while every call in it is."""
         self._size_bytes = 0
 
     def take(self, scope: str, call: _Call) -> bool:

@@ -18,9 +18,9 @@ class Link:
     tls: int
     """The address of OpenSSL's connection, or 0. The handshake's end may free it."""
     alert: int
-    """That ended the link's own records: the peer's, or less than 0 if ours."""
+    """The alert that ended the link's own records: the peer's, or less than 0 if ours."""
     has_peer_certificate: bool
-    """One that the authority did not sign has failed the handshake."""
+    """A certificate that the authority did not sign has failed the handshake."""
     has_ended: bool
     awaits_handshake: bool
     """A send can go on only once the peer has spoken, however much room there is."""

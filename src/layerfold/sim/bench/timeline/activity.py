@@ -11,13 +11,13 @@ from typing import NamedTuple
 from layerfold.sim.bench.figures import Figures
 
 _SAMPLE_S = 0.23
-"""It divides no period of the servers', so that samples do not fall in step with commits."""
+"""This divides no period of the servers', so that samples do not fall in step with commits."""
 _TICKS_A_S = os.sysconf("SC_CLK_TCK")
 _STATES = (("R", "running"), ("D", "disk"), ("T", "stopped"))
 """A process is in the first that any of its threads is in, and is otherwise waiting."""
 
 Process = tuple[str, int]
-"""Its role and its id."""
+"""A process's role and its id."""
 
 
 class _Times(NamedTuple):

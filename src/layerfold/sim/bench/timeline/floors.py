@@ -108,7 +108,7 @@ def _disk_prices(folder: Path) -> tuple[float, float]:
 
 
 def measure(folder: Path) -> Prices:
-    """It takes about a second. `folder` is on the servers' disk."""
+    """Measuring takes about a second. `folder` is on the servers' disk."""
     piece, cipher, signer = os.urandom(_PIECE_BYTES), AESGCM(bytes(16)), SigningKey.generate()
     signed, own = signer.sign(bytes(200)), ec.generate_private_key(ec.SECP256R1())
     public, values = own.public_key(), np.zeros((2, _PIECE_BYTES // 4), np.int32)

@@ -95,7 +95,7 @@ class NoisedBuckets(Buckets):
         return holders == [maker] or 2 * len(holders) > len(listed)
 
     def _could_not_foresee(self, before: Manifest, draws: Sequence[Drawn]) -> bool:
-        """Their maker's holder gave the last noise and answered for these terms, which so have less room."""
+        """The maker's holder gave the last noise and answered for these terms, which so have less room."""
         return all(
             draw.maker in self._greeted.get(draw.terms, ())
             and not self._stood_in.get(before.version, {}).get(draw.maker)

@@ -44,7 +44,7 @@ def _capped(strip: Doubles) -> Doubles:
 
 
 def _rounds_before(earlier: Spending | None, spent: Spending) -> int:
-    """Those of its own period."""
+    """The earlier rounds of the same period."""
     return earlier.rounds if earlier and earlier.period == spent.period else 0
 
 
@@ -55,7 +55,7 @@ def _stands_still(earlier: Spending | None, spent: Spending) -> bool:
 def _account(
     earlier: Spending | None, spent: Spending, period: Period, budget: Mapping[str, Any]
 ) -> Iterator[str]:
-    """These hold of every round, whether or not it pays."""
+    """The account's rules, which hold of every round, whether or not it pays."""
     if earlier and earlier.period != period and period.rho_before < earlier.rho:
         yield "begins a period that forgets what was spent"
     if spent.rho < period.rho_before + worst_rho(period, spent.rounds):

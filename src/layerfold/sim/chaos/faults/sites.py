@@ -54,7 +54,7 @@ async def change_disk(stage: Stage, rng: Random, node: Node, disk: Disk) -> None
 
 @asynccontextmanager
 async def dead(stage: Stage, rng: Random, site: Sequence[Node]) -> AsyncIterator[bool]:
-    """It then returns, and one of its disks may be old or empty."""
+    """The site dies and then returns, and one of its disks may be old or empty."""
     await back_up(stage, site[0])
     yield await stage.kill(site)
     await change_disk(stage, rng, site[0], rng.choice(DISKS))
@@ -63,7 +63,7 @@ async def dead(stage: Stage, rng: Random, site: Sequence[Node]) -> AsyncIterator
 
 @asynccontextmanager
 async def cut_off(stage: Stage, _: Random, site: Sequence[Node]) -> AsyncIterator[bool]:
-    """Its members run on, and come back counting by the old list of voters."""
+    """The site's members run on, and come back counting by the old list of voters."""
     stage.note("cut off", site)
     others = partitions.names(node for node in stage.storage + stage.aggregators if node not in site)
     with stage.network.cut(partitions.both_ways(partitions.names(site), others)):

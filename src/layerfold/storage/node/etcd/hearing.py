@@ -41,7 +41,7 @@ def survey(turn: Turn) -> Survey:
 
 
 def through_others(turn: Turn, others: Survey, names: Collection[str]) -> dict[str, tuple[NodeInfo, str]]:
-    """Those of these voters that answer some other node, each with the URL of that node."""
+    """The named voters that answer some other node, each with the URL of that node."""
     relays = [info for info in others.values() if info.formed and info.cluster]
     if not (names and relays):
         return {}
