@@ -137,3 +137,14 @@ async def test_a_round_closes_exactly_with_or_without_the_port(start_cluster, ti
         assert await warns() != reachable
         logged = "".join(node.log_path.read_text() for node in cluster.aggregators)
         assert ('"stored": 1' in logged) != reachable
+
+
+async def test_a_peer_that_connects_just_as_the_listener_closes_causes_no_error():
+    loop, errors = asyncio.get_running_loop(), []
+    loop.set_exception_handler(lambda _, context: errors.append(context))
+    async with listening(None) as (sockets, member):
+        await asyncio.sleep(0)
+        with socket.create_connection(addresses.split(member.address)):
+            loop.call_soon(sockets.close)  # It runs in the same turn of the loop as the listener's wake-up.
+            await asyncio.wait(list(sockets._tasks))
+    assert errors == []

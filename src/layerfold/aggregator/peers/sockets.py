@@ -82,6 +82,19 @@ async def _on_thread(threads: Pool, stream: Stream, work: Callable[[], T]) -> T:
         raise
 
 
+async def _accept(listener: socket.socket) -> socket.socket:
+    """asyncio's `sock_accept` accepts even when it has just been cancelled, and then logs an error."""
+    loop = asyncio.get_running_loop()
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            return listener.accept()[0]
+        loop.add_reader(listener, (knocked := asyncio.Event()).set)
+        try:
+            await knocked.wait()
+        finally:
+            loop.remove_reader(listener)
+
+
 class Sockets:
     def __init__(self, settings: AggregatorSettings) -> None:
         self._settings, identity = settings, settings.cluster_tls
@@ -159,7 +172,7 @@ class Sockets:
             listener.setblocking(False)
             while True:
                 try:
-                    accepted, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    accepted = await _accept(listener)
                 except OSError:  # out of descriptors
                     await asyncio.sleep(0.1)
                     continue
