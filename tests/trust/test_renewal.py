@@ -10,6 +10,7 @@ from cryptography import x509
 
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError
+from layerfold.operator.client import OperatorClient
 from layerfold.protocol import tokens
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.trust import authority, keys
@@ -97,3 +98,27 @@ async def test_a_key_holders_certificate_is_warned_of(start_cluster, monkeypatch
     status = await until(greeted)
     assert status.certificates["key holder maker-0"] < status.date + 21 * 86_400
     assert any("certificate of key holder maker-0 runs out" in one for one in status.warnings)
+
+
+async def test_a_pools_certificate_is_warned_of_although_none_of_its_machines_is_asked(
+    start_cluster, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "CERTIFICATE_LIFE", timedelta(days=20))
+        cluster = await start_cluster(tls=True, aggregators=2)
+    fixed, pooled = cluster.aggregators
+    await pooled.stop()
+    pooled.config_path.write_text("in_pool = true\n" + pooled.config_path.read_text())
+    await pooled.start()
+    operator = OperatorClient([fixed.url], cluster.operator_token, cluster.ssl_context)
+
+    async def is_warned_of():
+        words = f"certificate of the pool of aggregator {pooled.name} runs out"
+        return any(words in one for one in (await operator.status()).warnings)
+
+    async def is_renewed():
+        return not await is_warned_of()
+
+    await until(is_warned_of)
+    sign_again(cluster, Authority.open_or_create(cluster.directory / "tls"))
+    await until(is_renewed)

@@ -52,6 +52,7 @@ from layerfold.support import logs
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import until_tick_s
 from layerfold.support.supervisor import Supervisor
+from layerfold.trust import expiry
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -99,6 +100,7 @@ class Aggregator:
         self.tracker.budget.foresee = self._foresee
         self.fitness, self._reported = Fitness(), "starting"
         self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe, self._traffic)
+        self._due = expiry.Due(*(settings.tls, settings.cluster_tls) * settings.in_pool)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
         self.load: Load = Load(settings, beside.load if beside else None)
@@ -493,7 +495,8 @@ class Aggregator:
         traffic = records.Traffic(process=self.admission.process)
         with self.supervisor.containing("admission"):
             traffic = self.admission.traffic(*state, now_s())
-        return replace(traffic, refusals=dict(self.refusals), failing=tuple(self.supervisor.failing))
+        failing, due = tuple(self.supervisor.failing), self._due.at(now_s(), time.time())
+        return replace(traffic, refusals=dict(self.refusals), failing=failing, renewals=due)
 
     async def _close(self, me: Incarnation, closer: Closer) -> None:
         while not me.retired.is_set():

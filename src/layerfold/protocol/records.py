@@ -15,7 +15,7 @@ from layerfold.protocol import formats
 from layerfold.protocol.masking import Opening, Seat
 from layerfold.protocol.messages import FileRef, LayerFiles, Origin, Receipt, SignedKeyring, VersionRef
 from layerfold.protocol.names import FIRST_SCOPE
-from layerfold.protocol.operator import Reverted
+from layerfold.protocol.operator import Expiry, Reverted
 from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Loss, Runs
 from layerfold.protocol.scores import Comparison
@@ -552,6 +552,8 @@ class Traffic(Struct, frozen=True, kw_only=True, omit_defaults=True):
     refusals: dict[str, int] = {}
     failing: tuple[str, ...] = ()
     """The aggregator's own jobs that have lately failed, and were started again."""
+    renewals: tuple[Expiry, ...] = ()
+    """Its certificates that are due, if it is one of a pool. An operator's commands ask none of those."""
 
 
 class Part(Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 
@@ -11,6 +12,7 @@ from layerfold.protocol.operator import Expiry
 from layerfold.support import tls
 from layerfold.trust.authority import is_ours
 
+_LOOK_EVERY_S = 5.0
 _MOST_NOTICE_S = 60 * 86_400
 _NOTICE_SHARE = 1 / 4
 """Of another issuer's certificate's life. Clients that renew by themselves do so with a third left."""
@@ -28,6 +30,19 @@ def of(*identities: tls.Identity | None) -> tuple[Expiry, ...]:
 def of_own(ends_at: float) -> Expiry:
     """`layerfold certs` is run by hand, so its certificates always get the longest notice."""
     return Expiry(ends_at, ends_at - _MOST_NOTICE_S, is_own=True)
+
+
+class Due:
+    """The certificates in use that are due for renewal. Their files are looked at only every few seconds."""
+
+    def __init__(self, *identities: tls.Identity | None) -> None:
+        self._identities, self._look_at_s = identities, -math.inf
+        self._found: tuple[Expiry, ...] = ()
+
+    def at(self, now_s: float, date_s: float) -> tuple[Expiry, ...]:
+        if now_s >= self._look_at_s:
+            self._found, self._look_at_s = of(*self._identities), now_s + _LOOK_EVERY_S
+        return tuple(one for one in self._found if one.due_at <= date_s)
 
 
 def warnings(by_holder: Mapping[str, Sequence[Expiry]], date_s: float) -> list[str]:

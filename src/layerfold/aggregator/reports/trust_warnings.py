@@ -35,10 +35,20 @@ def _only_its_end(holder: HolderHealth) -> tuple[Expiry, ...]:
     return (expiry.of_own(holder.certificate_expires_at),) if holder.certificate_expires_at else ()
 
 
+def _of_pools(view: View, own_name: str) -> dict[str, tuple[Expiry, ...]]:
+    """A pool's machines share their files, so one stands for all that have the same."""
+    told = {
+        member.name: view.traffic[key].renewals for key, member in view.members.items() if key in view.traffic
+    }
+    told.pop(own_name, None)
+    first = {due: name for name, due in sorted(told.items(), reverse=True) if due}
+    return {f"the pool of aggregator {name}": due for due, name in first.items()}
+
+
 def warnings(
     view: View, settings: AggregatorSettings, due: Mapping[str, Sequence[Expiry]], date_s: float
 ) -> list[str]:
-    found = expiry.warnings(due, date_s)
+    found = expiry.warnings({**due, **_of_pools(view, settings.name)}, date_s)
     for key_id, holders in tokens.shared_keys(view.config.makers, view.config.operators).items():
         found.append(
             f"Key {key_id} is held by {', '.join(holders)}, so it reads no receipts: "
