@@ -26,3 +26,20 @@ Checking against the code also showed that the runbook listed three causes of an
 **What stays.** `seal_key`, `sealed_url`, `replace-seal-key` and the servers' messages keep the word, since scripts and settings depend on those names. The glossary maps them.
 
 **Limits.** There was one reader, and it was a model. The answers from the code were not tried on a running cluster. No fresh reader has yet read the new passages. Three of the sixteen, on a storage node's start and in the README, were left to changes of those pages.
+
+## A second pass, before 0.7.0
+
+Placement, suspended votes, rolling upgrades, pools and runnable releases had each been written up by their builders, mostly after that reading. A model read those pages beside the code, and found the same kinds of failure again:
+
+| What failed | For example | The change |
+|---|---|---|
+| Drawings of an earlier design | A close was drawn with "every aggregator", where only a model's homes take part. No drawing had the queue of closes. | Three drawings were redone. |
+| A rule, and no example | A suspension had two tables, and no account of what an operator sees. | One day with three nodes, and examples for a model's homes, a pool's size, a stalling aggregator and the queue of closes |
+| New second meanings | A phone's *turn* and a close's. The *draw* of phones and a draw of noise. | Closes *queue*, and phones are picked by a *lottery*. The code keeps its names. |
+| A false statement | `release --no-runnable` was said to ship no runnable model. A version that has one always ships with it. | Corrected |
+
+The glossary had claimed one meaning for each word. That was untrue of *release*, *budget*, *stand-in*, *vote*, *share* and *lost*, whose meanings are in commands, settings and messages. Renaming those would break scripts, so the glossary now lists them, with the second word that tells the meanings apart.
+
+Of the docstrings written since 0.6.0, a search found 86 that began with "It", "Those" or the like, and 73 now name their subject. Lines that join several assignments were left as they are.
+
+**Limits.** The same model wrote forty new questions from the code, and then made these changes. It chose other numbers for the examples, but the subjects overlap. So a good result on those questions says less than one on a stranger's would.
