@@ -43,3 +43,29 @@ The glossary had claimed one meaning for each word. That was untrue of *release*
 Of the docstrings written since 0.6.0, a search found 86 that began with "It", "Those" or the like, and 73 now name their subject. Lines that join several assignments were left as they are.
 
 **Limits.** The same model wrote forty new questions from the code, and then made these changes. It chose other numbers for the examples, but the subjects overlap. So a good result on those questions says less than one on a stranger's would.
+
+## A fresh reading of the first twenty questions
+
+A model that had not seen the project answered twenty of those forty questions from the README and `docs/` alone. It wrote its answers down before it opened the answers from the code, and then marked itself.
+
+**It had 19 right, one partly right, and none wrong.** Eleven questions were clear, eight needed a second reading, and one had a part that the manual did not answer. Two of the right answers rested on a guess: how a rehearsal rounds its quorum, and what `release` does without the `kit` extra.
+
+The miss was on suggestions. The reader answered "three" where the library gives up to three. It also guessed from the Kotlin example that threads may share a keyboard, which is true in Java and false in C. Only the header and the binding said either.
+
+The same model then rewrote these passages, from the code:
+
+| Subject | Where the reader stumbled | The change |
+|---|---|---|
+| Suggestions | Nothing on threads, or on fewer than three words | Both are stated. |
+| A model's homes | "At most about 0.6 of an average aggregator's load from it". Every model was said to have "only a few" homes, though a large one has all. | The example shows its arithmetic, and has a large model. |
+| Suspended votes | Five nodes with one vote suspended have four voters, and another section said that four voters start without a silent one. | That section says that it needs exactly four nodes, and why. The rule for suspending comes after its result. |
+| A lost backup folder | "Run the last command above", and no word that its key is the private one | The command stands in place. |
+| A phone's memory | "If not even one layer fits", it trains one, but "if not even the top layer fits", it gives up. One sentence meant deltas, and the other working memory. | The two have names, and a table has three sizes. |
+| A hostile phone | What is lost stood under "Limits". The only example had a budget, and nothing led to the table's 145. | The loss comes first. There is an example without a budget, and the gap is defined. |
+| A rehearsal's quorum | "Scales the quorum down", with no rounding | A worked example |
+| Whitening | "It has one or fewer", and a *width* that could be either side of a matrix | Width is defined, and the example has both ends. |
+| A runnable model | A remedy for a missing extra, but not what happens without it | The command fails, and releases nothing. |
+
+Five smaller changes came from questions that were clear: an example of `--keep` with `--keep-days`, whole commands for `--all-at-once` and for going back, "today's `judge_by`", and "Named" in the table of a rehearsal's files.
+
+**Limits.** The reader marked itself. It had the questions before it read, and so knew what to look for. Nothing was tried on a cluster, and no fresh reader has read the new passages.
