@@ -1,8 +1,10 @@
 """Nine real holders, killed, frozen, emptied and put back old."""
 
 import asyncio
+import itertools
 import signal
 import time
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -15,6 +17,7 @@ from layerfold.holder import client, messages
 from layerfold.holder.client import SecondPlan
 from layerfold.masks import opening
 from layerfold.masks.committee import Vote
+from layerfold.masks.envelope import Head
 from layerfold.masks.terms import SCORES, TOKENS
 from layerfold.protocol import tokens
 from layerfold.protocol.reasons import Refusal
@@ -130,6 +133,73 @@ async def test_holders_that_are_being_sent_a_round_again_are_not_said_to_be_down
         with pytest.raises(Unavailable, match="cannot be read: no disk has them"):
             await holders.shares(operator.round, operator.plan(), 0, votes, failed_storage, None, LONG_S)
         await opens_whole(holders, operator, votes)
+
+
+async def test_a_read_that_fails_in_the_aggregator_is_not_the_holders_trouble(nine, caplog):
+    operator = await played(nine)
+
+    async def overtaken(_):
+        raise Unavailable("round 1 is published")
+
+    async with nine.connect() as holders:
+        votes = await holders.certify(operator.round, operator.plan().digest, LONG_S)
+        with pytest.raises(Unavailable, match="round 1 is published") as raised:
+            await holders.shares(operator.round, operator.plan(), 0, votes, overtaken, None, LONG_S)
+        assert not holders.troubles and "holder_failed" not in caplog.text
+        assert "bring them back" not in str(raised.value)
+
+
+@pytest.mark.parametrize("damage", ["none", "torn", "changed", "another round's"])
+async def test_killed_holders_are_sent_only_what_their_disks_lost(nine, damage):
+    operator, other, fetched = await played(nine), await played(nine), []
+    files = [nine.folder / name / "data" / "heard" / operator.round.digest.hex() for name in nine.names]
+
+    async def fetch(marks):
+        fetched.extend(marks)
+        return await operator.fetch(marks)
+
+    async def lacked_after_a_kill(change):
+        await nine.kill(*nine.names)
+        for file in files:
+            file.write_bytes(change(file))
+        await nine.start(*nine.names)
+        fetched.clear()
+        async with nine.connect() as holders:
+            for link in holders._links.values():
+                await link.shares(operator.round, request, fetch, bytes)
+            lacked = len(set(fetched))
+            await opens_whole(holders, operator, votes)
+        return lacked
+
+    async with nine.connect() as holders:
+        for each, (name, link) in itertools.product((operator, other), holders._links.items()):
+            envelopes = [sent.upload.envelope for sent in each.sent.values()]
+            parts = [Head(each.round, one).part(one, each.round.positions[name]) for one in envelopes]
+            for page in parts[:30], parts[30:]:
+                await link.hear(each.round, page)
+        votes = await holders.certify(operator.round, (plan := operator.plan()).digest, LONG_S)
+    rolls = plan.rolls(0)
+    request = messages.Release(
+        terms_digest=operator.round.digest,
+        digests=plan.digests,
+        votes=votes,
+        slot=0,
+        rolls=rolls,
+        wanted=list(range(len(rolls))),
+    )
+    change, lost = {
+        "none": (Path.read_bytes, 0),
+        "torn": (lambda file: file.read_bytes()[:-1], 6),
+        "changed": (lambda file: file.read_bytes()[:100] + bytes(16) + file.read_bytes()[116:], 36),
+        "another round's": (lambda file: file.with_name(other.round.digest.hex()).read_bytes(), 36),
+    }[damage]
+    assert not any(b"acme" in file.read_bytes() for file in files)
+    assert await lacked_after_a_kill(change) == lost
+    if damage == "torn":
+        assert await lacked_after_a_kill(Path.read_bytes) == 0
+    async with nine.connect() as holders, asyncio.timeout(LONG_S):
+        while any(file.exists() for file in files):
+            await holders.finish(operator.round)
 
 
 async def test_a_holder_that_lies_while_another_is_down_spoils_nothing(nine, monkeypatch):

@@ -66,14 +66,33 @@ class Disk:
     note_finished = note_open
 
 
+class Notebook:
+    def __init__(self):
+        self._pages = defaultdict(list)
+
+    def append(self, terms, _, page):
+        self._pages[terms].append(page)
+
+    def pages(self, terms, _):
+        return self._pages.get(terms, [])
+
+    def drop(self, terms):
+        self._pages.pop(terms, None)
+
+    def drop_unused(self, _):
+        """No simulation lasts a day."""
+
+
 class Holder:
     def __init__(self, name):
         self.name, self.identity = name, seeded_key()
         self.disk, self.is_up, self.silent_on = Disk(), True, None
 
-    def start(self, trust=None, is_wiped=False):
+    def start(self, trust=None, is_wiped=False, keeps_pages=False):
+        """As after a power cut, unless it `keeps_pages`: they are never synced."""
         self.trust, self.disk = trust or self.trust, Disk() if is_wiped else copy.deepcopy(self.disk)
-        with mock.patch.object(core, "Disk", lambda *_: self.disk):
+        self.notebook = self.notebook if keeps_pages else Notebook()
+        with mock.patch.multiple(core, Disk=lambda *_: self.disk, Notebook=lambda _: self.notebook):
             self.core, self.is_up = core.Holder(self.trust), True
 
 

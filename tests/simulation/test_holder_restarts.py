@@ -1,11 +1,17 @@
 """While a key holder is away, the others wait to restart, so that a routine restart stalls no round."""
 
 import asyncio
+from unittest import mock
 
+import msgspec
 import pytest
 
 from layerfold.aggregator.closing.failures import Awaiting
+from layerfold.aggregator.counting import envelopes
+from layerfold.aggregator.reports import diagnosis
 from layerfold.aggregator.reports.status import Reporter
+from layerfold.holder import messages
+from layerfold.holder.client import first_asked
 from tests.kit.masked_scenes import fates, fill, stop
 from tests.kit.masked_world import simulated
 
@@ -64,6 +70,56 @@ async def test_no_restart_waits_while_every_holder_answers_or_once_the_last_one_
     await asyncio.wait_for(waiting, 15)
     await fill(world, name="q")
     assert fates(await world.published(1)) == (True, 8, [])
+
+
+@simulated
+async def test_a_close_sends_nothing_again_to_holders_that_all_restarted(world):
+    await half_full(world)
+    for holder in world.holders.values():
+        holder.start(keeps_pages=True)
+    with mock.patch.object(envelopes, "read", side_effect=AssertionError("stored envelopes were read")):
+        await fill(world, name="q")
+        assert fates(await world.published(1, within_s=5)) == (True, 8, [])
+
+
+async def while_holders_catch_up(world, an_envelope_s):
+    """A power cut costs each the round. Returns what `status` says for 90 s, and who is sent envelopes."""
+    await world.start(holders=9, goal=41, deadline_s=600)
+    await fill(world, 40)
+    await asyncio.sleep(10)
+    send, told, said = world.send, set(), set()
+
+    async def slowly(url, body):
+        if url.endswith("/hear"):
+            told.add(url.split("/")[2])
+            await asyncio.sleep(an_envelope_s * len(msgspec.msgpack.decode(body)["parts"]))
+        return await send(url, body)
+
+    for holder in world.holders.values():
+        holder.start()
+    with mock.patch.object(world, "send", slowly), mock.patch.object(messages, "MOST_PARTS", 2):
+        await fill(world, 1, "last")
+        for _ in range(90):
+            await asyncio.sleep(1)
+            view, book = await world.servers[0].process.start(world.servers[0].core.tracker.fresh())
+            if view.round.phase == "sealed":
+                said.add((diagnosis.is_stalled(view, book, 0), diagnosis.waiting_for(view, book, 0, 0)))
+    assert fates(await world.published(1)) == (True, 41, [])
+    return said, told
+
+
+@simulated
+async def test_a_round_is_not_stalled_while_holders_take_what_they_lack(world):
+    said, told = await while_holders_catch_up(world, an_envelope_s=1)
+    assert not any(is_stalled for is_stalled, _ in said), said
+    assert any("Leave them running" in words for _, words in said)
+    assert told == first_asked(world.rounds[1]), "the spares would only add work"
+
+
+@simulated
+async def test_a_round_is_stalled_once_no_envelope_gets_through(world):
+    said, _ = await while_holders_catch_up(world, an_envelope_s=30)
+    assert any(is_stalled for is_stalled, _ in said)
 
 
 @simulated

@@ -15,7 +15,7 @@ from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.closing.closer import Closer
-from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
+from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.closing.turns import Turns
@@ -478,6 +478,7 @@ class Aggregator:
             lost_blob=self._impasses.of(state.book.number),
             failed_step=state.book.failure or self._impasses.of(state.book.number, Uncomputable),
             awaits=awaits,
+            refills_holders=bool(self._impasses.of(state.book.number, Refilling)),
             shut_keys=scheme.shut_keys if scheme.found_shut is None else scheme.found_shut,
             silent_holders=tuple(
                 name for name in self.tracker.holders.silent if awaits or scheme.awaits(name)

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.holder import messages
-from layerfold.holder.link import Fetch, Greeted, Link, Order, Transport, require_safe
+from layerfold.holder.link import Fetch, Greeted, Link, Order, Transport, Unread, require_safe
 from layerfold.holder.noise import NOTHING, pieces
 from layerfold.masks import committee, sharing, witnesses
 from layerfold.masks.envelope import MARK_BYTES, Drawer, Head
@@ -31,10 +31,6 @@ _GREETING_S, _LONGEST_GREETING_S, _HEARING_S = 2.0, 9.0, 10.0
 _GRACE_S, _PATIENCE_S = 0.25, 2.0
 """How long the rest are waited for once enough holders have answered: as a rule, and for a shut bucket."""
 _SPARES_AFTER_S, _OLD_OFFER_S = 5.0, 60
-_CATCHING_UP = (
-    "Enough of them answer, and are being sent the envelopes that they lack. "
-    "Leave them running, since a restart begins that again"
-)
 
 
 class SecondPlan(LayerfoldError):
@@ -43,6 +39,10 @@ class SecondPlan(LayerfoldError):
 
 class Unseated(Unavailable):
     """Every holder that still has a seat has voted, and they are too few."""
+
+
+class CatchingUp(Unavailable):
+    """Enough holders are taking the envelopes that they lack, so a later try will have their shares."""
 
 
 def listed(names: Iterable[str], troubles: Mapping[str, str]) -> str:
@@ -376,23 +376,33 @@ class Holders:
         )
         first, keyless = set(links) if shut else first_asked(round) & links.keys(), set[str]()
 
-        voters = first & {vote.holder for vote in votes}
-        catching_up = set[str]()
+        voters, spares_at_s = first & {vote.holder for vote in votes}, now_s() + _SPARES_AFTER_S
+        lacking, unread, answered = set[str](), set[str](), set[str]()
+
+        def will_suffice() -> bool:
+            taking = {name for name in lacking if links[name].is_taking_envelopes}
+            return len((taking | answered) - keyless) >= needed.shares
 
         def are_spares_needed() -> bool:
-            return len(voters - keyless - self.troubles.keys()) < needed.shares
+            """Each must be sent the whole round, which would only slow those that are catching up."""
+            is_short = len(voters - keyless - unread - self.troubles.keys()) < needed.shares
+            return (is_short or now_s() >= spares_at_s) and not will_suffice()
 
         async def ask(name: str) -> messages.Released:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_SPARES_AFTER_S):
-                    while name not in first and not are_spares_needed():
-                        await asyncio.sleep(_GRACE_S)
+            while name not in first and not are_spares_needed():
+                await asyncio.sleep(_GRACE_S)
 
             def fetch_lacking(marks: Sequence[bytes]) -> Awaitable[Iterable[Bytes]]:
-                catching_up.add(name)
+                lacking.add(name)
                 return fetch(marks)
 
-            answer = await links[name].shares(round, request, fetch_lacking, order)
+            try:
+                answer = await links[name].shares(round, request, fetch_lacking, order)
+            except Refusal as refusal:
+                lacking.discard(name)
+                unread.update([name] if isinstance(refusal, Unread) else [])
+                raise
+            answered.add(name)
             keyless.update([] if answer.has_key else [name])
             return answer
 
@@ -408,10 +418,17 @@ class Holders:
         is_final = len(answers) == needed.holders
         is_final |= is_ended and links.keys() - self._removed <= answers.keys()
         if not is_final and keyed < needed.shares:
-            catching_up -= answers.keys() | refusals.keys() | self.troubles.keys()
-            will_suffice = keyed + len(catching_up) >= needed.shares
-            missing = _CATCHING_UP if will_suffice else self._waiting_for(round.positions.keys() - answers)
-            raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {missing}")
+            if will_suffice():
+                raise CatchingUp("the key holders are being sent the envelopes that they lack")
+            if keyed + len((lacking - answered - self.troubles.keys()) | unread) < needed.shares:
+                why = self._waiting_for(round.positions.keys() - answers - unread)
+            elif unread:
+                why = f"The envelopes that they lack cannot be read: {refusals[min(unread)].problem.message}"
+            else:
+                why = (
+                    "Enough of them answer, and are being sent the envelopes that they lack, but none arrive"
+                )
+            raise Unavailable(f"fewer than {needed.shares} holders gave their shares. {why}")
         rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
         silent = needed.holders - len(answers)

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.errors import LayerfoldError
@@ -15,8 +16,9 @@ from layerfold.holder import messages, metrics
 from layerfold.holder.disk import BoxKey, Disk
 from layerfold.holder.holds import Holds
 from layerfold.holder.noise import Draws
+from layerfold.holder.notebook import Notebook
 from layerfold.holder.settings import HolderSettings
-from layerfold.holder.shelf import Shelf, Shelves, require_apart
+from layerfold.holder.shelf import Checked, Shelf, Shelves, require_apart
 from layerfold.holder.voter import Voter
 from layerfold.masks import committee, plan, vouchers
 from layerfold.masks.terms import Round
@@ -64,7 +66,8 @@ class Holder:
     def __init__(self, trust: Trust) -> None:
         self.trust, self._name = trust, trust.settings.name
         self._disk = Disk(Path(trust.settings.data_dir), self._name)
-        self._voter, self._shelves = Voter(self._disk), Shelves(trust.settings.memory_mb << 20)
+        self._voter, self._notebook = Voter(self._disk), Notebook(Path(trust.settings.data_dir))
+        self._shelves = Shelves(trust.settings.memory_mb << 20, self._notebook.drop)
         self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
         self._draws, self._noise_thread = Draws(self._name), Pool(1, "noise")
         self._queues = WeakValueDictionary[bytes, asyncio.Lock]()
@@ -139,6 +142,10 @@ class Holder:
             return shelf
         key = self._key_for(round := self._read(request))
         self._shelves.add(shelf := Shelf(round, round.positions[self._name], key.private if key else None))
+        self._notebook.drop_unused(self._shelves.terms)
+        for page in self._notebook.pages(round.digest, shelf.seal) if shelf.seal else ():
+            self._shelves.make_room(shelf, len(page))
+            shelf.restore(page)
         return shelf
 
     def _key_for(self, round: Round) -> BoxKey | None:
@@ -168,12 +175,15 @@ class Holder:
         def work() -> messages.Heard:
             shelf, trust, refused, words = self._shelf(request), self.trust, {}, {}
             self._shelves.make_room(shelf, sum(map(len, request.parts)))
+            page = list[Checked]()
             for place, part in enumerate(request.parts):
                 try:
-                    if word := shelf.hear(part, trust.makers, trust.settings.holders):
+                    if word := shelf.hear(part, trust.makers, trust.settings.holders, page):
                         words[place] = word
                 except Refusal as refusal:
                     refused[place] = refusal.problem.message
+            if page and shelf.seal:
+                self._notebook.append(shelf.round.digest, shelf.seal, msgspec.msgpack.encode(page))
             metrics.envelopes.labels("taken").inc(len(request.parts) - len(refused))
             metrics.envelopes.labels("refused").inc(len(refused))
             return messages.Heard(refused, words)

@@ -57,6 +57,10 @@ def require_safe(name: str, url: str, identity: tls.Identity | None) -> None:
     raise LayerfoldError(f"the holder {name} needs an https URL and the cluster's TLS, or to be on loopback")
 
 
+class Unread(Refusal):
+    """The aggregator could not read the envelopes that a holder lacks. That is not the holder's trouble."""
+
+
 class Transport:
     """HTTP, under the cluster's certificate. It opens nothing until it is used."""
 
@@ -101,6 +105,8 @@ class Link:
         self._sent: dict[bytes, int] = {}
         """By an envelope's mark: the last batch that brought it to the holder."""
         self._refused: set[bytes] = set()
+        self._delivered, self._took_s = 0, -math.inf
+        """How many envelopes it has taken in this round, with repeats, and when it last got further."""
         self._waiting: deque[tuple[Round, bytes, bytes]] = deque()
         self._waiting_bytes = 0
         self.is_due, self._has_parts = asyncio.Event(), asyncio.Event()
@@ -183,6 +189,10 @@ class Link:
     def lingering(self) -> list[asyncio.Task[Any]]:
         return [task for task in (self._greeting, self._sending) if task]
 
+    @property
+    def is_taking_envelopes(self) -> bool:
+        return now_s() < self._took_s + 2 * _BATCH_S
+
     async def hear(self, round: Round, parts: list[bytes]) -> messages.Heard:
         request = messages.Hear(terms_digest=round.digest, parts=parts)
         heard = await self.ask(round, "hear", request, messages.Heard)
@@ -204,7 +214,7 @@ class Link:
     def forget(self, round: Round) -> None:
         self._waiting = deque(each for each in self._waiting if each[0].digest != round.digest)
         self._waiting_bytes = sum(len(part) for *_, part in self._waiting)
-        self._sent, self._refused = {}, set()
+        self._sent, self._refused, self._delivered = {}, set(), 0
 
     async def keep_telling(self) -> None:
         """In batches, since a request costs as much as a few envelopes. What fails is sent in the close."""
@@ -247,6 +257,9 @@ class Link:
             self._batch_bytes = min(_MOST_BATCH_BYTES, 4 * self._batch_bytes)
         self._batches += 1
         self._sent |= dict.fromkeys(batch, self._batches)
+        self._delivered += len(batch)
+        if self._delivered <= _MOST_ATTEMPTS * len(self._sent):  # Else it keeps losing them.
+            self._took_s = now_s()
         self._refused.difference_update(batch)
         self._refused.update(mark for place, mark in enumerate(batch) if place in refused)
 
@@ -283,7 +296,7 @@ class Link:
             try:
                 heads = [(Head(round, each), each) for each in await fetch(wanted)]
             except Unavailable as error:  # The other holders may do without.
-                raise self.failed(f"the envelopes that it lacks cannot be read: {error}") from None
+                raise Unread(Reason.UNAVAILABLE, str(error)) from None
             parts = {head.mark: head.part(each, round.positions[self.name]) for head, each in heads}
             await self._deliver(round, parts, since)
             hopeless |= {mark for mark in wanted if mark not in parts or mark in self._refused}

@@ -41,7 +41,7 @@ class HolderSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     """It opens no bucket with fewer."""
 
     memory_mb: Annotated[int, Meta(ge=16)] = 2048
-    """For shares. A phone with four layers takes 5 kB."""
+    """For shares. A phone with four layers takes 5 kB. `data_dir` has a copy of them, which is smaller."""
     key_life_s: Annotated[float, Meta(ge=1)] = 86_400
     """It then offers a new box key, as it does when `identity_keys` change."""
     kept_keys: Annotated[int, Meta(ge=2, le=1000)] = 14

@@ -7,8 +7,9 @@ import contextlib
 import itertools
 import time
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from layerfold.holder.messages import Released
@@ -16,7 +17,9 @@ from layerfold.masks import commitments, committee, plan, sharing, vouchers
 from layerfold.masks.envelope import MARK_BYTES, Head, places_of_noise, split_marks
 from layerfold.masks.terms import Model, Round
 from layerfold.masks.witnesses import Witness
+from layerfold.protocol.names import Bytes
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.trust.seal import Seal, SealKey
 
 _ENVELOPE_BYTES, _ROW_BYTES, _TERMS_GROWTH = 250, 330, 12
 """What Python's objects take: for an envelope, beside each of its rows, and over the terms' own bytes."""
@@ -26,6 +29,25 @@ _UNUSED_S = 60.0
 
 _Entry = tuple[tuple[str, str | None], str, bool, int, int, bytes, bytes]
 """The maker and key's id, the phone, its kind, its weight, and the row's place, share and commitments."""
+_PAGE_FORMAT = 1
+"""Raise it if `Checked` changes, or what `hear` requires. Earlier pages then fail to open."""
+
+
+class Checked(msgspec.Struct, array_like=True, gc=False):
+    """All that a shelf keeps of an envelope."""
+
+    mark: bytes
+    word: bytes
+    maker: str
+    key_id: str | None
+    phone: str
+    uses_kit: bool
+    shares: bytes
+    slots: list[tuple[int, int, bytes]]
+    """Each with its weight and its commitments."""
+
+
+_PAGE = msgspec.msgpack.Decoder(list[Checked])
 
 
 class Shelf:
@@ -39,9 +61,20 @@ class Shelf:
         self._signers: dict[tuple[str, str | None], tuple[str, str | None]] = {}
         self.size_bytes = _TERMS_GROWTH * len(round.data)
         self.used_s = time.monotonic()
+        self.seal: Seal | None = None
+        """For its pages on disk. With no key it has none."""
+        if key:
+            purpose = f"pages of format {_PAGE_FORMAT} for seat {position} of {round.digest.hex()}"
+            self.seal = Seal(SealKey(key.private_bytes_raw()).derive(purpose))
 
-    def hear(self, part: bytes, makers: vouchers.MakerKeys, holders: committee.Pins) -> bytes:
-        """For noise, it returns its word as a witness."""
+    def hear(
+        self,
+        part: bytes,
+        makers: vouchers.MakerKeys,
+        holders: committee.Pins,
+        page: list[Checked] | None = None,
+    ) -> bytes:
+        """For noise, it returns its word as a witness. If the envelope is new, `page` gets it too."""
         round, head = self.round, Head(self.round, part)
         if self._key is None or head.mark in self._heard:
             return self._heard.get(head.mark, b"")
@@ -52,17 +85,34 @@ class Shelf:
                 witness = Witness(round, self._position, self._key)
                 word, is_witnessed = witness.word(head.digest), witness.believes(head.digest, tags)
         maker, phone, _, key_id = head.sender(makers, holders, is_witnessed)
-        signer = self._signers.setdefault((maker, key_id or None), (maker, key_id or None))
-        shares, at = head.unseal(box, self._position, self._key) or b"", 0
-        for place, slot in enumerate(head.slots):
-            end = at + sharing.WORD_BYTES * round.share_words(slot)
-            row, at = shares if len(shares) == sharing.SEED_BYTES else shares[at:end], end
-            weight = round.weight(maker, slot, head.device_class, head.examples)
-            signed = head.commitments(place)
-            self._slots[slot][head.mark] = signer, phone, head.uses_kit, weight, place, row, signed
-        self._heard[head.mark] = word
-        self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(head.slots) + len(shares)
+        shares = head.unseal(box, self._position, self._key) or b""
+        slots = [
+            (slot, round.weight(maker, slot, head.device_class, head.examples), head.commitments(place))
+            for place, slot in enumerate(head.slots)
+        ]
+        self._add(
+            checked := Checked(head.mark, word, maker, key_id or None, phone, head.uses_kit, shares, slots)
+        )
+        if page is not None:
+            page.append(checked)
         return word
+
+    def restore(self, page: Bytes) -> None:
+        """Envelopes that this holder checked before it restarted, in MessagePack."""
+        for checked in _PAGE.decode(page):
+            if checked.mark not in self._heard:
+                self._add(checked)
+
+    def _add(self, one: Checked) -> None:
+        signer = self._signers.setdefault((one.maker, one.key_id), (one.maker, one.key_id))
+        shares, at = one.shares, 0
+        for place, (slot, weight, signed) in enumerate(one.slots):
+            row = shares
+            if len(shares) != sharing.SEED_BYTES:
+                row = shares[at : (at := at + sharing.WORD_BYTES * self.round.share_words(slot))]
+            self._slots[slot][one.mark] = signer, one.phone, one.uses_kit, weight, place, row, signed
+        self._heard[one.mark] = one.word
+        self.size_bytes += _ENVELOPE_BYTES + _ROW_BYTES * len(one.slots) + len(shares)
 
     def release(
         self, slot: int, rolls: Sequence[plan.Roll], makers: vouchers.MakerKeys, least_phones: int = 0
@@ -124,14 +174,18 @@ def require_apart(rolls: Sequence[plan.Roll]) -> None:
 class Shelves:
     """Of all models, within one limit. Unused rounds give way, and then the model that has most."""
 
-    def __init__(self, most_bytes: int) -> None:
-        self._most_bytes = most_bytes
+    def __init__(self, most_bytes: int, on_drop: Callable[[bytes], None] = lambda _: None) -> None:
+        self._most_bytes, self._on_drop = most_bytes, on_drop
         self._shelves: dict[bytes, Shelf] = {}
         """The one that was used longest ago comes first."""
 
     @property
     def size_bytes(self) -> int:
         return sum(shelf.size_bytes for shelf in list(self._shelves.values()))
+
+    @property
+    def terms(self) -> list[bytes]:
+        return list(self._shelves)
 
     def get(self, terms: bytes) -> Shelf | None:
         if shelf := self._shelves.pop(terms, None):
@@ -146,6 +200,7 @@ class Shelves:
 
     def drop(self, terms: bytes) -> None:
         self._shelves.pop(terms, None)
+        self._on_drop(terms)
 
     def make_room(self, shelf: Shelf, wanted_bytes: int) -> None:
         while self.size_bytes + wanted_bytes > self._most_bytes:

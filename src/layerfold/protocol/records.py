@@ -513,6 +513,8 @@ class Beat(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What this round's close needs and cannot compute."""
     awaits: str = ""
     """Whose word this round's close needs and has not had."""
+    refills_holders: bool = False
+    """Key holders lack envelopes of this round, and are taking them from this aggregator."""
     silent_holders: tuple[str, ...] = ()
     """The key holders that this aggregator waits for and does not hear."""
     shut_keys: tuple[str, ...] = ()

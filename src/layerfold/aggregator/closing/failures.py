@@ -21,6 +21,10 @@ class Awaiting(Unavailable):
     """A scheme needs the word of another party. The message names it, and says what would help."""
 
 
+class Refilling(Unavailable):
+    """Key holders are taking the envelopes that they lack. That needs time, and no operator."""
+
+
 def unless_passed(what: str, is_ended: bool, work: Callable[[], T], instead: U) -> T | U:
     """The result of `work`, or `instead` if that cannot be computed and an operator has ended the round.
 

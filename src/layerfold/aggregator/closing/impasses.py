@@ -7,12 +7,13 @@ import asyncio
 import logging
 from collections.abc import Awaitable
 
-from layerfold.aggregator.closing.failures import Awaiting, Uncomputable
+from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputable
 from layerfold.errors import Lost
 from layerfold.protocol import wording
 
 logger = logging.getLogger(__name__)
 
+_KINDS = Lost, Uncomputable, Awaiting, Refilling
 _MOST_CHARACTERS = 800
 """Every beat carries the words while the impasse lasts."""
 
@@ -33,9 +34,10 @@ class Impasses:
         try:
             has_worked = bool(await work)
             self._why.pop(Awaiting, None)
+            self._why.pop(Refilling, None)
             return has_worked
-        except (Lost, Uncomputable, Awaiting) as error:
-            kind = next(one for one in (Lost, Uncomputable, Awaiting) if isinstance(error, one))
+        except _KINDS as error:
+            kind = next(one for one in _KINDS if isinstance(error, one))
             if kind is Uncomputable and not self.of(round_number, kind):
                 logger.exception("step_failed")
             self._round, self._why = round_number, {kind: wording.shortened(str(error), _MOST_CHARACTERS)}

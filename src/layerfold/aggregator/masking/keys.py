@@ -10,7 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
-from layerfold.aggregator.closing.failures import Awaiting
+from layerfold.aggregator.closing.failures import Awaiting, Refilling
 from layerfold.aggregator.counting import envelopes
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.aggregator.masking.roster import Roster
@@ -18,7 +18,7 @@ from layerfold.aggregator.masking.vouching import Signer, Signers
 from layerfold.aggregator.state.scheme import Compute
 from layerfold.aggregator.state.view import View
 from layerfold.errors import Lost, Unavailable
-from layerfold.holder.client import Holders, SecondPlan, Unseated, listed
+from layerfold.holder.client import CatchingUp, Holders, SecondPlan, Unseated, listed
 from layerfold.holder.messages import Certificate
 from layerfold.masks.committee import Vote
 from layerfold.masks.opening import Shares, Shut
@@ -140,6 +140,8 @@ class Keys:
             return await self._holders.shares(
                 self._round, self.plan, slot, self._votes, fetch, shut, _TRY_S, places.__getitem__, is_ended
             )
+        except CatchingUp as error:
+            raise Refilling(str(error)) from None
         except Unavailable as error:
             # Holders may have come to pin other keys than those that voted.
             with contextlib.suppress(SecondPlan, Unavailable):

@@ -33,6 +33,10 @@ def awaited(view: View, book: Book) -> list[str]:
     return [beat.awaits for beat in view.beats.values() if beat.awaits and beat.round == book.number]
 
 
+def _is_refilling(view: View, book: Book) -> bool:
+    return any(beat.refills_holders and beat.round == book.number for beat in view.beats.values())
+
+
 def _next_action(view: View, book: Book, invited: int, now_s: float) -> actions.Action:
     state = State(view, book)
     return actions.next_action(state, actions.Known.as_told(state, invited, now_s))
@@ -74,6 +78,11 @@ def waiting_for(view: View, book: Book, invited: int, now_s: float) -> str:
             )
         case actions.Move():
             return "The round is closing: its last updates are saved, and it is about to be sealed."
+        case actions.Finish() if _is_refilling(view, book):
+            return (
+                "The round is sealed, and key holders are being sent the envelopes that they lack. "
+                "Leave them running."
+            )
         case actions.Finish():
             return "The round is sealed, and its layers are being reduced and stored."
 
