@@ -90,13 +90,14 @@ def test_any_k_pieces_give_the_blob_and_fewer_do_not(size, k):
 
 
 @pytest.mark.parametrize("size", [2999, 93_695, 93_696, 93_697, 93_698, 93_699, 187_394, 1_000_000])
-def test_strips_make_the_pieces_that_the_code_defines(size):
+@pytest.mark.parametrize("count", [5, 6])
+def test_strips_make_the_pieces_that_the_code_defines(size, count):
     """Five rows have strips of 31,232 bytes."""
     blob, row_bytes = a_sum(data := os.urandom(size)), -(-size // 3)
     rows = np.frombuffer(data.ljust(3 * row_bytes, b"\0"), np.uint8).reshape(3, -1)
-    cut = pieces.cut(blob, data, 3, range(5))
+    cut = pieces.cut(blob, data, 3, range(count))
     assert b"".join(piece for _, piece in cut[:3]) == data and all(names.matches(*piece) for piece in cut)
-    for number in (3, 4):
+    for number in range(3, count):
         terms = [proof._products()[proof._inverses()[number ^ row], rows[row]] for row in range(3)]
         assert cut[number][1] == np.bitwise_xor.reduce(terms).tobytes()
     assert pieces.cut(blob, data, 3, [1, 4]) == [cut[1], cut[4]]

@@ -417,4 +417,5 @@ if mine.upgrade:  # `watch` reads the ledger.
     from layerfold.sim.chaos import next_release
 
     (reading := next_release.running()).__enter__()
-rig.main(core_storm.case, 1.5 * options.seconds + 600, isolated=True)
+if __name__ == "__main__":
+    rig.main(core_storm.case, 1.5 * options.seconds + 600, isolated=True)
