@@ -52,7 +52,7 @@ def seaweed(folder):
     command = [WEED, "server", *(f"-{flag}={value}" for flag, value in flags.items())]
     with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log, cwd=folder) as process:
         try:
-            config = Config(retries={"total_max_attempts": 1}, proxies={}, defaults_mode="legacy")
+            config = Config(retries={"mode": "standard"}, proxies={}, defaults_mode="legacy")
             client = boto3.Session(USER, PASSWORD, region_name="us-east-1").client(
                 "s3", endpoint_url=f"http://127.0.0.1:{first}", config=config
             )

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from layerfold.operator import object_store
 from layerfold.operator.backup import Backup
 from tests.kit.coming_back import pair
 from tests.kit.seaweed import BUCKET, WEED, Link, environment, seaweed
@@ -47,7 +46,6 @@ async def vault(server, cli, monkeypatch):
     listener = await asyncio.start_server(link.relay, "127.0.0.1", 0)
     for name, value in environment(f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}").items():
         monkeypatch.setenv(name, value)
-    monkeypatch.setattr(object_store, "ATTEMPTS", 2)
     await cli.text("keys", "generate", "backup.pem")
     yield Vault(server[1], link)
     listener.close()
