@@ -12,6 +12,7 @@ from typing import NamedTuple
 from layerfold.aggregator.admission import lots
 from layerfold.aggregator.admission.draw import Draw
 from layerfold.aggregator.admission.entrants import Entrants
+from layerfold.aggregator.admission.hush import Hush
 from layerfold.aggregator.admission.invitations import Invitations
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.admission.lots import Applicant
@@ -86,7 +87,8 @@ class _Round:
         self.joined_s = book.elapsed_s(now_s) - _CATCHING_UP_WINDOWS * window_s
         """By the round's clock. It is above 0 only for a process that came late."""
         self.unserved_s = now_s - book.served.elapsed_s(now_s)
-        """This time grows while the cluster serves nobody. The invitations' times allow for it."""
+        """This time grows while the cluster serves or hears nobody. The invitations' times allow for it."""
+        self.hush = Hush(book.served.elapsed_s(now_s))
         self.invitations, self.entrants = Invitations(), Entrants()
         self.waiting = Waiting(book)
         self.invited: dict[str, float] = {}
@@ -126,6 +128,8 @@ class Admission:
 
     def arrived(self, applicant: Applicant, now_s: float) -> None:
         self._returns.arrived(applicant, now_s)
+        if self._round:
+            self._round.hush.check_ins += 1
 
     def refusal(self, view: View, book: Book, applicant: Applicant, now_s: float) -> ComeBackReason | None:
         """None if this phone may be invited."""
@@ -313,7 +317,12 @@ class Admission:
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> int:
         quota, settings, servers = current.quota, current.book.settings, self.inviters(view)
-        unserved_s = now_s - current.book.served.elapsed_s(now_s)
+        served_s, news = (
+            current.book.served.elapsed_s(now_s),
+            current.book.counted + current.invitations.total(),
+        )
+        # A cohort that is invited at once falls silent while it trains.
+        unserved_s = now_s - served_s + (current.hush.total_s(news, served_s) if quota.spread_s else 0.0)
         if abs(unserved_s - current.unserved_s) >= self._window_s:
             current.invitations.put_off(unserved_s - current.unserved_s, now_s)
             current.unserved_s = unserved_s
