@@ -1,6 +1,8 @@
 """An app on the Python client of whichever release runs this file. Each line of stdin is one phone's turn."""
 
 import asyncio
+import contextlib
+import contextvars
 import json
 import random
 import sys
@@ -12,14 +14,45 @@ from core_check import delta
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from layerfold.client import Client
+from layerfold.client.body import Body, Piece
 from layerfold.client.masking import Masking
 from layerfold.client.retry import Timeouts
+from layerfold.client.servers import RealWorld
 from layerfold.errors import LayerfoldError
 from layerfold.masks import vouchers
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import Score
+
+TRIES = contextvars.ContextVar("tries")
+plain_exchange = RealWorld.exchange
+
+
+@contextlib.asynccontextmanager
+async def exchange(world, request):
+    """Notes each request of an upload, for the promise about bodies that had arrived."""
+    TRIES.get([]).append(one := {"t0": time.time(), "method": request.method, "url": request.url[:24]})
+    try:
+        async with plain_exchange(world, request) as answer:
+            one["status"] = answer.status
+            yield answer
+    except Exception as error:
+        one["error"] = str(error)[:60]
+        raise
+    finally:
+        one["t1"] = time.time()
+
+
+RealWorld.exchange = exchange
+
+
+class Watched(Body):
+    async def pieces(self, offset):
+        one = self.tries[-1]
+        async for piece in super().pieces(offset):
+            yield piece
+        one["whole_at"] = time.time()
 
 
 def tell(job, kind, **fields):
@@ -46,6 +79,9 @@ async def turn(job):
         about = {"round": invitation.round, "digest": xxhash.xxh3_128_hexdigest(body), "t0": time.time()}
         made = {"seed": seed, "layers": layers, "examples": 50, "scale": 1, "scores": scores}
         tell(job, "body", **about, **made, way=job["way"], ticket=invitation.ticket)
+        body = Watched([Piece(memoryview(body))])
+        body.tries = about["tries"] = []
+        TRIES.set(body.tries)
         try:
             got = {"status": 200, "reply": msgspec.to_builtins(await client.upload(invitation, body))}
         except Refusal as error:

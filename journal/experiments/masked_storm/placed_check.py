@@ -65,7 +65,10 @@ for name, own in answers.items():
     if puts and closing and name[:2] in kept and ways[name] in ("usual", "twice", "old_app", "new_app"):
         early_s = closing - puts[0]["t0"]
         tried += 0.15 < early_s < 1
-        if early_s > (1 if "app" in ways[name] else 0.15) and name[:4] not in phones:
+        if (
+            early_s > (1 if "app" in ways[name] and "tries" not in puts[0] else 0.15)
+            and name[:4] not in phones
+        ):
             told = [
                 (round(o["t0"] - ZERO, 1), o["server"], o.get("reason") or o.get("error")) for o in puts[:5]
             ]
@@ -75,6 +78,12 @@ for name, own in answers.items():
                 "cut_phones" in one for one in during(puts[0]["t0"], closing)
             ):
                 continue  # It was refused for a stated reason, or may never have arrived.
+            if tries := puts[0].get("tries"):  # An app sends its body only when a server asks for it.
+                at = ("t0", "whole_at", "t1")
+                told = [one | {k: round(one[k] - ZERO, 2) for k in at if k in one} for one in tries[:5]]
+                if not any(one.get("whole_at", closing) < closing for one in tries):
+                    print("NOT SENT IN TIME", *name[:2], ways[name], when, told)
+                    continue
             print("UNCOUNTED", *name[:2], ways[name], when, told, during(puts[0]["t0"] - 5, closing))
 print("bodies sent 0.15 to 1 s before a close:", tried)
 
