@@ -1,4 +1,4 @@
-# Aggregators could pass `memory_gb` (in part open)
+# Aggregators could pass `memory_gb`
 
 **Found by.** A model reading the plan against the manual.
 
@@ -17,4 +17,6 @@
 
 **Not chosen.** Planning for wide sums always would take the least from 14 to 34 bytes a parameter, and stop clusters at their upgrade. Refusing other types would break the promise that a round counts them all.
 
-**What is left.** A masked close holds every aggregator's cells of a layer at once. Beside a failed disk those can pass the pool, and they are acknowledged updates, so it takes the memory. Opening a layer a bucket at a time would end that, and was not built. A close leaves out a server whose disk has failed, if another is well, but only slow uploads used to show that failure. A sum that finds no file now shows it too. What remains is a disk that first fails in the close, or every server's at once. Bucket by bucket would change what peers ask of each other, and multiply a close's calls by the buckets. It is an expected failure in `tests/known_issues/test_servers.py`. Wide sums beside a failed disk take memory too, and logs that were stored before a smaller aggregator joined keep their size for that round.
+**The masked close** stayed open for longer, and has [its own entry](a-masked-close-passed-memory-gb.md).
+
+**What is left.** An update with a receipt is never dropped, so beside a failed disk these still take memory: wide sums, and the cells of the phones that a round needs to reach Q or to fill its buckets. Logs that were stored before a smaller aggregator joined keep their size for that round. The setting's text lists them.

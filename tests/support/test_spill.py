@@ -60,3 +60,14 @@ async def test_a_disk_that_fails_only_sums_is_reported_so_that_closes_go_to_othe
         await asyncio.sleep(0.01)
     watching.cancel()
     assert "its scratch disk failed" in str(noted[Ailment.SCRATCH_FAILED])
+
+
+def test_beside_a_failed_disk_a_close_is_refused_what_the_plan_has_no_room_for(tmp_path):
+    pages.keep_at_most(8 * MEGABYTE)
+    spill.after(MEGABYTE, str(tmp_path / "missing"), gathering_bytes=2 * MEGABYTE)
+    gathered = [spill.beyond_the_pool(MEGABYTE) for _ in range(3)]
+    with pytest.raises(spill.NoRoom):
+        spill.beyond_the_pool(MEGABYTE)
+    assert pages.recycled_buffer(6 * MEGABYTE) and not pages.overflow_bytes()
+    gathered.pop()
+    assert spill.beyond_the_pool(MEGABYTE)

@@ -77,19 +77,23 @@ class _Needs(NamedTuple):
     def replay_bytes(self, parts: Parts) -> int:
         return self.pooled_bytes + 2 * parts.logs_at_once * self.log_bytes(parts)
 
-    def pool_bytes(self, parts: Parts) -> int:
-        """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
+    def gathering_bytes(self, parts: Parts) -> float:
+        """For the shares that a close fetches. It has what the open round had, but for its steps' room."""
         log_bytes = self.log_bytes(parts)
         counting = (_BODIES_SHARE + 0.1) * parts.transfers_bytes + self.outsize_bytes + 3 * log_bytes
         fetch_bytes = _FETCH_BYTES * self.wide_times * self.layer_values
-        closing = self.step_bytes * parts.layers_at_once + fetch_bytes * parts.fetches_at_once
+        return max(counting - self.step_bytes * parts.layers_at_once, fetch_bytes * parts.fetches_at_once)
+
+    def pool_bytes(self, parts: Parts) -> int:
+        """An open round and a close take turns in the same memory. Either may have to replay a dead peer."""
+        closing = self.step_bytes * parts.layers_at_once + self.gathering_bytes(parts)
         always = (
             self.wide_times * self.pooled_bytes
             + self.replay_bytes(parts)
             + parts.files_bytes
             + parts.ahead_bytes
         )
-        return math.ceil((always + max(counting, closing)) / _USABLE_SHARE)
+        return math.ceil((always + closing) / _USABLE_SHARE)
 
     def total_bytes(self, parts: Parts) -> int:
         noise = self.is_noised * _NOISE_BYTES * parts.layers_at_once * self.layer_values
@@ -117,6 +121,8 @@ class Plan(NamedTuple):
     """For a masked round's full cells, and for sums that outgrow the recipe's type."""
     loan_bytes: int = 0
     """What those may borrow of a replay's room, if the scratch disk fails."""
+    gathering_bytes: float = math.inf
+    """Of the pool, for the shares that a close fetches. A masked round's grow with its phones."""
 
 
 def training_files(book: Book) -> list[FileRef]:
@@ -212,6 +218,7 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
         borrowed,
         max(0, memory_bytes - needs.total_bytes(parts)) + parts.cells_bytes,
         needs.replay_bytes(parts) // 2,
+        needs.gathering_bytes(parts),
     )
 
 
@@ -366,7 +373,9 @@ class Budget:
         )
         pages.keep_at_most(files_bytes + sum(one.pool_bytes for one in in_use))
         loan_bytes = sum(one.loan_bytes for one in in_use)
-        spill.after(sum(one.spare_bytes for one in in_use), self._settings.scratch_dir, loan_bytes)
+        spare_bytes = sum(one.spare_bytes for one in in_use)
+        gathering_bytes = sum(one.gathering_bytes for one in in_use)
+        spill.after(spare_bytes, self._settings.scratch_dir, loan_bytes, gathering_bytes)
 
     def give_back(self) -> None:
         self._taken.pop(self, None)

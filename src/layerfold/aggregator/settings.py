@@ -129,9 +129,9 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     other servers. The default is four fifths of the machine's, container's or unit's. With less, commits are
     smaller, a close takes fewer layers at once, and files that the round does not train from may wait.
     Outside the bound are up to 320 KiB a connection, the sums of a second aggregator that dies in one close,
-    and what a round needs to finish while `scratch_dir` has failed. Lower it between rounds, since logs that
-    are already stored keep their size. So do those of a server that had fewer models than its heir.
-    `layerfold_memory_overflow_bytes` rises when it needs more than it had planned."""
+    and the updates that a round still needs while `scratch_dir` has failed. Lower it between rounds, since
+    logs that are already stored keep their size. So do those of a server that had fewer models than its
+    heir. `layerfold_memory_overflow_bytes` rises when it needs more than it had planned."""
     memory_mb: Positive = 1440
     """The most of that for transfers, besides one update that is too large for it. When it runs short, the
     slowest uploads go to files."""

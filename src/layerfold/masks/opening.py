@@ -142,12 +142,19 @@ class Opener:
         self._plain = np.empty(arithmetic.padded(frame.values), np.float32)
         self._total = np.empty_like(self._plain)
 
-    def open(self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]) -> Opened:
+    def open(
+        self,
+        buckets: Sequence[Bucket],
+        total_of: Callable[[Bucket], Bytes | None],
+        before: Opened | None = None,
+    ) -> Opened:
         """`buckets` are one maker's. `total_of` folds a bucket's cells, or gives None if one is lost.
 
+        It adds to `before`, which is the last call's result if that was for the same maker.
         Raises `Shut` rather than drop a bucket that more answers might open.
         """
-        weight, phones, rounding, judged = 0, 0, 0.0, []
+        _, weight, phones, earlier, rounding = before or Opened(None, 0, 0, [])
+        judged = list[Judged]()
         for bucket in buckets:
             judged.append(one := self._judge(bucket, total_of))
             if one.fate == "opened":
@@ -163,7 +170,7 @@ class Opener:
         _require_settled(
             self._shares, (one.bucket for one in judged if one.fate in SHUT or not one.is_borne_out)
         )
-        return Opened(self._total if phones else None, weight, phones, judged, rounding)
+        return Opened(self._total if phones else None, weight, phones, earlier + judged, rounding)
 
     def open_noised(
         self, buckets: Sequence[Bucket], total_of: Callable[[Bucket], Bytes | None]

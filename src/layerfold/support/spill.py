@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import mmap
 import os
 import tempfile
@@ -11,12 +12,17 @@ from collections.abc import Iterable, Iterator
 
 import numpy as np
 
+from layerfold.errors import Unavailable
 from layerfold.support import logs, pages
 
 logger = logging.getLogger(__name__)
 
 _LEAST_BYTES = 256 << 10
 """Less is not worth a descriptor."""
+
+
+class NoRoom(Unavailable):
+    """The memory that the plan allows is taken, and no file can be used."""
 
 
 class _File(mmap.mmap):
@@ -34,13 +40,19 @@ class _Room:
         self.astray: dict[int, int] = {}
         """The same of those that should be files. They borrow the pool's room for a replay."""
         self.loan_bytes = float("inf")
+        self.gathered: dict[int, int] = {}
+        """The same of those that a close has in the pool."""
+        self.gathering_bytes = math.inf
         self.failure: OSError | None = None
 
 
 _room = _Room()
 
 
-def after(spare_bytes: float, folder: str | None, loan_bytes: float = 0) -> None:
+def after(
+    spare_bytes: float, folder: str | None, loan_bytes: float = 0, gathering_bytes: float = math.inf
+) -> None:
+    _room.gathering_bytes = gathering_bytes
     _room.spare_bytes, _room.folder, _room.loan_bytes = spare_bytes, folder or "", loan_bytes
 
 
@@ -88,6 +100,13 @@ def steady(view: memoryview) -> memoryview:
 
 def buffer(size_bytes: int) -> memoryview:
     """Not cleared. A full disk costs no update."""
+    try:
+        return _spare_or_file(size_bytes)
+    except NoRoom:
+        return _noted(_room.astray, pages.recycled_buffer(size_bytes))
+
+
+def _spare_or_file(size_bytes: int) -> memoryview:
     with _room.lock:
         fits = sum(_room.lent.copy().values()) + size_bytes <= _room.spare_bytes
         if fits or size_bytes < _LEAST_BYTES:
@@ -100,7 +119,7 @@ def buffer(size_bytes: int) -> memoryview:
     except OSError as error:
         logs.event(logger, "spill_failed", logging.WARNING, why=str(error))
         _room.failure = OSError(error.errno, error.strerror)  # Its traceback would keep the caller's sums.
-    return _noted(_room.astray, pages.recycled_buffer(size_bytes))
+    raise NoRoom("this server's memory is full, and it cannot use its scratch disk")
 
 
 def _noted(sizes_bytes: dict[int, int], memory: memoryview) -> memoryview:
@@ -110,8 +129,14 @@ def _noted(sizes_bytes: dict[int, int], memory: memoryview) -> memoryview:
 
 
 def beyond_the_pool(size_bytes: int) -> memoryview:
-    """For what is soon given back. The pool is tried first."""
-    return pages.recycled_buffer(size_bytes, otherwise=buffer)
+    """For sums that a close gathers, which storage has too. The pool is tried first. Raises `NoRoom`."""
+    if size_bytes < _LEAST_BYTES:
+        return pages.recycled_buffer(size_bytes)
+    with _room.lock:
+        fits = sum(_room.gathered.copy().values()) + size_bytes <= _room.gathering_bytes
+        if fits and (memory := pages.recycled_buffer(size_bytes, otherwise=lambda _: memoryview(b""))):
+            return _noted(_room.gathered, memory)
+    return _spare_or_file(size_bytes)
 
 
 def let_go(views: Iterable[memoryview]) -> None:

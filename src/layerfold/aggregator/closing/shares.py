@@ -17,7 +17,7 @@ from layerfold.aggregator.closing import holdings, plan, rules
 from layerfold.aggregator.closing.flows import Flows
 from layerfold.aggregator.closing.holdings import Holding
 from layerfold.aggregator.closing.replay import Replayed, Replayer, miscount
-from layerfold.aggregator.counting.layer_sums import Sums, opened
+from layerfold.aggregator.counting.layer_sums import FarPart, Sums, opened
 from layerfold.aggregator.peers.exchange import Exchange, OutOfReach
 from layerfold.aggregator.peers.messages import Group, Live, Logs, Question, Tagged
 from layerfold.aggregator.settings import AggregatorSettings
@@ -392,4 +392,16 @@ class Shares:
         if part.name in self._fetched:
             return self._fetched.pop(part.name)
         data = await self._tracker.blobs.get(part.name)
-        return await self.compute(opened, part, data, self._seal, self.book.base.layout)
+        try:
+            return await self.compute(opened, part, data, self._seal, self.book.base.layout)
+        except spill.NoRoom:
+            self.sources["far"] += 1
+            return FarPart.of(partial(self._read_again, part.name))
+
+    async def _read_again(self, name: str) -> memoryview:
+        async with self._fetches:
+            try:
+                data = await self._tracker.blobs.get(name)
+            except Lost as error:  # The next attempt finds out whose share lacks it.
+                raise Unavailable(str(error)) from None
+            return await self.compute(self._seal.open, data)

@@ -4,7 +4,7 @@ import functools
 import math
 import operator
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from layerfold.aggregator.peers.messages import Tagged, room_for
@@ -29,6 +29,17 @@ Jobs = dict[Callable[[], None], int]
 class SealedPart(NamedTuple):
     part: records.Part
     data: memoryview
+
+
+class FarPart(SumPart):
+    """A stored part of a masked sum that a close has no room to keep. It is read again at each need."""
+
+    read: Callable[[], Awaitable[memoryview]]
+
+    @classmethod
+    def of(cls, read: Callable[[], Awaitable[memoryview]]) -> "FarPart":
+        (part := cls(memoryview(b""), "cells", 0)).read = read
+        return part
 
 
 def by_layer(parts: Iterable[records.Part]) -> dict[int, list[records.Part]]:

@@ -5,19 +5,22 @@ replays and peers need not know of cells. Records may lie in scratch files, so n
 without a look at its check.
 """
 
+import functools
 import math
 import os
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from layerfold.aggregator.counting.layer_sums import FarPart
 from layerfold.aggregator.masking import checks
 from layerfold.aggregator.masking.checks import Held
 from layerfold.aggregator.masking.vouching import MOST_KEYS
+from layerfold.aggregator.state.scheme import Compute
 from layerfold.errors import Unavailable
 from layerfold.learning.fixed_point import Scaled
 from layerfold.learning.sums import SumPart
@@ -179,26 +182,70 @@ class CellSums:
 
 
 class CellTotals:
-    """It keeps the parts that it is given. Few cells come twice, so there is seldom anything to add."""
+    """It keeps the parts that it is given. Few cells come twice, so there is seldom anything to add.
+
+    Call `scan` before `sift`, and `bring` before `codes`. Both do nothing unless it was given a `FarPart`.
+    """
 
     def __init__(self, values: int, bits: int) -> None:
         self._bits, self._record_bytes = bits, _LABEL_BYTES + arithmetic.code_bytes(values, bits)
         self._codes, self._phones = defaultdict[int, list[memoryview]](list), Counter[int]()
         self._due: Mapping[int, Held] = {}
+        self._far: list[FarPart] = []
+        self._far_cells: dict[int, dict[int, bytes]] = {}
+        """By cell, and then by the far part's place: the check of what that holds of the cell."""
+        self._brought: dict[tuple[int, ...], memoryview] = {}
+
+    @property
+    def has_far_parts(self) -> bool:
+        return bool(self._far)
+
+    def _records(self, data: memoryview) -> Iterator[tuple[int, int, memoryview]]:
+        """Each one's cell, phones and codes."""
+        for at in range(0, len(data), self._record_bytes):
+            cell, phones = _label(record := data[at : at + self._record_bytes]).tolist()
+            yield cell, phones, record[_LABEL_BYTES:]
 
     def add(self, part: SumPart) -> None:
-        for at in range(0, len(part.data), self._record_bytes):
-            cell, phones = _label(record := part.data[at : at + self._record_bytes]).tolist()
-            self._codes[cell].append(record[_LABEL_BYTES:])
+        if isinstance(part, FarPart):
+            self._far.append(part)
+        for cell, phones, codes in self._records(part.data):
+            self._codes[cell].append(codes)
             self._phones[cell] += phones
+
+    async def scan(self, compute: Compute) -> None:
+        """Reads each far part, and keeps only its cells' phones and checks. Call it once."""
+
+        def note(place: int, data: memoryview) -> None:
+            for cell, phones, codes in self._records(data):
+                self._far_cells.setdefault(cell, {})[place] = checks.of(codes, self._bits)
+                self._phones[cell] += phones
+
+        for place, part in enumerate(self._far):
+            await compute(functools.partial(note, place, await part.read()))
+
+    async def bring(self, groups: Iterable[Sequence[int]], compute: Compute) -> None:
+        """Adds up what the far parts hold of each group of cells, in place of those brought before."""
+        self._brought = {}
+        group_of = {cell: group for group in map(tuple, groups) for cell in group if cell in self._far_cells}
+
+        def fold(data: memoryview) -> None:
+            for cell, _, codes in self._records(data):
+                if (group := group_of.get(cell)) in self._brought:
+                    arithmetic.fold(self._brought[group], codes, self._bits)
+                elif group:
+                    self._brought[group] = _sum([codes], self._bits, pages.recycled_buffer(len(codes)))
+
+        for place in sorted({place for cell in group_of for place in self._far_cells[cell]}):
+            await compute(functools.partial(fold, await self._far[place].read()))
+
+    def _is_whole(self, cell: int, held: Held) -> bool:
+        far = self._far_cells.get(cell, {}).values()
+        return held.phones == self._phones[cell] and held.is_met_by(self._codes[cell], self._bits, far)
 
     def sift(self, due: Mapping[int, Held]) -> bool:
         """Keeps only the cells that hold what their receipts say. Returns whether all do."""
-        self._due = {
-            cell: held
-            for cell, held in due.items()
-            if held.phones == self._phones[cell] and held.is_met_by(self._codes[cell], self._bits)
-        }
+        self._due = {cell: held for cell, held in due.items() if self._is_whole(cell, held)}
         self._phones = Counter({cell: held.phones for cell, held in self._due.items()})
         return len(self._due) == len(due)
 
@@ -207,6 +254,8 @@ class CellTotals:
 
     def parts(self, may_narrow: bool) -> list[SumPart]:
         """In one, since an answer to a peer has few frames."""
+        if self._far:
+            raise spill.NoRoom("it has no room for those sums")
         joined = rest = spill.beyond_the_pool(len(self._codes) * self._record_bytes)
         for cell, codes in self._codes.items():
             record, rest = rest[: self._record_bytes], rest[self._record_bytes :]
@@ -216,8 +265,9 @@ class CellTotals:
         return [SumPart(joined, "cells", 0)] if joined else []
 
     def codes(self, cells: Iterable[int]) -> Bytes:
-        cells = list(cells)
-        total = _sum([codes for cell in cells for codes in self._codes[cell]], self._bits)
+        cells = tuple(cells)
+        far = [] if self._far_cells.keys().isdisjoint(cells) else [self._brought[cells]]
+        total = _sum([*far, *(codes for cell in cells for codes in self._codes[cell])], self._bits)
         held = checks.together((self._due.get(cell, Held(0, b"")) for cell in cells), self._bits)
         if not held.is_met_by([total], self._bits):  # since it was sifted
             raise _spoiled()

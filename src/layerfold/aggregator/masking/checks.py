@@ -32,8 +32,9 @@ class Held(NamedTuple):
     check: bytes = bytes(BYTES)
     """Empty if release 0.5.0 counted one of them."""
 
-    def is_met_by(self, codes: Iterable[Bytes], bits: int) -> bool:
-        return not self.check or self.check == added((of(each, bits) for each in codes), bits)
+    def is_met_by(self, codes: Iterable[Bytes], bits: int, others: Iterable[bytes] = ()) -> bool:
+        """`others` are the checks of the rest of its codes."""
+        return not self.check or self.check == added([*others, *(of(each, bits) for each in codes)], bits)
 
 
 @functools.cache

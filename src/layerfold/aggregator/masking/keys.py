@@ -51,6 +51,7 @@ class Keys:
         self._envelopes = Memo(read, 1 + _KEPT_ENVELOPES * len(roster.commits) // max(1, len(roster.places)))
 
     async def sift(self, layer: int, total: CellTotals, compute: Compute) -> bool:
+        await total.scan(compute)
         return await compute(lambda: total.sift(self._roster.held.get(layer, {})))
 
     async def _read(self, view: View, key: str) -> Snapshot:

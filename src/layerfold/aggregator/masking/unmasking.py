@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,9 @@ from layerfold.protocol import names
 from layerfold.protocol.layout import Layer
 from layerfold.protocol.masking import Dropped, Opening, Pooled
 from layerfold.protocol.weights import Floats
+
+_BUCKETS_AT_ONCE = 8
+"""Their sums take under half the room of the layer's step, which has not begun."""
 
 
 class Unmasked(NamedTuple):
@@ -43,6 +46,10 @@ def dropped(judged: Iterable[Judged]) -> tuple[Dropped, ...]:
         )
         for key, own in sorted(groups.items())
     )
+
+
+def _opened_cells(judged: Iterable[Judged]) -> list[int]:
+    return [cell for one in judged if one.fate == "opened" for cell in cells_of(one.bucket)]
 
 
 def _spoiled(judged: Iterable[Judged]) -> tuple[str, ...]:
@@ -72,6 +79,23 @@ def unmask(
     shape: Layer,
     shares: Shares,
 ) -> Unmasked:
+    """For `cells` with no far parts."""
+    steps = in_steps(round, layer, frame, buckets, cells, policy, shape, shares)
+    return next(one for one in steps if isinstance(one, Unmasked))
+
+
+def in_steps(
+    round: Round,
+    layer: int,
+    frame: arithmetic.Frame,
+    buckets: Sequence[Bucket],
+    cells: CellTotals,
+    policy: Policy,
+    shape: Layer,
+    shares: Shares,
+) -> Iterator[list[list[int]] | Unmasked]:
+    """Yields the groups of cells whose codes the next step reads, and in the end the result."""
+
     def total_of(bucket: Bucket) -> names.Bytes | None:
         return cells.codes(cells_of(bucket)) if cells.phones(cells_of(bucket)) == bucket.size else None
 
@@ -81,11 +105,13 @@ def unmask(
     directions = [frame.facing(meter.direction(is_recent)) for is_recent in (False, True)] if meter else []
     pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
-        try:
-            opened = opener.open(list(own), total_of)
-        except Shut as error:  # All makers' together, so that the holders are asked again only once.
-            shut |= error.marks
-            continue
+        opened = Opened(None, 0, 0, [])
+        while some := list(itertools.islice(own, _BUCKETS_AT_ONCE)):
+            yield [cells_of(one) for one in some if not one.flaw]
+            try:
+                opened = opener.open(some, total_of, opened)
+            except Shut as error:  # All makers' together, so that the holders are asked again only once.
+                shut |= error.marks
         judged += opened.buckets
         norm, agreement, recent = _norm(opened, clip), 0, 0
         if (total := opened.total) is not None:
@@ -102,13 +128,14 @@ def unmask(
         raise Shut(shares, shut)
     opening = Opening(pooled, dropped(judged), spoiled=_spoiled(judged))
     if not weight:
-        return Unmasked(opening, None, "")
+        yield Unmasked(opening, None, "")
+        return
     mean = frame.restore(rotated)
     mean /= np.float32(weight)
     if round.terms.is_even:
         rounding.remove(shape, mean, math.sqrt(variance) / weight)
-    applied = (cell for one in judged if one.fate == "opened" for cell in cells_of(one.bucket))
-    return Unmasked(opening, mean, names.digest(cells.codes(applied)))
+    yield [applied := _opened_cells(judged)]
+    yield Unmasked(opening, mean, names.digest(cells.codes(applied)))
 
 
 class NoisedLayer:
@@ -146,6 +173,10 @@ class NoisedLayer:
         self._total += total
         self._judged += judged
 
+    @property
+    def opened_cells(self) -> list[int]:
+        return _opened_cells(self._judged)
+
     def unmasked(self) -> Unmasked:
         """For the mean it gives the total, in deviations of all its draws together."""
         if self._shut:
@@ -162,5 +193,4 @@ class NoisedLayer:
         if not pooled:
             return Unmasked(opening, None, "")
         self._total /= np.float32(math.sqrt(sum(map(len, strands.values()))))
-        codes = self._cells.codes(itertools.chain(*map(cells_of, applied)))
-        return Unmasked(opening, self._total, names.digest(codes))
+        return Unmasked(opening, self._total, names.digest(self._cells.codes(self.opened_cells)))

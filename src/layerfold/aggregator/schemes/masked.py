@@ -433,7 +433,12 @@ class MaskedScheme(Scheme[CellTotals]):
                 self.policy,
                 self.base.layout.layers[layer],
             )
-            return await compute(lambda: unmasking.unmask(round, layer, *given, shares))
+            if not total.has_far_parts:
+                return await compute(lambda: unmasking.unmask(round, layer, *given, shares))
+            steps = unmasking.in_steps(round, layer, *given, shares)
+            while not isinstance(step := await compute(steps.__next__), unmasking.Unmasked):
+                await total.bring(step, compute)
+            return step
 
         found, mean, total_hash = await keys.open(layer, is_ended, unmask)
         blank = replace(blank, total_hash=total_hash, opening=found)

@@ -273,7 +273,9 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             for at in range(0, len(buckets), _DRAWS_AT_ONCE):
                 some = buckets[at : at + _DRAWS_AT_ONCE]
                 codes = await each(some, lambda one: self._noises.codes(one, layer, frame.bits, is_ended))
+                await total.bring(map(unmasking.cells_of, some), compute)
                 await compute(partial(opened.add, some, codes))
+            await total.bring([opened.opened_cells], compute)
             return await compute(opened.unmasked)
 
         found, noised, total_hash = await keys.open(layer, is_ended, unmask)
