@@ -24,6 +24,8 @@ _RESENDS_SENIORITY, _RESENDS_BYTES = 4.0, 1.5
 _RETRY_S = 2.5
 """A download that was kept out is told to come back after 2 s."""
 _LINE = 64
+_LEAST_GENUINE_SHARE = 0.25
+"""With fewer, the door's queue is of strangers, and fewer invitations would not shorten it."""
 _SCOUTS_PER_S = 0.1
 """Phones that are invited even while downloads queue. Only a quick one can show that the link has room."""
 
@@ -65,6 +67,8 @@ class Load:
         """If not, the operator has asked for the cohort at once, and uploads are taken as they come."""
         self.refusals = Counter[str]()
         """By reason, since the process started."""
+        self._let_in = 0
+        """Uploads since the door last told of its own refusals."""
         self._kept_out_by: Limit = "uploads"
         self._download_kept_out_s = self.has_line_until_s = -math.inf
         self._line = deque[float](maxlen=_LINE)
@@ -93,6 +97,17 @@ class Load:
         self.headroom.observe(
             sent_bytes / seconds, latest.commits.speed.last_stored, commit_s(latest), seconds
         )
+
+    def note_unread_uploads(self, refused: int, taken: int) -> None:
+        """The door has refused so many for a full loop, and given the loop `taken`, since the last call.
+
+        Nobody has read the refused ones, so each model is given the share that it had of the others.
+        """
+        let_in = sum(load._let_in for load in self.of_every_model)
+        for load in self.of_every_model:
+            if refused and load._let_in and let_in >= _LEAST_GENUINE_SHARE * taken:
+                load.keep_out("uploads", refused * load._let_in / let_in)
+            load._let_in = 0
 
     def slowest_stage(self, seconds: float, now_s: float) -> tuple[Limit, float]:
         """With the phones that should return each second. `seconds` have passed since the last call.
@@ -139,9 +154,11 @@ class Load:
         first_s, last_s = min(self._line, default=invited_s), max(self._line, default=invited_s)
         return min(2.0, max(0.0, last_s - invited_s) / max(1.0, last_s - first_s))
 
-    def keep_out(self, by: Limit) -> None:
-        self._pace.kept_out, self._kept_out_by = self._pace.kept_out + 1, by
+    def keep_out(self, by: Limit, uploads: float = 1) -> None:
+        self._pace.kept_out += uploads
+        self._kept_out_by = by
 
     def let_upload_in(self, size_bytes: int) -> Upload:
         self._pace.let_in += 1
+        self._let_in += 1
         return Upload(self, size_bytes)

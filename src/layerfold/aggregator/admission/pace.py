@@ -15,7 +15,7 @@ _MEMORY_S = 15.0
 
 class Pace:
     def __init__(self) -> None:
-        self.let_in = self.kept_out = 0
+        self.let_in = self.kept_out = 0.0
         """Uploads since the last look."""
         self.longest_hold_s = self._hold_s = 0.0
         self._in_per_s = self._out_per_s = self._carried_per_s = 0.0

@@ -6,15 +6,17 @@ no room for is refused without it.
 """
 
 import asyncio
+import math
 import os
 import socket
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import plain_requests
+from layerfold.aggregator.http.queueing import LONGEST_WAIT_S, MOST_AT_A_TIME, Lateness, Stride
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -24,11 +26,12 @@ from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Lane
 
+_UPLOADS = 2
 _KINDS = {
     b"POST /v1/check": 1,
-    b"PUT /v1/updates": 2,
-    b"PATCH /v1/updat": 2,
-    b"GET /v1/updates": 2,
+    b"PUT /v1/updates": _UPLOADS,
+    b"PATCH /v1/updat": _UPLOADS,
+    b"GET /v1/updates": _UPLOADS,
     b"GET /v1/files": 3,
     b"GET /v1/sealed": 3,
     b"GET /v1/release": 4,
@@ -38,7 +41,6 @@ _KINDS = {
 """By a request's first bytes. Operators, monitors and the rest of a long request are of kind 0."""
 QUEUE_LIMIT = 4096
 """Of each kind. For check-ins that is about half a second's work."""
-_A_TURN = 16
 _A_FIRST_TURN_OF_A_BATCH = 128
 """The loop has time then, and each step is taken for many requests while its code is in the caches."""
 _TURNS_FOR_WORK_IN_HAND = 8
@@ -53,7 +55,7 @@ _TICK_S = 1.0
 _DOWNLOAD_LAG_S = 0.25
 _UPLOAD_LAG_S = 1.0
 """When transfers wait this long for a thread, new ones are refused."""
-_TOO_MANY = Refusal(Reason.OVERLOADED, "this server has too many requests", 2)
+_TOO_MANY = Refusal(Reason.OVERLOADED, "this server has too many requests", 4)
 _REFUSAL = plain_requests.refusal(_TOO_MANY, b"", keeps_alive=False)
 
 
@@ -72,6 +74,13 @@ class Door:
         self.hearing.add(self.greetings.native.loops_poller(), self._hear_kept)
         self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
         """Of connections that have a protocol."""
+        self._lateness = [Lateness() for _ in self._queues]
+        self._taken = Counter[int]()
+        """Requests of each kind since the last tick."""
+        self._stride = Stride()
+        self._admitted_s = 0.0
+        self._longest_wait_s = 0.0
+        """Of the requests just taken. With no queue, that is about one turn of the loop."""
         self._listeners: list[socket.socket] = []
         self._is_admitting = False
         self._welcome: Callable[[Connection], None] = Connection.close
@@ -102,6 +111,8 @@ class Door:
 
     def batch(self, every_s: float) -> None:
         """Hear requests this often, or at once if it is 0. A transfer's end holds up a receipt or a file."""
+        if any(one.is_standing(time.monotonic()) for one in self._lateness):
+            every_s = 0.0  # A request would be refused for having waited for its batch.
         self.hearing.batch(every_s)
         self.greetings.native.nap_after_work(every_s > 0)
         self._transfers.batch(every_s / _TRANSFER_BATCHES)
@@ -131,36 +142,47 @@ class Door:
         self.greetings.collect()
 
     def _on_greeted(self) -> None:
-        if not self._is_admitting:
-            self._admit(_A_FIRST_TURN_OF_A_BATCH if self.hearing.is_in_batches else _A_TURN)
+        if self._is_admitting:
+            return
+        if self.hearing.is_in_batches:
+            return self._admit(_A_FIRST_TURN_OF_A_BATCH)
+        self._longest_wait_s = 0.0
+        self._admit(self._stride.requests)
+        self._stride.note_turn(self._longest_wait_s)
 
     def _admit_soon(self, turns: int = 1) -> None:
         if not self._is_admitting:
             self._is_admitting = True
+            self._admitted_s = time.monotonic()
             self._admit_after(turns)
 
     def _admit_after(self, turns: int) -> None:
         if turns:
             asyncio.get_running_loop().call_soon(self._admit_after, turns - 1)
         else:
-            self._admit()
+            self._stride.note_batch(time.monotonic() - self._admitted_s)
+            self._admit(self._stride.requests)
 
-    def _admit(self, most: int = _A_TURN) -> None:
+    def _admit(self, most: int) -> None:
         self._is_admitting = False
         for kind in range(len(self._queues)):
             if self._admit_some(kind, most):
                 has_work = any(load.commits.waiting for load in self._load.of_every_model)
                 self._admit_soon(_TURNS_FOR_WORK_IN_HAND if has_work else 1)
 
-    def _admit_some(self, kind: int, most: int = _A_TURN) -> bool:
+    def _admit_some(self, kind: int, most: int = MOST_AT_A_TIME) -> bool:
         """Whether more may be waiting."""
         queue, take_greeted = self._queues[kind], self.greetings.native.take_greeted
         for _ in range(most):
-            if greeted := take_greeted(kind):
-                link, opening, since_s = greeted
+            greeted, at_s = take_greeted(kind), time.monotonic()
+            self._lateness[kind].note_wait(waited_s := at_s - greeted[2] if greeted else 0.0, at_s)
+            if greeted:
+                self._taken[kind] += 1
+                self._longest_wait_s = max(self._longest_wait_s, waited_s)
+                link, opening, _ = greeted
                 connection = Connection(link, opening, self)
                 # An upload that is whole counts, even if nobody waits for its receipt.
-                if time.monotonic() > since_s + _LONG_WAIT_S and not opening.startswith((b"PUT ", b"PATCH ")):
+                if waited_s > _LONG_WAIT_S and not opening.startswith((b"PUT ", b"PATCH ")):
                     connection.read()  # which finds out if the phone has gone
                 if connection.held:
                     self._welcome(connection)
@@ -174,9 +196,9 @@ class Door:
         """Return once every upload that has spoken has reached its handler."""
         await self.greetings.wait_out_nap()
         self.hearing.hear_all()
-        for _ in range(QUEUE_LIMIT // _A_TURN):
+        for _ in range(QUEUE_LIMIT // MOST_AT_A_TIME):
             has_more = self.greetings.native.hear_by_loop()
-            if not (self._admit_some(_KINDS[b"PUT /v1/updates"]) or has_more):
+            if not (self._admit_some(_UPLOADS) or has_more):
                 break
             await asyncio.sleep(0)
         for _ in range(_TURNS_TO_A_HANDLER):
@@ -189,6 +211,18 @@ class Door:
         self._load.refusals[Reason.OVERLOADED.value] += count
         metrics.refusals.labels(Reason.OVERLOADED.value).inc(count)
 
+    def _limit_waits(self) -> None:
+        """Operators are never refused for a wait."""
+        native, at_s = self.greetings.native, time.monotonic()
+        for kind in set(_KINDS.values()):
+            if refused := native.take_overdue_count(kind):
+                self._lateness[kind].note_refusals(at_s)
+                self._count_refusals(refused)
+            if kind == _UPLOADS:
+                self._load.note_unread_uploads(refused, self._taken[kind])
+            native.limit_wait(kind, LONGEST_WAIT_S if self._lateness[kind].is_standing(at_s) else math.inf)
+        self._taken.clear()
+
     async def watch(self, every_s: Callable[[], float] = lambda: _TICK_S) -> None:
         """Keeps the measure of load and the certificate up to date."""
         lanes = self.greetings, self.uploads, self.downloads
@@ -198,6 +232,7 @@ class Door:
             figures, took_s = [lane.figures() for lane in lanes], now_s() - before_s
             if refused := figures[0].refused - before[0].refused:
                 self._count_refusals(refused)
+            self._limit_waits()
             received, sent = (figures[lane].moved_bytes - before[lane].moved_bytes for lane in (1, 2))
             self._load.observe(sent, received, took_s, now_s())
             self.downloads.limit(self._load.headroom.downloads_bytes_per_s)

@@ -82,6 +82,10 @@ class Lane:
     def listen(self, listener: socket.socket, is_plain: bool, /) -> None: ...
     def take_greeted(self, kind: int, /) -> tuple[Link, bytes, float] | None:
         """A link, its first bytes and when they came. The caller must close its descriptor."""
+    def limit_wait(self, kind: int, longest_s: float, /) -> None:
+        """From now on, each new request of that kind has the older ones refused that have waited longer."""
+    def take_overdue_count(self, kind: int, /) -> int:
+        """How many requests were refused for their wait since the last call."""
     def figures(self) -> tuple[float, int, int, int]: ...
     def stop(self) -> None:
         """Jobs under way become finished."""

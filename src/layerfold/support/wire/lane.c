@@ -63,7 +63,8 @@ typedef struct {
     double greeting_s;
     struct { char text[16]; int kind; } openings[MAX_OPENINGS];
     Queue greeted[MAX_KINDS];
-    Py_ssize_t queue_limit, refused;
+    double longest_wait_s[MAX_KINDS]; /* 0 for no limit */
+    Py_ssize_t queue_limit, refused, overdue[MAX_KINDS];
     PyObject *refusal;
 } Lane;
 
@@ -223,6 +224,22 @@ static Queue *queue_for(Lane *lane, Link *link) {
     return &lane->greeted[0];
 }
 
+/* Lets go of the lock meanwhile. A link that has said nothing gets no answer. */
+static void refuse(Lane *lane, Link *link) {
+    pthread_mutex_unlock(&lane->lock);
+    if (link->moved) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
+    link_close(link);
+    pthread_mutex_lock(&lane->lock);
+}
+
+/* Lets go of the lock meanwhile. Each request that joins a queue drives out those that have waited too long. */
+static void join_queue(Lane *lane, Queue *queue, Link *link) {
+    int kind = queue - lane->greeted;
+    double oldest_s = lane->longest_wait_s[kind] ? now_s() - lane->longest_wait_s[kind] : -INFINITY;
+    enqueue(lane, queue, link);
+    while (queue->length > 1 && queue->first->ready_s < oldest_s) lane->overdue[kind]++, refuse(lane, dequeue(queue));
+}
+
 /* Lets go of the lock meanwhile. */
 static void serve(Lane *lane, Link *link, bool is_by_loop) {
     double began_s = now_s();
@@ -253,14 +270,8 @@ static void serve(Lane *lane, Link *link, bool is_by_loop) {
     if (why == YIELDED) make_ready(lane, link, ended_s);
     else if (why != FINISHED) make_wait(lane, link, why, is_by_loop && why == WANTS_READ ? lane->loops_poller : lane->poller);
     else if (!is_greeting) enqueue(lane, &lane->finished, link);
-    else if (link->moved && queue_for(lane, link)->length < lane->queue_limit) enqueue(lane, queue_for(lane, link), link);
-    else {
-        lane->refused += is_shed || link->moved > 0;
-        pthread_mutex_unlock(&lane->lock);
-        if (link->moved) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
-        link_close(link);
-        pthread_mutex_lock(&lane->lock);
-    }
+    else if (link->moved && queue_for(lane, link)->length < lane->queue_limit) join_queue(lane, queue_for(lane, link), link);
+    else lane->refused += is_shed || link->moved > 0, refuse(lane, link);
 }
 
 static void rouse(Lane *lane) {
@@ -461,6 +472,27 @@ static PyObject *Lane_take_greeted(Lane *lane, PyObject *kind) {
     return Py_BuildValue("NNd", link_wrap(link), opening, since_s);
 }
 
+static PyObject *Lane_limit_wait(Lane *lane, PyObject *args) {
+    int kind;
+    double longest_s;
+    if (!PyArg_ParseTuple(args, "id", &kind, &longest_s)) return NULL;
+    if (kind < 0 || kind >= MAX_KINDS || !(longest_s > 0)) return PyErr_Format(PyExc_ValueError, "no such kind or wait");
+    pthread_mutex_lock(&lane->lock);
+    lane->longest_wait_s[kind] = longest_s;
+    pthread_mutex_unlock(&lane->lock);
+    Py_RETURN_NONE;
+}
+
+static PyObject *Lane_take_overdue_count(Lane *lane, PyObject *kind) {
+    long index = PyLong_AsLong(kind);
+    if (index < 0 || index >= MAX_KINDS) return PyErr_Format(PyExc_ValueError, "no such kind");
+    pthread_mutex_lock(&lane->lock);
+    Py_ssize_t count = lane->overdue[index];
+    lane->overdue[index] = 0;
+    pthread_mutex_unlock(&lane->lock);
+    return PyLong_FromSsize_t(count);
+}
+
 static PyObject *Lane_expect(Lane *lane, PyObject *args) {
     PyObject *openings, *refusal, *text, *kind;
     if (lane->refusal) return PyErr_Format(PyExc_RuntimeError, "this is set once");
@@ -542,6 +574,8 @@ PyTypeObject LaneType = {
         {"napped_s", (PyCFunction)Lane_napped_s, METH_NOARGS},
         {"listen", (PyCFunction)Lane_listen, METH_VARARGS},
         {"take_greeted", (PyCFunction)Lane_take_greeted, METH_O},
+        {"limit_wait", (PyCFunction)Lane_limit_wait, METH_VARARGS},
+        {"take_overdue_count", (PyCFunction)Lane_take_overdue_count, METH_O},
         {"figures", (PyCFunction)Lane_figures, METH_NOARGS},
         {"fileno", (PyCFunction)Lane_fileno, METH_NOARGS},
         {"stop", (PyCFunction)Lane_stop, METH_NOARGS},

@@ -20,6 +20,7 @@
  *   WAITING   a lane's poller    READY     the socket is ready, time is up
  *   DONE      a lane's queue     IDLE      Lane.take_finished
  *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none.
+ *                                (freed)   it has waited too long
  *
  * The loop's thread may stand in for a lane's, for one step of GREET: see Lane.answer.
  *

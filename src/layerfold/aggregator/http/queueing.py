@@ -1,0 +1,56 @@
+"""How much of the door's queues a full event loop takes on. Nothing here reads a clock.
+
+A commit needs dozens of turns of the loop, so long turns look like slow storage. And a queue that outlasts
+a phone's patience gives the loop only requests whose phones have left. So a full loop takes few requests at
+a time, and the door's threads soon refuse the rest. See journal/full-loops.md.
+"""
+
+import math
+
+MOST_AT_A_TIME = 16
+"""Requests of each kind."""
+_LONGEST_BATCH_S, _LONGEST_TURN_S = 0.08, 0.02
+_LATE_S = 0.7
+"""A phone leaves a server that has not asked for its body in 1 s."""
+LONGEST_WAIT_S = 0.4
+"""In a standing queue. A request that has waited longer is refused."""
+_BURST_S = 3.0
+"""A queue that clears within this time was a burst, or the rest of a stall. All of it is served."""
+
+
+class Stride:
+    """How many requests of each kind the loop takes at a time, while more are waiting."""
+
+    def __init__(self) -> None:
+        self.requests = MOST_AT_A_TIME
+
+    def note_batch(self, batch_s: float) -> None:
+        """So long passed between the last batch of a queue and this one."""
+        self._adjust(batch_s > _LONGEST_BATCH_S)
+
+    def note_turn(self, turn_s: float) -> None:
+        """A loop that takes every request as it comes has no queue. Its turns grow instead."""
+        self._adjust(turn_s > _LONGEST_TURN_S)
+
+    def _adjust(self, is_full: bool) -> None:
+        self.requests = max(1, self.requests // 2) if is_full else min(MOST_AT_A_TIME, self.requests + 1)
+
+
+class Lateness:
+    """Whether one queue has been too long for too long."""
+
+    def __init__(self) -> None:
+        self._late_since_s = math.inf
+        self._stands_until_s = -math.inf
+
+    def note_wait(self, waited_s: float, now_s: float) -> None:
+        """The loop has taken a request that had waited so long. An empty queue counts as no wait."""
+        self._late_since_s = min(self._late_since_s, now_s) if waited_s > _LATE_S else math.inf
+        if now_s >= self._late_since_s + _BURST_S:
+            self._stands_until_s = now_s + _BURST_S
+
+    def note_refusals(self, now_s: float) -> None:
+        self._stands_until_s = now_s + _BURST_S
+
+    def is_standing(self, now_s: float) -> bool:
+        return now_s < self._stands_until_s
