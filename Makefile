@@ -89,9 +89,10 @@ transcripts:
 # After a change to what is stored. It replaces this release's archives, so raise a released number first.
 fixtures: RELEASE = $(shell sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml)
 fixtures: setup phone
-	rm -f tests/fixtures/cluster-$(RELEASE)-*.tar.xz tests/fixtures/models-$(RELEASE).tar.xz
+	rm -f tests/fixtures/cluster-$(RELEASE)-*.tar.xz tests/fixtures/models-$(RELEASE).tar.xz tests/fixtures/sites-$(RELEASE).tar.xz
 	.venv/bin/python -m tests.fixtures.store_cluster $(RELEASE)
 	.venv/bin/python -m tests.fixtures.store_models $(RELEASE)
+	.venv/bin/python -m tests.fixtures.store_sites $(RELEASE)
 	.venv/bin/python -m tests.fixtures.fields
 
 # The tests of the phone library skip until this has been made once.

@@ -23,6 +23,7 @@ from tests.kit.stored_clusters import (
     OF_SEVERAL_MODELS,
     USED_TOKENS,
     app_of,
+    check_receipts,
     extract,
     masked_turn,
     opened,
@@ -37,12 +38,6 @@ since_0_6_0 = pytest.mark.parametrize(
 @pytest.fixture(params=OF_SEVERAL_MODELS)
 def stored(request, tmp_path):
     return extract(request.param, tmp_path)
-
-
-async def check_receipts(cluster, updates):
-    for update in updates:
-        path = f"/v1/updates/{update['receipt']['digest']}"
-        assert (await Phones(cluster, None).insist("GET", path, update["ticket"])).json == update["receipt"]
 
 
 async def check_the_kit(operator, model):

@@ -12,13 +12,16 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from layerfold.client import Client
 from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
 from layerfold.local.ports import BLOCKS, Ports
 from layerfold.protocol import names, tokens
+from layerfold.protocol.weights import decode_layer
 from layerfold.sim.phones.clients import masking
-from tests.aggregator.phones import Upload, until
+from tests.aggregator.phones import Phones, Upload, until
 from tests.audit import formats
 from tests.fixtures.store_cluster import MAKERS
 
@@ -34,6 +37,35 @@ class Update(NamedTuple):
     round: int
     upload: Upload
     receipt: dict | None
+
+
+class BesideADarkSite(LocalCluster):
+    """Its last storage node is `dark`, and is not started with the rest."""
+
+    def _lay_out(self):
+        super()._lay_out()
+        self.dark = self.storage.pop()
+
+
+class FolderStore:
+    """Stands for an `ObjectStore`, with a file for each object."""
+
+    def __init__(self, path):
+        self._path, self.address = path, str(path)
+
+    def sizes(self):
+        files = (path for path in self._path.rglob("*") if path.is_file())
+        return {str(path.relative_to(self._path)): path.stat().st_size for path in files}
+
+    def put(self, name, data):
+        (path := self._path / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+
+    def get(self, name):
+        return (self._path / name).read_bytes()
+
+    def delete(self, name):
+        (self._path / name).unlink()
 
 
 def noted(folder):
@@ -66,7 +98,7 @@ def unpack(archive, folder):
 
 
 @contextlib.asynccontextmanager
-async def opened(folder, aggregators=1, is_public=False, **options):
+async def opened(folder, aggregators=1, is_public=False, kind=LocalCluster, **options):
     def has_the_ports():
         """Another test may have the same archive open, and a copy passes for the same cluster."""
         with contextlib.suppress(BlockingIOError):
@@ -90,7 +122,7 @@ async def opened(folder, aggregators=1, is_public=False, **options):
         for former in sorted(formers & set(BLOCKS)):
             while not holds(ports, former):
                 await asyncio.sleep(0.1)
-        async with LocalCluster(
+        async with kind(
             folder / "cluster", 1, aggregators, MAKERS, plan["ledger"], settings, **options
         ) as cluster:
             await cluster.ready()
@@ -114,6 +146,12 @@ async def masked_turn(phone, text):
     return await phone.turn(models=[{"model": "masked", "budget": 2}], texts=[{"name": "a", "tokens": text}])
 
 
+async def check_receipts(cluster, updates):
+    for update in updates:
+        path = f"/v1/updates/{update['receipt']['digest']}"
+        assert (await Phones(cluster, None).insist("GET", path, update["ticket"])).json == update["receipt"]
+
+
 async def publish(operator, number):
     async def is_published():
         return (await operator.version()).version >= number
@@ -121,3 +159,13 @@ async def publish(operator, number):
     await operator.end_round(number)
     await until(is_published)
     return await operator.manifest(number)
+
+
+async def step_to(operator, version):
+    async def weights(manifest):
+        files = [await operator.file(layer.float32.name) for layer in manifest.layers]
+        return np.concatenate(list(map(decode_layer, manifest.layout.layers, files)))
+
+    return await weights(await operator.manifest(version)) - await weights(
+        await operator.manifest(version - 1)
+    )
