@@ -1,6 +1,6 @@
 # The phone library plans from its battery and memory
 
-**The problem.** The brief has each phone choose its layers by its battery, its memory and its gradients. Only the Python client could. An app of the library got four layers at any depth, unless its maker worked out other numbers for each model.
+**The problem.** Each phone is meant to choose its layers by its battery, its memory and its gradients. Only the Python client could. An app of the library got four layers at any depth, unless its maker worked out other numbers for each model.
 A model using the product as a keyboard team would found that.
 
 ## Where the costs come from

@@ -18,7 +18,7 @@ The text was tokenized *before* the part that hides failures, and the manual tol
 | The files that it fetches | A scorer that failed ended a masked comparison after one of its two downloads. | The same files | The same files, if it uploads |
 | The upload's length | A masked report has 0 to 4 parts. | One length | One length for the same layers |
 | `examples` | A masked phone gave its number of batches. | 1 | The recipe's steps |
-| The layers | Gradient importance | The invitation's | **Shown**, as the brief asks for importance |
+| The layers | Gradient importance | The invitation's | **Shown**, since phones are meant to choose by importance |
 | Which scores it has | The envelope names the report's slot. | One slot for all | **Shown** to the operator and the holders |
 | The next check-in's report | A kit that failed on a token gave `runtime`. | `finished` | `finished` |
 | Retries and cancellations | Nothing new. A failure on the text is not retried. | The same | A lack of memory or disk is still retried. |

@@ -80,8 +80,9 @@ async def test_a_round_with_every_layer_at_q_ends_unasked(cli, start_cluster, ti
     assert "pass --yes" in await cli.error("end-round"), "the next round is empty"
 
 
-async def test_a_round_that_the_server_will_not_hurry_is_asked_about(cli, start_cluster, monkeypatch):
-    """As under masks, where a status does not show a bucket that is too small."""
+@pytest.fixture
+async def looks_ready(cli, start_cluster, monkeypatch):
+    """A round with one update, whose status says that it has its quorum."""
 
     async def too_hopeful(client, **options):
         status = await usual(client, **options)
@@ -91,22 +92,17 @@ async def test_a_round_that_the_server_will_not_hurry_is_asked_about(cli, start_
     await upload(cluster, "alone", 0)
     usual = OperatorClient.status
     monkeypatch.setattr(OperatorClient, "status", too_hopeful)
+
+
+async def test_a_round_that_the_server_will_not_hurry_is_asked_about(cli, looks_ready, monkeypatch):
+    """As under masks, where a status does not show a bucket that is too small."""
     assert "pass --yes" in await cli.error("end-round")
     monkeypatch.setattr(sys, "stdin", Terminal("y\n"))
     assert "Published version 1 from 1 phones" in await cli.text("end-round")
 
 
-async def test_a_hurried_round_that_opens_again_is_asked_about(cli, start_cluster, monkeypatch):
+async def test_a_hurried_round_that_opens_again_is_asked_about(cli, looks_ready, monkeypatch):
     """As under masks, where an upload that was in flight has begun a bucket."""
-
-    async def too_hopeful(client, **options):
-        status = await usual(client, **options)
-        return replace(status, round=replace(status.round, quorum=0))
-
-    cli.use(cluster := await start_cluster())
-    await upload(cluster, "alone", 0)
-    usual = OperatorClient.status
-    monkeypatch.setattr(OperatorClient, "status", too_hopeful)
     monkeypatch.setattr(OperatorClient, "hurry_round", AsyncMock(return_value=True))
     error = await cli.error("end-round")
     assert "pass --yes" in error and "opened again" in error

@@ -91,6 +91,7 @@ backup:
   # Also keep an encrypted copy in an object store: s3://BUCKET/PREFIX. `encryptTo` is a public key in hex, as
   # `layerfold keys generate` prints it. Keep its private key off this cluster. `storeSecret` names a Secret with
   # AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and, for any store but Amazon's, AWS_ENDPOINT_URL.
+  # Off, since it needs your bucket. Turn it on to outlast this site. See journal/backups-in-an-object-store.md.
   to: ""
   encryptTo: ""
   storeSecret: ""

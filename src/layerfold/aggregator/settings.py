@@ -42,6 +42,8 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     peer_address: Annotated[str, described(_HOST_AND_PORT, "HOST:PORT")] = ""
     """`HOST:PORT` at which other aggregators fetch its sums. `certs` writes it. Change it behind a NAT. The
     default is its address toward storage, and 1,000 above the port of `listen`."""
+    # It spares a passed-on upload a handshake and a second trip. It is off because a server cannot know
+    # whether phones can reach it. Set it where they can, with several models. See journal/placement.md.
     url: Annotated[str, described(r"^$|^https?://[^/?#\s@]+(/[^?#\s]*)?$", "a URL with no ? or #")] = ""
     """Where phones reach this very server, and no other. Invitations then send them straight to the servers
     that [their model lives on](docs/operations.md#placement). Leave it empty if phones can reach only a load
@@ -49,6 +51,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     site: Annotated[str, Meta(max_length=64)] = ""
     """The name of its site or zone. A model's standby is in another site than its home. With none, the server
     is taken to be alone in its site."""
+    # Off, since the loss of a server that nothing replaces must page someone. See journal/elastic-pool.md.
     in_pool: bool = False
     """It is one of [a pool](docs/operations.md#a-pool-that-follows-the-load), which a scaler starts and
     stops. It hands its models over before it leaves, and its loss pages nobody. `certs --pool` writes it."""

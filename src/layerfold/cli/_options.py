@@ -15,6 +15,9 @@ ConfigOption = Annotated[
         "then operator.toml, then .layerfold/operator.toml.",
     ),
 ]
+OutOption = Annotated[
+    Path | None, typer.Option(dir_okay=False, help="Write it to this file, and leave the cluster as it is.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the result as one line of JSON.")]
 YesOption = Annotated[
     bool,

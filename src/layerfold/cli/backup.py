@@ -32,6 +32,8 @@ def backup(
         int | None,
         typer.Option(min=1, help="Only the newest N, and those pinned or lately released, keep weights."),
     ] = None,
+    # These two bound the folder. They are off, since a default would delete an archive that 0.6.0 promised to
+    # keep. Give one wherever backups run on a timer. See journal/pruning-backups.md.
     keep: Annotated[
         int | None, typer.Option(min=1, metavar="N", help="Remove all backups but the newest N.")
     ] = None,
@@ -39,6 +41,8 @@ def backup(
         int | None,
         typer.Option(min=1, metavar="DAYS", help="Remove older backups. With --keep, either keeps one."),
     ] = None,
+    # The copy outlives the folder's site. It is off, since it needs a bucket and a key of your own. Turn it
+    # on unless the folder is copied to another site already. See journal/backups-in-an-object-store.md.
     to: Annotated[
         str | None,
         typer.Option(metavar="s3://BUCKET/PREFIX", help="Keep an encrypted copy of the folder here."),

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from layerfold.cli._operator import OneModel, load, show, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption, NameOption
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption, OutOption
 from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
@@ -26,10 +26,7 @@ def kit(
         int | None,
         typer.Option(min=2, max=1 << 14, help="The most tokens in a sequence. Default: the recipe's."),
     ] = None,
-    out: Annotated[
-        Path | None,
-        typer.Option(dir_okay=False, help="Write it to this file, and leave the cluster as it is."),
-    ] = None,
+    out: OutOption = None,
     source: Annotated[
         Path | None,
         typer.Option(

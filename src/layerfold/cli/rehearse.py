@@ -67,6 +67,8 @@ def rehearse(
         bool,
         typer.Option("--afresh", help="Begin again, in place of the runs that --out has of these names."),
     ] = False,
+    # It trains exactly as a phone does. It is off, since it is slower, and each run checks its shortcuts.
+    # Turn it on to confirm a close result. See journal/rehearsals.md.
     exact: Annotated[
         bool, typer.Option("--exact", help="Take none of the [shortcuts](docs/rehearsing.md#shortcuts).")
     ] = False,

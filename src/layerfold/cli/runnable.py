@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from layerfold.cli._operator import OneModel, load, show, with_storage
-from layerfold.cli._options import ConfigOption, JsonOption, NameOption
+from layerfold.cli._options import ConfigOption, JsonOption, NameOption, OutOption
 from layerfold.errors import LayerfoldError
 
 
@@ -19,10 +19,7 @@ def register(app: typer.Typer) -> None:
 
 def runnable(
     version: Annotated[int, typer.Argument(min=0, help="Any kept version.")],
-    out: Annotated[
-        Path | None,
-        typer.Option(dir_okay=False, help="Write it to this file, and leave the cluster as it is."),
-    ] = None,
+    out: OutOption = None,
     source: Annotated[
         Path | None,
         typer.Option("--from", dir_okay=False, help="Store the file that --out wrote. It needs no extra."),

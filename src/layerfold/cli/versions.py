@@ -73,6 +73,8 @@ def release(
         Literal["average", "int8"],
         typer.Option(help="`average` is float32, as apps of 0.4.0 get. `int8` shrinks the blocks to 27%."),
     ] = "average",
+    # It lets the phone library suggest words. It is off until one release has had it, since making one needs
+    # PyTorch. Turn it on when apps use `Keyboard`. See journal/runnable-model.md.
     runnable: Annotated[
         bool | None,
         typer.Option(

@@ -83,6 +83,7 @@ SCORINGS = "commands/scores"  # the same, of those that record a version's score
 ORDERS = "commands/makers/"  # + maker: the same, of those that change its channel
 SEARCHED = "searched"  # the first version of release 0.3.0 whose scores may hold an unfiled comparison
 # 0.6.0 had "judged", and filed a result under one identity only. So its results are filed again.
+# No backup keeps it. Without it, or with an older one after a rescue, the same results are filed again.
 JUDGED = "filed"  # the last round up to which VERDICTS has the results of this model's comparisons
 EVALUATION = "evaluation/"  # operator.Evaluation
 
@@ -102,6 +103,7 @@ CHANGING = "storage/changing"  # empty. A change of the nodes has begun, and no 
 MODELS = "live/models"  # Models. Only the first model reads it with its live keys.
 VERDICTS = "verdict/"  # + weights/model: list[scores.Judged], what that model's phones found against them
 FORMAT = "format"  # the number of the format that servers may write. It only rises. Every read checks it.
+# A backup notes it in its index, and a restore writes it again. A rescue takes the highest on any disk.
 SCOPES = "model/"  # + scope/key: the keys of the models beside the first
 
 SHARED = STORAGE, RESHAPED, CHANGING, RESCUE, MODELS, BACKUP, RESCUES, STARTS, VERDICTS, FORMAT
@@ -167,7 +169,7 @@ class Round(Struct, frozen=True, kw_only=True):
     steady_since: int = 0
     """The rounds from that one to this had one budget, and nothing else moved the account. 0 if unknown.
 
-    It lets a rescue price rounds whose manifests are gone.
+    It lets a rescue price rounds whose manifests are gone. A restore or a rescue leaves it 0.
     """
 
     @property
@@ -525,6 +527,7 @@ class Traffic(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """An incarnation's hints for admission, and its figures for `status`. No promise rests on any of them.
 
     They are written with a beat, but only when they have changed, and about once a window of admission.
+    No backup keeps them, and a rescue deletes them with the members.
     """
 
     round: int = 0

@@ -48,6 +48,8 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     simulated_phones: bool = False
     """Lets a test cluster off loopback take a budget that is useless. Off, because real phones would spend
     theirs for nothing: journal/useless-budgets.md."""
+    # Words are off, since a small cluster would seldom get a verdict by them. Turn them on once the margins
+    # of `compare` for words are smaller than the changes that matter. See journal/judging-by-words.md.
     judge_by: Measure = "loss"
     """The test of [a comparison](docs/scores.md#the-verdict), and so of `promote` and `release`: the loss, or
     how often the next word is the first suggested (`word1`), or among three (`word3`). Words are what people
