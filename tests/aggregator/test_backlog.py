@@ -1,5 +1,7 @@
 """The choice between a log and sums, against a model that remembers where every update is."""
 
+from unittest import mock
+
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -31,3 +33,13 @@ def test_the_customers_lean_commits_are_logs_and_its_float32_ones_are_sums():
     assert backlog.is_worth_logging(10 * 4_200_000, model_bytes * 3 // 4)
     assert not backlog.is_worth_logging(10 * 30_000_000, model_bytes * 3 // 4)
     assert not backlog.is_worth_logging(30_000_000, 30_000_000)
+
+
+def test_the_kept_logs_follow_the_size_that_the_sums_take_on_a_disk():
+    layers, log_bytes, stored_bytes = range(24), 200, 100
+    owed, most_logs = backlog.Backlog([3 * stored_bytes] * len(layers)), 0
+    with mock.patch.object(backlog, "COMMITS_A_CHECKPOINT", 10**6):
+        for sequence in range(1, 400):
+            owed.note_sizes(dict.fromkeys(owed.next_commit(sequence, layers, log_bytes, False), stored_bytes))
+            most_logs = max(most_logs, sum(map(owed.needs, range(1, sequence + 1))))
+    assert 7 < most_logs * log_bytes / (len(layers) * stored_bytes) < 9

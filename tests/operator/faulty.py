@@ -4,6 +4,7 @@ Each acts while a file of its name lies beside FILE.
 """
 
 import asyncio
+import contextlib
 import os
 import sys
 from pathlib import Path
@@ -29,6 +30,18 @@ def around(owner, name):
 @around(disk.Disk, "free_bytes")
 def full_disk(sound, own):
     return disk.RESERVE_BYTES if (FOLDER / "full disk").exists() else sound(own)
+
+
+@around(disk.Disk, "free_bytes")
+def small_disk(sound, own):
+    """The file says how many bytes of blobs the disk has room for."""
+    if not (path := FOLDER / "small disk").exists():
+        return sound(own)
+    used_bytes = 0
+    for blob in own.root.glob("[sv]*/*"):
+        with contextlib.suppress(FileNotFoundError):
+            used_bytes += blob.stat().st_size
+    return disk.RESERVE_BYTES + int(path.read_text()) - used_bytes
 
 
 @around(optimiser, "step")

@@ -56,6 +56,7 @@ blob that it has whole."""
 CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
 """Present if the sender has refilled."""
 FULL = "the disk is full"
+KEPT_FOR_VERSIONS = f"{FULL}, but for the room that it keeps for the versions of the open rounds"
 NO_INODES = f"{FULL}: it has no inodes left for more files, as `df -i` shows"
 HAS_WHOLE = 409
 OTHER_HASH = 422

@@ -5,10 +5,10 @@ has had its sum stored by that commit or a later one. Every commit stores a few 
 is no pause for a checkpoint. See journal/commit-log.md.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 LOG_OVER_SUMS = 8
-"""The logs that a crash leaves to replay are at most about this many times the model's sums."""
+"""The logs that a crash leaves to replay are at most about this many times the model's stored sums."""
 COMMITS_A_CHECKPOINT = 256
 """And they are of at most about this many commits, which bounds a quiet server's records."""
 
@@ -33,6 +33,8 @@ class Backlog:
         self._owed_since: dict[int, int] = {}
         """Layer -> the first commit that logged it after its sum was stored. Oldest first."""
         self._credit_bytes = 0.0
+        self._charged: list[int] = []
+        """The layers that the last commit paid for by their size in memory."""
 
     @property
     def owed_bytes(self) -> int:
@@ -43,7 +45,7 @@ class Backlog:
 
     def next_commit(self, sequence: int, touched: Collection[int], log_bytes: int, flush: bool) -> list[int]:
         """Return the layers whose sums it must store. With no `log_bytes` that is all that it touched."""
-        owed, store = self._owed_since, set[int]()
+        owed, store, self._charged = self._owed_since, set[int](), []
         if log_bytes:
             owed |= {layer: sequence for layer in sorted(touched) if layer not in owed}
         else:
@@ -53,8 +55,14 @@ class Backlog:
             if self._sums_bytes[layer] > self._credit_bytes:
                 break
             self._credit_bytes -= self._sums_bytes[layer]
+            self._charged.append(layer)
             store.add(layer)
         self._owed_since = {layer: since for layer, since in owed.items() if layer not in store}
         if not self._owed_since:
-            self._credit_bytes = 0.0
+            self._credit_bytes, self._charged = 0.0, []
         return sorted(store)
+
+    def note_sizes(self, stored_bytes: Mapping[int, int]) -> None:
+        """Of the sums that `next_commit` has just asked for, by layer. Squeezed, they take about a third."""
+        for layer in self._charged:
+            self._credit_bytes += max(0, self._sums_bytes[layer] - stored_bytes.get(layer, 0))

@@ -49,6 +49,13 @@ def by_layer(parts: Iterable[records.Part]) -> dict[int, list[records.Part]]:
     return found
 
 
+def bytes_by_layer(sealed: Mapping[PartKey, SealedPart]) -> dict[int, int]:
+    found = defaultdict[int, int](int)
+    for (layer, _), part in sealed.items():
+        found[layer] += len(part.data)
+    return found
+
+
 def grouped(layers: Iterable[Scaled]) -> dict[int, list[Scaled]]:
     found = defaultdict[int, list[Scaled]](list)
     for scaled in layers:

@@ -54,4 +54,5 @@ class Copier:
         with state.metrics.write_seconds.time():
             write_whole(state.disk, batch)
         state.metrics.stored_bytes.inc(sum(map(len, batch.values())))
+        state.earmarks.note_stored((name, len(data)) for name, data in batch.items())
         state.stored(names)

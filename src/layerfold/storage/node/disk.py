@@ -138,12 +138,17 @@ class Disk:
         finally:
             os.close(descriptor)
 
-    def write(self, sizes: Sequence[tuple[str, int]], fill: Fill, are_checked: bool = False) -> None:
-        """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked."""
+    def write(
+        self, sizes: Sequence[tuple[str, int]], fill: Fill, are_checked: bool = False, kept_bytes: int = 0
+    ) -> None:
+        """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked.
+
+        They must leave `kept_bytes` free, beside the reserve.
+        """
         folders = [self._folder_of(name) for name, _ in sizes]
         temporaries, descriptors = list[str](), list[int]()
         try:
-            with self._room_for(sum(size for _, size in sizes)), self._buffer() as buffer:
+            with self._room_for(sum(size for _, size in sizes), kept_bytes), self._buffer() as buffer:
                 for name, size in sizes:
                     temporaries.append(self._take_spare(size) or self._temporary())
                     descriptors.append(_open_direct(temporaries[-1], os.O_WRONLY | os.O_CREAT))
@@ -312,10 +317,11 @@ class Disk:
         return found.f_favail if found.f_files else None
 
     @contextlib.contextmanager
-    def _room_for(self, size_bytes: int) -> Iterator[None]:
+    def _room_for(self, size_bytes: int, kept_bytes: int) -> Iterator[None]:
         with self._room_lock:
-            if self.free_bytes() - self._promised_bytes < size_bytes + RESERVE_BYTES:
-                raise OSError(errno.ENOSPC, messages.FULL)
+            left_bytes = self.free_bytes() - self._promised_bytes - size_bytes - RESERVE_BYTES
+            if left_bytes < kept_bytes:
+                raise OSError(errno.ENOSPC, messages.FULL if left_bytes < 0 else messages.KEPT_FOR_VERSIONS)
             if (files := self.free_files()) is not None and files <= RESERVE_FILES:
                 raise OSError(errno.ENOSPC, messages.NO_INODES)
             self._promised_bytes += size_bytes

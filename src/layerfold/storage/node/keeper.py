@@ -161,6 +161,7 @@ class Keeper:
             or Shelf(scope, self._state, self._ledger, self._blobs, scope in self._models.lost)
             for scope in (*self._models.every_scope, *self._models.relisted)
         }
+        self._state.earmarks.keep_only(self._shelves)
         self._state.doubts_folders = True
 
     async def _give_turn(self, shelf: Shelf, snapshot: Snapshot, is_fresh: bool) -> bool:

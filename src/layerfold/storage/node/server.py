@@ -205,7 +205,9 @@ class _Handler:
         ):
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
         with self._turn(state), state.metrics.write_seconds.time():
-            state.disk.write(sizes, self._receive)
+            kept_bytes = state.earmarks.kept_from(name for name, _ in sizes)
+            state.disk.write(sizes, self._receive, kept_bytes=kept_bytes)
+        state.earmarks.note_stored(sizes)
         state.metrics.stored_bytes.inc(total)
         state.stored([name for name, _ in sizes])
         self._reply_json(True)

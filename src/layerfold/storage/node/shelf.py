@@ -16,6 +16,7 @@ from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.coding import pieces
 from layerfold.storage.interfaces import Ledger, Snapshot
 from layerfold.storage.node.disk import BadBlob, Folder
+from layerfold.storage.node.earmarks import next_version_bytes
 from layerfold.storage.node.index import Catalogue
 from layerfold.storage.node.refill import Refill
 from layerfold.storage.node.renewal import Renewal
@@ -146,7 +147,8 @@ class Shelf:
             # A stale read could lack an incarnation that has just joined, so a second one must agree.
             dead = garbage.garbage_sums(dead, await self.ledger.read(*garbage.SUM_KEYS))
             await asyncio.to_thread(sweep, self._state, _files_of(self._stored(dead), sums))
-        live = self._stored(garbage.live_sums(snapshot))
+        if live := self._stored(garbage.live_sums(snapshot)):
+            self._state.earmarks.note_commit(self.scope, garbage.published(snapshot) + 1)
         if (reshaped := snapshot.revision_of(records.RESHAPED)) != self._reshaped:  # and at its start
             await asyncio.to_thread(self._check_newest, _files_of(live, sums))
             self._reshaped = reshaped
@@ -209,7 +211,10 @@ class Shelf:
         return stored
 
     def _read_fetched(self, name: str, data: names.Bytes) -> None:
-        self.catalogue.read(garbage.number_in(name), decode_manifest(bytes(data)))
+        version, manifest = garbage.number_in(name), decode_manifest(bytes(data))
+        self.catalogue.read(version, manifest)
+        if version == self.catalogue.latest:
+            self._state.earmarks.note_latest(self.scope, version, next_version_bytes(manifest))
 
     def _read_manifests(self) -> list[str]:
         """Return the names of those that are not on this disk, newest first."""

@@ -24,6 +24,7 @@ from layerfold.storage.listing import Listing
 from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.disk import RESERVE_BYTES, RESERVE_FILES, Disk, Folder, folder_of
+from layerfold.storage.node.earmarks import Earmarks
 from layerfold.storage.node.etcd import database, folder
 from layerfold.storage.node.lull import Lull
 from layerfold.storage.node.turns import ReadTurns, Turns
@@ -137,6 +138,7 @@ class NodeState:
         self._disk_failure = (Obstacle(), 0.0)
         self._elsewhere: dict[str, tuple[str, float]] = {}
         self.turns, self.read_turns = Turns(), ReadTurns()
+        self.earmarks = Earmarks()
         self.lull = Lull()
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
