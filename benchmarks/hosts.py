@@ -34,8 +34,9 @@ def enter_namespaces() -> None:
 
 
 class Hosts:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, packet_bytes: int = 1500) -> None:
         self._directory, self.network = directory, network.Network(directory)
+        self._packet_bytes = packet_bytes
         self._placed: dict[str, tuple[Placement, str, int]] = {}
         for interfaces in ("all", "default"):
             Path(f"/proc/sys/net/ipv4/conf/{interfaces}/rp_filter").write_text("0")
@@ -44,19 +45,23 @@ class Hosts:
         address, prefix = self.network.add_host(name)
         link = json.loads(network.run("ip", "-json", "route", "get", address))[0]["dev"]
         self._placed[name] = Placement(address, prefix, {"OMP_NUM_THREADS": "1"}), link, site
+        for on, device in (((), link), (prefix, "eth0")):
+            network.run(*on, "ip", "link", "set", device, "mtu", str(self._packet_bytes))
         self.limit(name, mbit_s)
         return self._placed[name][0]
 
     def limit(self, name: str, mbit_s: float, queue_ms: int = 20) -> None:
         place, link, _ = self._placed[name]
-        rule = f"root tbf rate {mbit_s}mbit burst 128k latency {queue_ms}ms".split()
+        burst_bytes = max(128 << 10, 16 * self._packet_bytes)
+        rule = f"root tbf rate {mbit_s}mbit burst {burst_bytes} latency {queue_ms}ms".split()
         for on, device in (((), link), (place.prefix, "eth0")):
             network.run(*on, "tc", "qdisc", "replace", "dev", device, *rule)
 
     def separate_sites(self) -> None:
         for table, (source, target) in enumerate(itertools.permutations(range(3), 2), 100):
             name = f"far{table}"
-            delaying_device(name, ROUND_TRIPS_S[min(source, target), max(source, target)] / 2)
+            round_trip_s = ROUND_TRIPS_S[min(source, target), max(source, target)]
+            delaying_device(name, round_trip_s / 2, self._packet_bytes)
             lines = [f"route add default dev {name} table {table}"]
             for (_, link, here), (to, _, there) in itertools.permutations(self._placed.values(), 2):
                 if (here, there) == (source, target):

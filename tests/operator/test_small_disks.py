@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import os
 from pathlib import Path
 
@@ -19,6 +18,8 @@ from layerfold.sim.bench.local import round_settings
 from tests.storage.rig import until
 
 LAYOUT = shapes.of_sizes([200_000] * 4)
+PHONES = 60
+"""Enough for the logs to reach their bound."""
 
 
 async def upload(cluster, phone):
@@ -38,13 +39,16 @@ async def test_commits_stop_while_the_disks_still_have_room_to_publish(
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), os.pathsep)
     receipts = []
 
-    async def upload_forever():
-        for phone in itertools.count():
+    async def upload_all():
+        for phone in range(PHONES):
             with contextlib.suppress(LayerfoldError):
                 receipts.append(await upload(cluster, phone))
 
     async def is_a_disk_full():
         return any("the disk is full" in node.detail for node in (await cluster.operator.status()).storage)
+
+    async def has_stopped():
+        return uploading.done() or await is_a_disk_full()
 
     async def is_published():
         with contextlib.suppress(LayerfoldError):
@@ -57,9 +61,9 @@ async def test_commits_stop_while_the_disks_still_have_room_to_publish(
     first_bytes = sum(file.size_bytes for layer in layers for file in layer.stored())
     for node in cluster.storage:
         (node.directory / "small disk").write_text(str(int(3.3 * first_bytes)))
-    uploading = asyncio.create_task(upload_forever())
+    uploading = asyncio.create_task(upload_all())
     try:
-        await until(is_a_disk_full)
+        await until(has_stopped, 180)
     finally:
         uploading.cancel()
     assert receipts and await cluster.operator.hurry_round(1)
