@@ -80,3 +80,22 @@ async def test_a_round_stays_open_and_counts_until_the_cluster_has_room_for_its_
     line.may_close.return_value = True
     assert (await world.published(1, within_s=2)).round.phones == 2
     assert [call.args for call in line.note_left.call_args_list[:3]] == [(1, 8), (1, 4), (1, 0)]
+
+
+@simulated
+async def test_a_close_tells_the_cluster_while_it_waits_for_the_nodes_and_not_while_it_is_stuck(world):
+    [server] = await world.start(servers=1, goal=1)
+    line = server.core.turns.cluster = mock.Mock(may_close=mock.AsyncMock(return_value=True))
+    storing = server.link.trap("put", matches=lambda names: any("weights" in name for name in names))
+    recording = server.link.trap("reduce")
+    await counted(server, world.update("a", [0]))
+    await storing.sprung.wait()
+    await asyncio.sleep(4.5)
+    assert line.note_storing.call_count >= 4
+    await storing.release()
+    await recording.sprung.wait()
+    line.note_storing.reset_mock()
+    await asyncio.sleep(3)
+    assert not line.note_storing.called
+    await recording.release()
+    await world.published(1)

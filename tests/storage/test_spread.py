@@ -28,7 +28,7 @@ class Node:
         self.is_caught_up = self.reaches_others = True
         self.is_unplugged = False
         """From the other nodes, whose packets vanish."""
-        self.copies = self.bytes_per_s = 0
+        self.copies = self.crossings = self.bytes_per_s = self.distance_s = 0
 
     async def _wait(self):
         if self.fault == "refuses":
@@ -55,6 +55,7 @@ class Node:
             raise Unavailable("no storage node gave it")
         self.files |= {name: source.files[name] for name in blobs}
         source.copies += 1
+        self.crossings += self.distance_s != source.distance_s
 
     async def get(self, blob, may_be_whole, on_listing):
         await self._wait()
@@ -433,6 +434,58 @@ def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, c
         assert {len(node.files) for node in cluster.nodes} == {24}
         assert sum(node.writes for node in cluster.nodes) == 24
         assert max(node.copies for node in cluster.nodes) <= 2 * 24
+
+    run(main, count)
+
+
+def in_two_sites(cluster):
+    for index, node in enumerate(cluster.nodes):
+        node.distance_s = 0.05 if index % 2 else 0.001
+
+
+@pytest.mark.parametrize("count", [4, 14, 55])
+def test_a_version_leaves_its_writers_site_once(run, count, monkeypatch):
+    monkeypatch.setattr(messages, "SHARED_BYTES", 0)
+
+    async def main(cluster):
+        in_two_sites(cluster)
+        await asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in a_version(24)))
+        assert {len(node.files) for node in cluster.nodes} == {24}
+        assert [sum(node.writes for node in cluster.nodes[site::2]) for site in (0, 1)] == [24, 0]
+        assert sum(node.crossings for node in cluster.nodes) == 24
+
+    run(main, count)
+
+
+def test_a_node_is_not_late_for_the_time_that_it_waits_for_another_to_copy_from(run):
+    async def main(cluster):
+        in_two_sites(cluster)
+        for node in cluster.nodes[1::2]:
+            node.takes_s = 0.4
+        for layer in a_version(10):
+            await cluster.client.put(layer, cluster.map)
+            assert all(node.files.items() >= layer.items() for node in cluster.nodes)
+
+    run(main, 14)
+
+
+@pytest.mark.parametrize("count", [4, 5, 15])
+@pytest.mark.parametrize("site", [0, 1])
+@pytest.mark.parametrize("fault", ["silent", "refuses", "cut off", "unplugged"])
+def test_no_minority_in_one_site_keeps_a_version_from_a_sound_node(run, count, site, fault):
+    async def main(cluster):
+        in_two_sites(cluster)
+        faulty = cluster.nodes[site::2][: 1 if fault == "unplugged" else (count - 1) // 2]
+        for node in faulty:
+            node.fault = fault if fault in ("silent", "refuses") else None
+            node.reaches_others, node.is_unplugged = False, fault == "unplugged"
+        sound = [node for node in cluster.nodes if node not in faulty or fault == "cut off"]
+        for layer in a_version(20):
+            cluster.forget()
+            began_s = now_s()
+            await cluster.client.put(layer, cluster.map)
+            assert all(node.files.items() >= layer.items() for node in sound)
+            assert now_s() - began_s < 10
 
     run(main, count)
 

@@ -20,7 +20,7 @@ from layerfold.aggregator.closing.publish import publish
 from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.closing.shares import Shares
-from layerfold.aggregator.closing.turns import Stage, Turns
+from layerfold.aggregator.closing.turns import STUCK_S, Stage, Turns
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.peers.messages import Question, Tagged
@@ -36,6 +36,7 @@ from layerfold.storage import transactions
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from layerfold.support import logs
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
@@ -301,7 +302,7 @@ class Closer:
         if leading := state.booked() if view.leader == me.id else None:
             self._lister.begin(leading)
         mine = to_do.layers if isinstance(to_do, actions.Reduce) else ()
-        self._note_left(state, mine)
+        self._note_left(state, mine, actions.layers_left(state, results))
         if mine:
             recorded = await self._reduce(state, self._reducer, source, mine)
             if leading and len(recorded) == len(mine) == len(actions.layers_left(state, results)):
@@ -312,13 +313,20 @@ class Closer:
             await publish(ledger, blobs, me, leading, results, self._sealed.since_s, listing)
         return bool(to_do)
 
-    def _note_left(self, state: State, layers: Collection[int]) -> None:
-        """The other reducers are taken to have as much left."""
+    def _note_left(self, state: State, own: Collection[int], of_all: Collection[int] = ()) -> None:
+        """While this reducer has layers, the others are taken to have as many."""
         view, book = state
-        values = sum(book.base.layout.layers[layer].size for layer in layers)
+        values, all_values = (sum(book.base.layout.layers[i].size for i in some) for some in (own, of_all))
         self._turns.note(book.number, "closing", values, now_s())
         if self._turns.cluster:
-            self._turns.cluster.note_left(book.number, values * len(view.round.reducers))
+            self._turns.cluster.note_left(book.number, values * len(view.round.reducers) or all_values)
+
+    async def _keep_room(self, number: int, reducer: Reducer) -> None:
+        """A close that waits for the nodes is not stuck, and more closes would make it wait longer."""
+        while cluster := self._turns.cluster:
+            await asyncio.sleep(STUCK_S / 10)
+            if reducer.layers_storing:
+                cluster.note_storing(number)
 
     async def _reduce(
         self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]
@@ -329,11 +337,12 @@ class Closer:
             left.discard(layer)
             self._note_left(state, left)
 
-        self.is_reducing = True
+        self.is_reducing, keeping = True, spawn(self._keep_room(state.book.number, reducer))
         try:
             recorded = await reducer.reduce(state.view, layers, note_done)
         finally:
             self.is_reducing = False
+            keeping.cancel()
         reached_s = reducer.reached_s | {"took": now_s()}
         times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
         said = {"layers": len(layers), **times, **source.sources, **source.slowest()}

@@ -11,8 +11,8 @@ from layerfold.aggregator.closing.turns import FORGOTTEN_S, FULL_SIZE_VALUES, LO
 
 LEAST_VALUES = FULL_SIZE_VALUES // 8
 """A smaller model's close is mostly round trips, so it does not ask."""
-_ROOM_VALUES = 3.5 * FULL_SIZE_VALUES
-"""While one close stores its layers, the next ones count their last updates and step."""
+_ROOM_VALUES = 1.75 * FULL_SIZE_VALUES
+"""About 1 GB for each node. While one close stores, the next counts its last updates and steps."""
 _PASSED_S = 30.0
 """After so long a wait, no smaller model may pass."""
 
@@ -48,9 +48,9 @@ class ClusterTurns:
         return True
 
     def note_left(self, scope: str, number: int, values: int, now_s: float) -> None:
-        """How many values a close has yet to store."""
+        """How many values a close has yet to store. Only one that is not stuck says so."""
         place = self._places.get(scope)
-        if not (place and place.round == number and place.is_closing and values < place.values):
+        if not (place and place.round == number and place.is_closing):
             return
         place.values = values
         place.until_s = min(now_s + STUCK_S, place.since_s + LONGEST_S)

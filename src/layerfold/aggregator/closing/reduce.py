@@ -46,6 +46,7 @@ class Reducer:
         self._scheme, self._final = book.scheme, book.final
         self.reached_s: dict[str, float] = {}
         """When a layer last got to each stage."""
+        self.layers_storing = 0
         memory = tracker.memory(book)
         self._own_slots = asyncio.Semaphore(memory.parts.layers_at_once)
         self._slots = asyncio.Semaphore(memory.parts.layers_at_once + memory.borrowed_layers)
@@ -162,7 +163,11 @@ class Reducer:
         result = msgspec.structs.replace(result, files=files, rate=stepped.rate, pace=stepped.pace)
         del stepped, average
         self.reached_s["stepped"] = now_s()
-        await self._blobs.put(blobs, view.storage)
+        self.layers_storing += 1
+        try:
+            await self._blobs.put(blobs, view.storage)
+        finally:
+            self.layers_storing -= 1
         self.reached_s["stored"] = now_s()
         return result
 

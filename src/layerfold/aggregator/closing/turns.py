@@ -41,6 +41,8 @@ class ClusterLine(Protocol):
 
     def note_left(self, number: int, values: int) -> None: ...
 
+    def note_storing(self, number: int) -> None: ...
+
 
 class Turns:
     """One model's place in its server's line."""

@@ -106,7 +106,7 @@ class BlobClient:
         try:
             if relay.is_worthwhile(peers):
                 hop_s = max(PATIENCE_S, LATE * paces.usual_s(size_bytes))
-                passing_on = relay.Relay(copy, hop_s, free_lane)
+                passing_on = relay.Relay(copy, hop_s, free_lane, relay.far_among(peers, size_bytes))
             await spread(batch, peers, True, paces, True, passing_on)
         finally:
             free_lane()

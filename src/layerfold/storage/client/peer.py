@@ -45,6 +45,8 @@ class Transfer:
     is_write: bool
     began_s: float
     late: bool = False
+    is_waiting: bool = False
+    """For another node to copy from. That is no slowness of its own."""
 
     @property
     def pace(self) -> float:

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import statistics
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from layerfold.errors import Unavailable
 from layerfold.storage.client.peer import Peer, Transfer
@@ -24,6 +24,8 @@ _COPIES_AT_ONCE = 2
 """From each node that has the batch, so those triple with each hop."""
 _DISK_BYTES_PER_S = 250e6
 """About what a node stores while it also reads for others."""
+_FAR_S = 0.005
+"""A node whose round trip is this much longer than the nearest one's is in another site."""
 
 
 def is_worthwhile(peers: Sequence[Peer]) -> bool:
@@ -32,22 +34,63 @@ def is_worthwhile(peers: Sequence[Peer]) -> bool:
     return len(peers) >= _LEAST_NODES and link_bytes_per_s < len(peers) * _DISK_BYTES_PER_S
 
 
+def far_among(peers: Sequence[Peer], size_bytes: int) -> dict[Peer, float]:
+    """For `Relay`: those outside the nearest site that has a sound node, and those never reached."""
+    known_s = [peer.link.distance_s for peer in peers if peer.is_trusted and peer.link.distance_s]
+    if not known_s:
+        return {}
+    far = (peer for peer in peers if not 0 < peer.link.distance_s < min(known_s) + _FAR_S)
+    return {peer: peer.journey_s(size_bytes) for peer in far}
+
+
 class Relay:
-    def __init__(self, copy: Copy, patience_s: float, on_sent: Callable[[], object]) -> None:
-        """A hop should take less than `patience_s`. `on_sent` is called whenever a node has the batch."""
-        self._copy, self._patience_s, self._on_sent = copy, patience_s, on_sent
+    """The batch leaves the writer's site once, since a connection between sites is several times slower."""
+
+    def __init__(
+        self, copy: Copy, patience_s: float, on_sent: Callable[[], object], far: Mapping[Peer, float]
+    ) -> None:
+        """A hop should take less than `patience_s`. `on_sent` is called whenever a node has the batch.
+
+        `far` has the nodes of other sites, and the seconds that the distance adds for each.
+        """
+        self._on_sent, self._far_peers = on_sent, far
+        journey_s = max(far.values(), default=0.0)
+        self._near, self._far = _Tree(copy, patience_s), _Tree(copy, patience_s + journey_s)
+        self._near.begin(None)
+
+    async def put(self, transfer: Transfer, send: Send) -> None:
+        """`send` writes it from here. Nodes are served in the order of these calls."""
+        await (self._far if transfer.peer in self._far_peers else self._near).put(transfer, send)
+        self._on_sent()
+        self._far.begin(transfer.peer)
+
+
+class _Tree:
+    """Nodes that copy the batch from each other, once the first has had it from outside."""
+
+    def __init__(self, copy: Copy, patience_s: float) -> None:
+        self._copy, self._patience_s = copy, patience_s
+        self._has_begun = False
+        self._outsider: Peer | None = None
         self._proven: list[Peer] = []
-        """Another node has copied the batch from each of these."""
+        """Each has the batch, and is known to reach another node."""
         self._is_sent = False
         self._sources = asyncio.Queue[Peer | None]()
         """Each may send one copy now. None is the writer itself."""
-        self._sources.put_nowait(None)
         self._waiting = 0
         self._spares = 1
         self._timer: asyncio.TimerHandle | None = None
 
+    def begin(self, outsider: Peer | None) -> None:
+        """The first copy may come from there, unless the wait for that was given up."""
+        if not self._has_begun:
+            self._has_begun, self._outsider = True, outsider
+            self._sources.put_nowait(outsider)
+            if self._timer:
+                self._timer.cancel()
+                self._timer = self._look_later()
+
     async def put(self, transfer: Transfer, send: Send) -> None:
-        """`send` writes it from here. Nodes are served in the order of these calls."""
         source = await self._next_source(transfer)
         hops = [spawn(self._hop(transfer.peer, source, send))]
         try:
@@ -55,13 +98,12 @@ class Relay:
             if source and not (
                 hops[0].done() or source in self._proven
             ):  # It may be cut off from the others.
-                hops.append(spawn(self._hop_again(transfer, send)))
+                hops.append(spawn(self._hop_again(transfer, source, send)))
             (await asyncio.wait(hops, return_when=asyncio.FIRST_COMPLETED))[0].pop().result()
         finally:
             while hops:  # An error refers to this frame, and that cycle would keep the batch.
                 hops.pop().cancel()
         self._is_sent = True
-        self._on_sent()
         for _ in range(_COPIES_AT_ONCE):
             self._sources.put_nowait(transfer.peer)
 
@@ -69,21 +111,24 @@ class Relay:
         """A node is judged by its own hop alone, so its time begins afresh."""
         self._waiting += 1
         self._timer = self._timer or self._look_later()
-        transfer.began_s = time.monotonic()
+        transfer.began_s, transfer.is_waiting = time.monotonic(), True
         try:
             return await self._sources.get()
         finally:
             self._waiting -= 1
-            transfer.began_s = time.monotonic()
+            transfer.began_s, transfer.is_waiting = time.monotonic(), False
 
-    async def _hop_again(self, transfer: Transfer, send: Send) -> None:
-        await self._hop(transfer.peer, await self._next_source(transfer), send)
+    async def _hop_again(self, transfer: Transfer, doubted: Peer, send: Send) -> None:
+        source = await self._next_source(transfer)
+        await self._hop(transfer.peer, None if source is doubted else source, send)
 
     async def _hop(self, peer: Peer, source: Peer | None, send: Send) -> None:
         """A node may reach no other, and still take the writer's own bytes."""
         if source:
             with contextlib.suppress(Unavailable):
                 await self._copy(peer, source)
+                if source is self._outsider:
+                    return self._proven.append(peer)
                 self._proven.append(source)
                 return self._sources.put_nowait(source)
         try:
@@ -97,6 +142,7 @@ class Relay:
         """Silent nodes may hold every one. The waits double, in case it is the link that is slow."""
         self._timer = None
         if self._waiting:
+            self._has_begun = True
             for _ in range(self._spares):
                 self._sources.put_nowait(self._proven[-1] if self._proven else None)
             self._patience_s *= 2

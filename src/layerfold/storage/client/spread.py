@@ -141,7 +141,8 @@ class _Spread:
                     self._paces.note(self._sound_s(), self._piece_bytes)
                     return True
                 for write in self._writes:
-                    if len(self._took_s) >= self._sound_rank and self._time_left_s(write) < 0:
+                    is_judged = len(self._took_s) >= self._sound_rank and not write.transfer.is_waiting
+                    if is_judged and self._time_left_s(write) < 0:
                         write.transfer.turn_late()
                 plan = self._plan(Counter())
             return False

@@ -68,6 +68,8 @@ class Link:
         self._threads = Pool(MAX_TRANSFERS, "blob-link")
         self._crowding = pacing.Crowding()
         self._rates: tuple[int, ...] = ()
+        self.distance_s = 0.0
+        """The shortest round trip of any connection's handshake with the node. 0 before the first."""
 
     @property
     def bytes_per_s(self) -> int:
@@ -169,6 +171,8 @@ class Link:
         def connect() -> None:
             connected = socket.create_connection(self._address, CONNECT_TIMEOUT_S)
             prepare_to_keep(connected)
+            seen_s = pacing.counts_of(connected).least_round_trip_us / 1e6
+            self.distance_s = min(self.distance_s or seen_s, seen_s)
             opened.append(Channel(stream := Stream(connected, self._credentials, self._address[0])))
             stream.settimeout(SILENCE_TIMEOUT_S)
 

@@ -2,9 +2,10 @@
 
 import asyncio
 import concurrent.futures
-import threading
+from collections.abc import Mapping
 
 from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.protocol.names import Bytes
 from layerfold.storage import messages
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.peers import Peers
@@ -16,7 +17,7 @@ _FILES_AT_ONCE = 4
 """Each is in memory whole, and a small batch counts as one. Eight large ones tripled a node's peak."""
 _FETCHES_AT_ONCE = 6
 """Of a small batch, whose files would each wait a round trip."""
-_TURN_S, _FETCH_S = 10.0, 600.0
+_TURN_S, _COPY_S = 10.0, 600.0
 """After a refusal the writer sends the bytes itself."""
 
 
@@ -24,7 +25,7 @@ class Copier:
     def __init__(self, state: NodeState, peers: Peers) -> None:
         self._state, self._loop = state, asyncio.get_running_loop()
         self._blobs = BlobClient(peers, without=state.settings.url)
-        self._room = threading.Semaphore(_FILES_AT_ONCE)
+        self._room = asyncio.Semaphore(_FILES_AT_ONCE)
 
     def copy(self, asked: messages.Copying) -> None:
         """On the thread of its request. It returns once they are on the disk."""
@@ -34,25 +35,30 @@ class Copier:
         if not state.takes_writes:
             raise Unavailable(state.info().detail)
         is_small = 0 < asked.size_bytes <= messages.SHARED_BYTES
-        for some in [asked.blobs] if is_small else [[name] for name in asked.blobs]:
-            if not self._room.acquire(timeout=_TURN_S):
-                raise Unavailable("it is busy with other copies")
-            try:
-                self._copy_together(some, asked.source)
-            finally:
-                self._room.release()
-
-    def _copy_together(self, names: list[str], source: str) -> None:
-        state = self._state
-        fetching = each(names, lambda name: self._blobs.get(name, source), _FETCHES_AT_ONCE)
-        fetched = asyncio.run_coroutine_threadsafe(fetching, self._loop)
+        groups = [asked.blobs] if is_small else [[name] for name in asked.blobs]
+        work = each(groups, lambda some: self._copy_in_turn(some, asked.source), _FILES_AT_ONCE)
+        copying = asyncio.run_coroutine_threadsafe(work, self._loop)
         try:
-            batch = dict(zip(names, fetched.result(_FETCH_S), strict=True))
+            copying.result(_COPY_S)
         except (TimeoutError, concurrent.futures.CancelledError):  # An OSError would pass for the disk's.
-            fetched.cancel()
-            raise Unavailable(f"it could not fetch {names[0]} in time") from None
+            copying.cancel()
+            raise Unavailable(f"it could not copy {asked.blobs[0]} in time") from None
+
+    async def _copy_in_turn(self, names: list[str], source: str) -> None:
+        try:
+            await asyncio.wait_for(self._room.acquire(), _TURN_S)
+        except TimeoutError:
+            raise Unavailable("it is busy with other copies") from None
+        try:
+            fetched = await each(names, lambda name: self._blobs.get(name, source), _FETCHES_AT_ONCE)
+            await asyncio.to_thread(self._store, dict(zip(names, fetched, strict=True)))
+        finally:
+            self._room.release()
+
+    def _store(self, batch: Mapping[str, Bytes]) -> None:
+        state = self._state
         with state.metrics.write_seconds.time():
             write_whole(state.disk, batch)
         state.metrics.stored_bytes.inc(sum(map(len, batch.values())))
         state.earmarks.note_stored((name, len(data)) for name, data in batch.items())
-        state.stored(names)
+        state.stored(batch)
