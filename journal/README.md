@@ -81,6 +81,8 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Counting what had arrived before the close](arrived-work.md)
 - [Closes in turn](closes-in-turn.md)
 - [Closes between sites](far-closes.md)
+- [A version's way to fourteen nodes in two sites](versions-across-sites.md)
+- [Room for versions](room-for-versions.md)
 - [A visitor lends its memory](lent-memory.md)
 - [An aggregator that is slow and not dead](slow-aggregators.md)
 - [The GIL and the way from a body to its sums](checking-an-update.md)

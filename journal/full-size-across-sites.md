@@ -88,6 +88,11 @@ A minute of those 78 s was [a bug](bugs/a-start-compared-ledgers-a-page-at-a-tim
 That is one run. In another just before it the slowest close took 7.0 s and a commit 0.65 s, but we lost its phones' records, so it has no waits and was not verified.
 The hosts stole less than in the runs on six aggregators, so not all of the gain is the two more loops'.
 
+## Two questions for the last source
+
+1. **After a power cut of two sites beside a dark one, in the middle of a round, is the first receipt within 30 s?** The cause of the 78 s was fixed, but tried only after a round. One machine cannot drop unsynced writes, and the same nine servers are the fewest that have three sites.
+2. **With the queue of closes mended, smaller logs and the door that refuses a full loop's surplus, what are the waits at full size?** One machine can carry neither the 11 Gbit/s nor [the versions](versions-across-sites.md).
+
 ## Where the walls are
 
 | Wall | What would move it |

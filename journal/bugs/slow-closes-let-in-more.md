@@ -9,7 +9,7 @@ The cluster's queue had room for three full-size closes. Yet half of the 32 took
 ## The causes
 
 1. **A close that had finished no layer for 10 s was taken for stuck, and lost its room.** Those 10 s began with its leave to close. So they had to hold its last commits, its seal, its steps, and the way of twelve layers at once to every node. On full links a sound close missed that, which let in the next, which made both slower.
-2. **One unanswered question was leave to close.** A round that waits asks twice a second, over a connection that full links and loops do break.
+2. **One unanswered question was leave to close.** A round that waits asks twice a second, over a connection that full links and loops can break.
 3. **The room was 1.9 GB a node,** chosen for nodes that take 290 MB/s. While they also send, [the slowest take about 100](../versions-across-sites.md).
 
 ## The fix
