@@ -28,10 +28,25 @@ A standing line keeps the ration on, and the pace of invitations follows the rat
 | The last row above | 2 | 5 | 9.8 to 17 | 12 to 17 |
 | **Chosen, with the longer waits below** | 0 | 2 | 11 to 34 | 14 to 26 |
 
-The two that are left correlate by chance for their first 20 commits. That is half of a round of 100 s, and the next round is whole.
+The two that were left correlate by chance for their first 20 commits. That is half of a round of 100 s, and the next round is whole. [A later rule](#first-commits-that-correlate-by-chance) ended that.
 
 **The price** is paid where many servers share too little storage. Each sees times that its own sizes do not explain, so all of them aim at 3 s, and the slowest receipts wait about half as long again.
 We prefer that to a model that starves on sound hardware.
+
+## First commits that correlate by chance
+
+The traces of both rounds were alike. As a round's uploads begin, its commits grow, and in these the third or the fifth happened to be long. The ration then held every commit to a few updates, so nothing ever put that one to the test again.
+And the excuse was all or nothing: at a correlation of 0.51 the door went back to the luckiest commit.
+
+| Rule | The two rounds, of 600 | A tenth of the storage, p99 on nine seeds |
+|---|---|---|
+| As it was | 476, 319 | 11 to 45 s |
+| Above 0.5, excuse what the line through the commits gives for one update | 608, 609 | **90 to 112 s.** There one update takes 1 s by itself, and was excused as fixed. |
+| What it gives for no update | 608, 607, but a round of 1.1 s and 0.7 fell from 606 to **317** | As it was, on each seed |
+| **And a correlation that rests on the largest commit alone counts as none** | That round has 608 | As it was, on each seed |
+
+Those rounds shaped the rules, so we then took 45 new seeds of a harsher kind, with a median of 1.5 s and a sigma of 0.7. Before, three counted 250 to 353. Now one counts 480. Its commits really took 5 s or more six times, once 12 s, and the door is meant to shut for those.
+[`commit_seeds.py`](experiments/commit_seeds.py) plays any of these.
 
 ## A refusal that comes back every second
 

@@ -16,6 +16,13 @@ def test_a_small_commit_is_not_forgotten_for_one_that_was_a_little_cheaper():
     assert door.speed.is_linear
 
 
+def test_commits_that_swell_behind_another_servers_are_known_to_grow_until_one_is_cheaper():
+    swelling = (3, 0.64), (4, 1.54), (8, 2.58), (9, 3.0)
+    assert after(*swelling)[0].speed.grows and after(*swelling, (7, 3.0))[0].speed.grows
+    assert not after(*swelling, (30, 3.1))[0].speed.grows
+    assert not after((10, 0.1), (15, 7.0), (70, 7.1))[0].speed.grows, "storage only turned slow"
+
+
 def test_no_more_wait_for_a_commit_than_it_can_take_in_time():
     for commits, has_room in (((4, 0.8), (8, 1.6)), False), (((4, 1.6), (8, 1.6)), True):
         door, now_s = after(*commits)

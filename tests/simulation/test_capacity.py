@@ -374,7 +374,7 @@ def test_a_round_that_is_a_few_phones_short_when_every_server_restarts_fills_wit
 
 
 COMMIT_SEEDS = range(int(os.environ.get("LAYERFOLD_COMMIT_SEEDS", 2)))
-"""`make test-faults` runs 40. With commits that grow, seed 19 is in tests/known_issues/test_servers.py."""
+"""`make test-faults` runs 40."""
 
 
 @pytest.mark.parametrize("seed", COMMIT_SEEDS)
@@ -382,9 +382,13 @@ def test_commits_that_all_take_7_s_leave_a_round_most_of_its_phones(seed):
     assert first_round(1, lambda _: 7, seed).phones >= 0.8 * ROUND["goal"]
 
 
-@pytest.mark.parametrize("seed", [seed for seed in COMMIT_SEEDS if seed != 19])
+@pytest.mark.parametrize("seed", [*COMMIT_SEEDS, 288])
 def test_a_server_whose_commits_queue_behind_anothers_hears_that_they_grow(seed):
     assert first_round(2, lambda updates: updates / 5, seed).p99_s < 8
+
+
+def test_a_server_with_only_small_commits_believes_one_of_two_others_that_they_grow():
+    assert first_round(3, lambda updates: updates / 3, seed=2).p99_s < 14
 
 
 def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
@@ -401,3 +405,8 @@ def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
 @pytest.mark.parametrize(("median_s", "sigma"), [(1.1, 0.7), (1.5, 0.4)])
 def test_commits_of_uneven_length_do_not_starve_a_model(median_s, sigma, seed):
     assert round_of_uneven_commits(median_s, sigma, seed, number=2) >= 0.9 * ROUND["goal"]
+
+
+@pytest.mark.parametrize(("median_s", "sigma", "seed"), [(1.5, 0.4, 22), (1.5, 0.4, 25), (1.1, 0.7, 25)])
+def test_first_commits_that_grow_longer_by_chance_do_not_slow_a_first_round(median_s, sigma, seed):
+    assert round_of_uneven_commits(median_s, sigma, seed) >= 0.9 * ROUND["goal"]

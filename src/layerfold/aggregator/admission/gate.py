@@ -297,7 +297,7 @@ class Admission:
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s, self._checks_left = now_s, _CHECKS_PER_S * self._window_s
             self._load.commits.others_s = others.commits_s / max(1, others.committing) or math.inf
-            self._load.commits.speed.grows_elsewhere = 2 * others.growing >= max(2, len(view.members))
+            self._load.commits.speed.grows_elsewhere = 3 * others.growing >= max(2, len(view.members))
             with self._supervisor.containing("spacing check-ins"):
                 self._plan_returns(view, self._round, seconds, now_s)
             places, self._left_by_maker = max(self._places, _LEAST_UNPLANNED), {}

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 _ENOUGH_BYTES, _RECENT_BYTES = 200e6, 2e9
@@ -14,7 +14,7 @@ _LOOSELY, _HARDLY = 0.5, 0.3
 _JITTER_S = 0.1
 _LEAST_FLAT_S = 2.5
 """Shorter commits are alike too if they only queue behind those of other servers."""
-_CHEAPER, _MUCH_LARGER = 1.4, 4
+_LONGER, _CHEAPER, _MUCH_LARGER = 1.1, 1.4, 4
 FULL_OF_SUMS = 0.45
 """A log of every layer's own sum, with its part of a checkpoint, as a share of the running sums."""
 
@@ -32,13 +32,25 @@ def _correlation(counts: Sequence[int], seconds: Sequence[float]) -> float:
     return statistics.correlation(counts, seconds) if len(set(counts)) > 1 < len(set(seconds)) else 0.0
 
 
+def _of_no_update_s(counts: Sequence[int], seconds: Sequence[float]) -> float:
+    """By the line through them. The quickest commit may have been only lucky."""
+    return max(0.0, statistics.linear_regression(counts, seconds).intercept)
+
+
+def _rests_on_one(commits: Collection[Commit]) -> bool:
+    """Whether only the largest makes time seem to grow. A ration would never put that to the test again."""
+    counts, _, seconds, _ = zip(*sorted(commits)[:-1], strict=True)
+    is_sure = len(counts) >= _ENOUGH_TO_BE_SURE and max(counts) >= _MUCH_LARGER * min(counts)
+    return is_sure and _correlation(counts, seconds) <= _LOOSELY
+
+
 class CommitSpeed:
     def __init__(self) -> None:
         self.recent = deque[Commit](maxlen=_RECENT_COMMITS)
         self.fixed_s = 0.0
         """What a commit takes however small it is: the quickest since about the last of one update."""
         self.unexplained_s = 0.0
-        """The mean time of commits whose sizes explain little of their times, or else 0."""
+        """The part of a commit's mean time that its size does not explain."""
         self._remembered = deque[Commit](maxlen=_REMEMBERED_COMMITS)
         self.is_flat = False
         """The recent commits took the same time, though some had twice the updates of others."""
@@ -48,6 +60,7 @@ class CommitSpeed:
         """Small commits that queue behind such a server's take the same time whatever they hold."""
         self._cheap: dict[int, float] = {}
         """The seconds for one update, by the size of each full commit that was nearly the cheapest."""
+        self._have_swollen = False
         self.last_stored = 0.0, 0
         """How many seconds the last commit took to store, and how many bytes."""
         self._stored_s = self._stored_bytes = 0.0
@@ -58,8 +71,19 @@ class CommitSpeed:
 
     @property
     def grows(self) -> bool:
-        """Whether two full commits of unlike sizes were as cheap for each update."""
-        return bool(self._cheap) and max(self._cheap) > _CHEAPER * min(self._cheap)
+        """Whether two full commits of unlike sizes were as cheap for each update, or three have swollen."""
+        return bool(self._cheap) and (max(self._cheap) > _CHEAPER * min(self._cheap) or self._have_swollen)
+
+    @property
+    def _are_swelling(self) -> bool:
+        """Three in a row grew longer, and no cheaper. Commits behind other servers' never look cheap."""
+        three = list(self.recent)[-3:]
+        if len(three) < 3 or any(one.fullness < 1 for one in three):
+            return False
+        first, second, last = three
+        is_no_cheaper = _ALIKE * last.seconds / last.updates > first.seconds / first.updates
+        are_longer = _LONGER * first.seconds < second.seconds < last.seconds / _LONGER
+        return are_longer and is_no_cheaper and last.updates > _CHEAPER * first.updates
 
     @property
     def update_s(self) -> float:
@@ -100,7 +124,7 @@ class CommitSpeed:
         self.is_flat = min(seconds) > _LEAST_FLAT_S and are_alike and max(counts) >= 2 * min(counts)
         self._compare_remembered()
         if fullness < 1 or self.is_flat:
-            self._cheap, self.is_linear = {}, False
+            self._cheap, self.is_linear, self._have_swollen = {}, False, False
         else:
             self._compare_full(updates, self.last.seconds / updates)
 
@@ -109,15 +133,18 @@ class CommitSpeed:
         self._remembered.append(self.last)
         counts, _, seconds, _ = zip(*self._remembered, strict=True)
         correlation, mean_s = _correlation(counts, seconds), statistics.fmean(seconds)
-        is_unexplained = len(counts) >= _ENOUGH_TO_COMPARE and correlation <= _LOOSELY
-        self.unexplained_s = mean_s if is_unexplained else 0.0
+        if len(counts) >= _ENOUGH_TO_COMPARE:
+            is_unexplained = correlation <= _LOOSELY or _rests_on_one(self._remembered)
+            self.unexplained_s = mean_s if is_unexplained else _of_no_update_s(counts, seconds)
         is_sure = len(counts) >= _ENOUGH_TO_BE_SURE and max(counts) >= _MUCH_LARGER * min(counts)
         if is_sure and correlation <= _HARDLY and not self.grows_elsewhere:
             self.is_flat |= mean_s > _LEAST_FLAT_S
 
     def _compare_full(self, updates: int, update_s: float) -> None:
         """With the cheapest, since any other may have queued behind another server's."""
-        self.is_linear &= _CHEAPER * update_s >= min(self._cheap.values(), default=math.inf)
+        is_no_cheaper = _CHEAPER * update_s >= min(self._cheap.values(), default=math.inf)
+        self.is_linear &= is_no_cheaper
+        self._have_swollen = is_no_cheaper and (self._have_swollen or self._are_swelling)
         known = self._cheap | {updates: min(update_s, self._cheap.get(updates, math.inf))}
         dearest_s = _CHEAPER * min(known.values())
         self._cheap = {size: each_s for size, each_s in known.items() if each_s < dearest_s}
