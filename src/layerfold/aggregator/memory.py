@@ -181,6 +181,7 @@ def plan(
     return _grown(common_bytes + share_bytes, needs, least, ample)
 
 
+@functools.lru_cache(64 * MOST_MODELS)
 def _step_bytes(layer: Layer) -> int:
     covariances = whitening.stored_values(layer)
     return (_STEP_BYTES + _WHITENED_BYTES * bool(covariances)) * layer.size + _COVARIANCE_BYTES * covariances
@@ -202,8 +203,9 @@ def _grown(memory_bytes: int, needs: _Needs, least: Parts, ample: Parts) -> Plan
         while parts != before:
             before = parts
             for name, now, most in zip(Parts._fields, before, goal, strict=True):
-                more = parts._replace(**{name: min(most, now + now // 4 + 1)})
-                parts = more if needs.total_bytes(more) <= memory_bytes else parts
+                if now != most:
+                    more = parts._replace(**{name: min(most, now + now // 4 + 1)})
+                    parts = more if needs.total_bytes(more) <= memory_bytes else parts
     borrowed = min(
         ample.layers_at_once - parts.layers_at_once,
         needs.replay_bytes(parts) // needs.step_bytes,
