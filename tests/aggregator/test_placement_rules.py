@@ -3,6 +3,7 @@
 import functools
 import random
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given
@@ -11,10 +12,12 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.placement import contacts, plan, routes
 from layerfold.aggregator.placement.residence import STANDING_IN_S, Residence
+from layerfold.aggregator.placement.steward import Steward
 from layerfold.aggregator.reports import shape
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.operator import report
 from layerfold.protocol.operator import NodeHealth
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Member, Place
 from layerfold.sim import shapes
 from layerfold.trust.seal import SealKey
@@ -184,3 +187,15 @@ def test_status_warns_of_too_few_aggregators_to_outlast_a_site():
 def test_init_says_how_fast_versions_fill_a_disk():
     said = report.disk_line(shapes.layout("tallow"), 600)
     assert "540.0 MB on every storage node" in said and "77.8 GB a day" in said
+
+
+def test_a_request_whose_model_was_deleted_while_it_waited_is_told_to_try_again():
+    steward = Steward({"": Mock()}, Mock())
+    for route in (
+        lambda: steward.for_check_in("gone", "phone"),
+        lambda: steward.for_turn("gone", "maker", "phone"),
+        lambda: steward.urls("gone", "maker", "phone"),
+    ):
+        with pytest.raises(Refusal, match="just been deleted") as refused:
+            route()
+        assert refused.value.reason is Reason.UNAVAILABLE

@@ -111,18 +111,13 @@ class PassingOn:
 
     async def _ask(self, names: list[str], ask: Ask) -> Reply | None:
         """None if the request is this server's to answer."""
-        aggregator = self._aggregator(ask.scope)
+        aggregator = self._steward.aggregator(ask.scope)
         for line in self._lines_to(names, aggregator):
             with contextlib.suppress(OutOfReach):
                 if not (reply := await line.ask(ask)).is_unfit:
                     aggregator.residence.note_served()
                     return reply
         return None
-
-    def _aggregator(self, scope: str) -> Aggregator:
-        if scope not in self._host.served:
-            raise Refusal(Reason.UNAVAILABLE, "the model has just been deleted")
-        return self._host.served[scope]
 
     def _rouse_members(self, scope: str, aggregator: Aggregator) -> None:
         """An operator's command at a visitor writes to the ledger, which a dozing member would read late."""
@@ -165,7 +160,7 @@ class PassingOn:
         if reply := await self._ask(names, Admit(scope, token, here.request, caller)):
             metrics.passed_on.labels("check_in").inc()
             return cast(Answer, _value(reply, Answer))
-        await self._aggregator(scope).serves_soon()
+        await self._steward.aggregator(scope).serves_soon()
         got = here.answer(token, caller)
         return got if isinstance(got, ComeBack) else await got()
 
@@ -182,7 +177,7 @@ class PassingOn:
 
     async def _ticket(self, routes: PhoneRoutes, scope: str, text: str) -> tickets.Ticket | None:
         """None if it is bad, so that this server refuses it as any other would."""
-        notary = self._aggregator(scope).notary
+        notary = self._steward.aggregator(scope).notary
         with contextlib.suppress(Refusal):
             return notary.signed_ticket(text) or await routes.promptly(notary.ticket, text)
         return None
@@ -222,7 +217,7 @@ class PassingOn:
         self, routes: PhoneRoutes, head: Upload, ticket: tickets.Ticket, passage: Passage
     ) -> Reply | None:
         """None if this server can count it itself. A close waits for a body that it must turn away."""
-        aggregator = self._aggregator(head.scope)
+        aggregator = self._steward.aggregator(head.scope)
         try:
             with self._room_for(ticket, passage):
                 reply = await self._pass(head, ticket, passage)
@@ -238,7 +233,7 @@ class PassingOn:
     @contextlib.contextmanager
     def _room_for(self, ticket: tickets.Ticket, passage: Passage) -> Iterator[None]:
         room, phone = (
-            self._aggregator(ticket.scope).entrance.room,
+            self._steward.aggregator(ticket.scope).entrance.room,
             tickets.phone_key(ticket.maker, ticket.phone),
         )
         if self._of_phones[phone] >= _MOST_OF_A_PHONE:
@@ -261,7 +256,7 @@ class PassingOn:
         return len(self._of_phones)
 
     async def _pass(self, head: Upload, ticket: tickets.Ticket, passage: Passage) -> Reply | None:
-        aggregator = self._aggregator(head.scope)
+        aggregator = self._steward.aggregator(head.scope)
         aggregator.fitness.require_none(Ailment.DRAINING)
         names = self._steward.for_turn(head.scope, ticket.maker, ticket.phone)
         for line in self._lines_to(names, aggregator):

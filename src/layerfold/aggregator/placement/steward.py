@@ -14,6 +14,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import records, tickets
 from layerfold.protocol.messages import MOST_SERVERS
 from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
 from layerfold.support import logs
 from layerfold.support.clock import now_s
@@ -88,15 +89,21 @@ class Steward:
         for scope, aggregator in self._served.items():
             aggregator.residence.follow(self._table.get(scope))
 
+    def aggregator(self, scope: str) -> Aggregator:
+        """For a request that has waited, while its model may have gone."""
+        if scope not in self._served:
+            raise Refusal(Reason.UNAVAILABLE, "the model has just been deleted")
+        return self._served[scope]
+
     def for_check_in(self, scope: str, phone: str) -> list[str]:
         """The servers to try, by name."""
-        if (place := self._served[scope].residence.place) is None:
+        if (place := self.aggregator(scope).residence.place) is None:
             return [self.name]
         return [*routes.by_phone(place.homes, phone), *filter(None, [place.standby])]
 
     def for_turn(self, scope: str, maker: str, subject: str) -> list[str]:
         """The same for a phone's downloads and upload. Empty if any server is as good as another."""
-        aggregator, phone = self._served[scope], tickets.phone_key(maker, subject)
+        aggregator, phone = self.aggregator(scope), tickets.phone_key(maker, subject)
         place, state = aggregator.residence.place, aggregator.tracker.state
         if not (state and state.book.settings.masking):
             return self.for_check_in(scope, phone) if place else []
