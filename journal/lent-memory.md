@@ -4,7 +4,7 @@
 
 `memory_gb` was [shared among all of a cluster's models](one-memory-setting.md), so that any server could take any model. With [placement](placement.md) a server is a member of only a few, and the parts of the others lay idle.
 
-We found it while tracing slow closes, in the logs of the first full-size run on separate machines. Its aggregators had 12 GB, which is about the least for 32 models. So nearly every model had the least plan:
+We found it while tracing slow closes, in the logs of the first full-size run on separate machines. Its aggregators had 12 GB for 32 models, and nearly every model had the least plan:
 
 | For 45M values | The least | Ample |
 |---|---|---|
@@ -14,6 +14,9 @@ We found it while tracing slow closes, in the logs of the first full-size run on
 | Old weights fetched before the seal | None | 537 MB |
 
 Over loopback that costs little. Between sites each commit and each layer waits for round trips, so a model took a few updates a second, whatever its server could do.
+
+**A correction.** This entry first called 12 GB about the least for 32 models. `memory.plan` says otherwise. The least is 24.8 GB for 32 models of 45M values, and about 20 GB for that run's 1.2 billion values in all. Whitening, which came later, adds only 6% at 45M. 12 GB is about the least for 32 models of 20M.
+So by the plan those aggregators had less than the least. An aggregator refuses a model that does not fit, and we have not traced whether these did, or whether the 12 GB was noted wrongly. [The manual](../docs/operations.md#memory-for-several-models) has the computed table.
 
 ## Options
 

@@ -69,3 +69,27 @@ The same model then rewrote these passages, from the code:
 Five smaller changes came from questions that were clear: an example of `--keep` with `--keep-days`, whole commands for `--all-at-once` and for going back, "today's `judge_by`", and "Named" in the table of a rehearsal's files.
 
 **Limits.** The reader marked itself. It had the questions before it read, and so knew what to look for. Nothing was tried on a cluster, and no fresh reader has read the new passages.
+
+## A fresh reading of the other twenty
+
+A second model that had not seen the project answered the other twenty questions in the same way, and wrote its answers down before it opened those from the code.
+
+**It had 18 right, two partly right, and none wrong.** Eleven questions were clear, seven needed a second reading, and two had a part that the manual did not state. It guessed both of those rightly: that a suggestion uses no network, and that a rehearsal cannot use the stand-in.
+
+In one miss, it could not say what becomes of an old key holder that was switched off when an upgrade was finished. In the other, it did not say that an aggregator which is stopped with SIGTERM leaves no record in `status`. The manual said neither.
+
+| Subject | Where the reader stumbled | The change |
+|---|---|---|
+| An old key holder | The makers' guide said that an upgrade "cannot be finished without you", and Operations that `finish` can go on without a silent server. | Both pages have both cases. The code leaves such a holder out only if the terms' format has changed, which is less than the prepared answer claimed. |
+| An aggregator that drains | "Nobody is paged", and nothing on `status` | Stated, for a pool too |
+| Memory for several models | "The least memory of all its models added together", with no example. The journal said 12 GB for 32 models. | A rule, an example and a table from `memory.plan`: 24.8 GB for 32 models of 45M. The manual's figures were right, and [the journal's was not](lent-memory.md). |
+| A stolen backup machine | "Guard the public key from whoever can write to the bucket", though the sender must have both. Nothing on a lost private key. | It says that the sender can forge, and what to do without the key. |
+| A full backup disk | Backups that the new one would "displace" | Plain words, and an example |
+| A home and its standby both lost | Missing from the table of moves, and "after 5 s" had no beginning. | A row, and the time's start |
+| A reboot beside a dead node | "4 s" alone in a cell | An example, which also says that rounds wait |
+| A runnable model on a held channel | The makers' guide never named runnable models. | An example there |
+| A private round that is too dear | Only a first turn was described. | The rule comes first: the library never takes other layers. |
+
+Smaller changes state the two guessed facts and what happens if all aggregators stall. Others mend passages that no question was about: a model's number of homes, the queue of closes, an emptied node's cluster, a mean that is "against" a version, "13% more" with no noun, and an "it" in the results of learning.
+
+**Limits.** This reader too marked itself, and had the questions before it read. It read the guides, but only parts of the reference, and not the pages on the protocol, curl or the Python client. The table of memory is computed on simulated storage, and was not measured. No fresh reader has read the new passages.
