@@ -6,7 +6,7 @@ from collections import defaultdict
 from tests.audit import formats
 from tests.audit.drills.drill import MAKERS
 from tests.audit.private import check_private_total, is_private, noise_of, size_of
-from tests.audit.recompute import check_age, check_step, check_total, sent_layers
+from tests.audit.recompute import age_of, check_age, check_step, check_total, sent_layers
 
 
 async def read(drill, stage, last=None):
@@ -76,7 +76,10 @@ def check_sums(reading, history, data, report, before_the_grid=()):
                 )
             if stated["applied"]:
                 before, after = (manifests[n]["layers"][index] for n in (number - 1, number))
-                if mean is not None:  # Up to 0.5.0, a private step left the age at `steps`.
+                if any(number <= one["last"] for one in history.ops["fixed_rates"]):
+                    # Release 0.1.0 searched for no rate, so the search begins at the upgrade.
+                    report.require(age_of(after) == after["steps"], "average", where, after)
+                elif mean is not None:  # Up to 0.5.0, a private step left the age at `steps`.
                     check_age(where, layer, summary["optimiser"], before, after, searches, report)
                 states[index] = check_step(
                     where, layer, summary, stated, before, after, mean, states[index], files, report

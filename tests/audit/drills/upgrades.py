@@ -84,6 +84,8 @@ class Upgrade(Drill):
         cluster, faults = self.cluster, self.faults
         logs = {path.name for node in cluster.storage for path in node.disk.glob("blobs/sums/log*")}
         self.record.add("old_logs", count=len(logs), has_grid=has_grid(self.release))
+        if self.is_first:
+            self.record.add("fixed_rates", last=OPEN_ROUND - 1)
         if self.is_odd:
             await faults.kill(cluster.aggregators)
         nodes = [*cluster.aggregators, *cluster.storage]
