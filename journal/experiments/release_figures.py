@@ -21,6 +21,7 @@ WHITENED = [sys.executable, str(HERE / "whitened.py"), "bench", "--json"]
 FLOWER = [os.environ.get("FLOWER_PYTHON", "python"), str(HERE.parents[1] / "benchmarks/flower_round.py")]
 FLAT = "--lean --tls --phones 5000 --senders 200 --processes 12"
 PACED = "--paced --tls --lean --processes 12"
+# A speed other than 1 only skips the measuring of idle models.
 JOBS = {
     "paced": (BENCH, PACED),
     "cdn": (BENCH, f"{PACED} --cdn"),
@@ -33,8 +34,8 @@ JOBS = {
         "--lean --tls --phones 10000 --senders 400 --processes 12 --aggregators 1 --aggregator-cores 8",
     ),
     "quick": (BENCH, "--phones 5000 --aggregators 4 --senders 64 --processes 4"),
-    "many": (BENCH, "--models 32 --seconds 75 --processes 12"),
-    "one": (BENCH, "--models 1 --seconds 75 --processes 12"),
+    "many": (BENCH, "--models 32 --speed 1.0001 --seconds 75 --processes 12"),
+    "one": (BENCH, "--models 1 --speed 1.0001 --seconds 75 --processes 12"),
     "flower": (FLOWER, "--tls --update-bytes 4240000 --phones 448 --rounds 2 --cores 8"),
 }
 SHOWN = {
