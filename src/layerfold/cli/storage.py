@@ -43,7 +43,7 @@ def storage(
 
     from layerfold.storage.node.serving import serve
     from layerfold.storage.settings import StorageSettings
-    from layerfold.support import logs
+    from layerfold.support import logs, pages
     from layerfold.support.config import load
 
     flags = {
@@ -56,6 +56,7 @@ def storage(
     }
     settings = load(StorageSettings, config, flags)
     logs.configure()
+    pages.keep_at_most(0)  # A node holds whole files only now and then, while it copies or mends them.
 
     async def run() -> None:
         serving = asyncio.create_task(serve(settings))

@@ -127,7 +127,7 @@ _pool = _Pool()
 
 
 def keep_at_most(size_bytes: int) -> None:
-    """Set the pool's size. It can grow by an eighth and keep its pages."""
+    """Set the pool's size. It can grow by an eighth and keep its pages. With 0, every page goes back."""
     _pool.size_bytes = size_bytes
 
 
@@ -159,7 +159,8 @@ def recycled_buffer(
     if size_bytes < _LEAST_RECYCLED_BYTES:
         return (small := uncleared_buffer(size_bytes))[: fill(small)]
     if not (found := _pool.lend(size_bytes)):
-        return (fresh := otherwise(size_bytes))[: fill(fresh)]
+        fresh = (otherwise if _pool.size_bytes else huge_buffer)(size_bytes)  # The C heap would keep it too.
+        return fresh[: fill(fresh)]
     memory, give_back, extent = found
     try:
         size_bytes = fill(memory)

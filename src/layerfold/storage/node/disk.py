@@ -29,7 +29,7 @@ T = TypeVar("T")
 Fill = Callable[[memoryview, xxh3.Hashing | None], None]
 """Writes the next bytes, and gives them to the hash while they are in the processor's cache."""
 
-CHUNK_BYTES = 8 << 20
+CHUNK_BYTES = 4 << 20
 BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""
