@@ -1,6 +1,6 @@
 """One turn of a release's benchmarks, with a short line for each: `release_figures.py JOB...`.
 
-It uses whichever Layerfold its interpreter has, so run it with each release's in turns, from that release's folder.
+It uses whichever Layerfold its interpreter has, so run it with each release's in turns.
 Jobs that are joined by `+` run side by side, on equal shares of the cores.
 `idle` starts its cluster at once, and times it when the other jobs have ended.
 `flower` needs an environment at `FLOWER_PYTHON`, as `benchmarks/flower_round.py` says.
@@ -27,6 +27,7 @@ JOBS = {
     "cdn": (BENCH, f"{PACED} --cdn"),
     "flat": (BENCH, FLAT),
     "masked": (BENCH, f"{FLAT} --masked"),
+    "close": (BENCH, f"{FLAT} --warm-up --timeline"),
     "second": (BENCH, f"{FLAT} --warm-up"),
     "whitened": (WHITENED, f"{FLAT} --warm-up"),
     "eight": (
@@ -68,8 +69,10 @@ def play(names):
         program, options = JOBS[name]
         pinned = ["taskset", "-c", ",".join(map(str, cores[at * each :][:each]))]
         time.sleep(15 * bool(at))  # So that their closes do not share the disk.
-        out = tempfile.TemporaryFile("w+")
-        running.append((name, out, subprocess.Popen([*pinned, *program, *options.split()], stdout=out, stderr=out)))
+        out = tempfile.TemporaryFile("w+")  # noqa: SIM115
+        running.append(
+            (name, out, subprocess.Popen([*pinned, *program, *options.split()], stdout=out, stderr=out))
+        )
     for name, out, process in running:
         status = process.wait()
         out.seek(0)
@@ -78,7 +81,16 @@ def play(names):
             if line.startswith("{"):
                 found = json.loads(line)
                 words = (f"{word}={short(found[key])}" for key, word in SHOWN.items() if key in found)
-                print(name, *words, *found.get("problems", [])[:2], f"({time.monotonic() - began:.0f} s)", flush=True)
+                print(
+                    name,
+                    *words,
+                    *found.get("problems", [])[:2],
+                    f"({time.monotonic() - began:.0f} s)",
+                    flush=True,
+                )
+                for one in (found, found.get("first_round", {})) if "timeline" in found else ():
+                    last = one["timeline"]["slowest_closes"][0]
+                    print(" ", *map(short, [*last["steps_s"], last["last_reducer"], last["warnings"]]))
         if status:
             print(name, f"FAILED with {status}:", text[-300:], flush=True)
 
@@ -87,7 +99,7 @@ def main(jobs):
     began, idle = time.monotonic(), None
     if "idle" in jobs:
         command = [sys.executable, str(HERE / "idle_cluster.py"), str(IDLE_SPELL_S)]
-        idle = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        idle = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
     for job in jobs:
         if job != "idle":
             play(job.split("+"))

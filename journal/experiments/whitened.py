@@ -1,7 +1,7 @@
 """The `layerfold` command with every block's step wholly whitened: `whitened.py bench --warm-up ...`.
 
-Real training with thousands of phones whitens every block. The bench's rounds never qualify, since each is a first
-round or repeats its payloads. The second round's close reads the covariances that the first one stored.
+Real training with thousands of phones whitens every block. The bench's rounds never qualify, since each is a
+first round or repeats its payloads. The second round's close reads the covariances that the first one stored.
 """
 
 import os
