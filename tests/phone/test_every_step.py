@@ -269,7 +269,10 @@ async def test_python_recovers_from_a_fault_at_any_point(field, tmp_path, settin
 
 
 @pytest.mark.parametrize("settings", [MASKED | PRIVATE], ids=["both"])
-async def test_no_fault_lets_a_server_tell_two_of_pythons_texts_apart(field, tmp_path, settings):
+async def test_no_fault_lets_a_server_tell_two_of_pythons_texts_apart(field, tmp_path, settings, monkeypatch):
+    # A file is saved as it arrives, so chance would decide which call has the fault.
+    monkeypatch.setattr("layerfold.client.machine.fetching._STEP_BYTES", 1 << 40)
+
     async def seen_of(text, fault, step):
         folder, field.seen[:] = tmp_path / f"{fault}-{step}-{text}", []
         with (disk := Disk(fault, step)).under(folder), disk.outlived():

@@ -105,8 +105,8 @@ def test_no_log_is_larger_than_the_smallest_aggregator_has_room_to_replay(monkey
     def plan(memory_bytes, *wanted):
         return grown(memory_bytes, *wanted)._replace(log_bytes=1 << 20 if memory_bytes > 2e9 else 1)
 
-    def noted(draft):
-        jobs = finish(draft)
+    async def noted(draft):
+        jobs = await finish(draft)
         logs_bytes.append(len(draft.log))
         return jobs
 
