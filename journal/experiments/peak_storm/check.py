@@ -251,6 +251,7 @@ def flags(events):
     for one in of["put"]:
         puts[key(one)].append(one)
     counted = {key(one)[:4] for kind in ANSWERS for one in of[kind] if one["status"] == 200}
+    counted |= {key(one)[:4] for one in of["put"] if one.get("reason") == "maker_full"}  # Or refused.
     kept = {(one["model"], one["number"]) for one in of["last_version"]}
     left_out, near, times, waits = defaultdict(list), 0, [], defaultdict(list)
     for name, own in puts.items():
@@ -262,8 +263,7 @@ def flags(events):
             arrived = [
                 one
                 for one in own
-                if one.get("sent", 9e9) < closing - 0.15
-                and one.get("reason") not in ("overloaded", "maker_full")
+                if one.get("sent", 9e9) < closing - 0.15 and one.get("reason") != "overloaded"
             ]
             near += any(one["sent"] > closing - 1 for one in arrived)
             if arrived and name[:4] not in counted and ways[name] != "hang_up":

@@ -29,6 +29,7 @@ parser.add_argument("--fill", action="store_true", help="at times, every storage
 parser.add_argument("--grow", action="store_true", help="silent storage nodes are replaced")
 parser.add_argument("--from-old", action="store_true", help="the first minute runs on --old's servers")
 parser.add_argument("--dark", type=float, help="storage's first fault: a node is cut off for so many seconds")
+parser.add_argument("--left-mb", type=int, help="with --fill: so much is left at once, and for good")
 own, sys.argv[1:], every_word = *parser.parse_known_args(), sys.argv[1:]
 sys.path.insert(0, str(Path(__file__).parent.parent / "masked_storm"))
 import placed_storm
@@ -223,17 +224,18 @@ class Storm(placed_storm.Storm):
     async def fill(self):
         """Something else takes all but a little of every storage node's disk, and the rounds take the rest."""
         while own.fill and not self.is_calm:
-            await self.sleep(self.rng.uniform(30, 50))
+            await self.sleep(5 if own.left_mb else self.rng.uniform(30, 50))
             if self.is_calm:
                 return
-            t0, left = time.time(), self.rng.choice([0, 20, 150, 300]) << 20
+            t0 = time.time()
+            left = (own.left_mb or self.rng.choice([0, 259, 262, 268])) << 20  # A node keeps 256 MiB free.
             rig.say("all disks have", left >> 20, "MB")
             nodes = list(self.cluster.storage)
             for node in nodes:
                 with contextlib.suppress(OSError), (node.data_dir / "filler").open("wb") as filler:
                     size = shutil.disk_usage(node.data_dir).free - left
                     await asyncio.to_thread(os.posix_fallocate, filler.fileno(), 0, size)
-            await self.sleep(self.rng.uniform(65, 80))
+            await self.sleep(9999 if own.left_mb else self.rng.uniform(65, 80))
             await self.cli("status")
             for node in nodes:
                 (node.data_dir / "filler").unlink(missing_ok=True)
@@ -249,7 +251,7 @@ class Storm(placed_storm.Storm):
             end, saved = time.time() + self.rng.uniform(40, 80), set()
             while time.time() < end and not self.is_calm:
                 if ref := await self.get(None, {}, "/v1/versions/latest?model=guest", self.token):
-                    for number in set(range(ref["version"] + 1)) - saved:
+                    for number in {max(0, ref["version"] - back) for back in range(3)} - saved:
                         saved |= {number} if await self.version("version", ref["model"], number) else set()
                 await asyncio.sleep(2)
             t0 = time.time()
