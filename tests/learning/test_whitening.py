@@ -180,6 +180,30 @@ def test_both_checkers_follow_every_share_through_zeros_and_sudden_falls(scale):
     assert not checker.explains(zeros, step(layer, mean, state, 70, 0.99)[0], mean, 1.0, 1.0, 1.0)
 
 
+def test_the_checker_allows_the_servers_shares_and_none_beyond_a_limit():
+    """The means are noise, then repeat each other, then come from too few phones, and then are noise."""
+    layer, shares = layer_of((16, 32)), []
+    server = Server(Layout((layer,)), [np.zeros(512, np.float32)], RoundSettings(quorum=2))
+    checker = Optimiser({"optimiser": "muon"}, layer)
+    for number, (phones, signal) in enumerate(np.repeat([(60, 0), (60, 1), (8, 0), (60, 0)], 20, axis=0)):
+        deltas = signal + normal((phones, 512), number) * np.float32(phones / 60) ** 0.5
+        server.receipts = [server.count("a", Profile(1), 1, {0: each.astype(np.float32)}) for each in deltas]
+        old, mean, [rule] = server.weights[0].copy(), server.means()[0], server.rules()
+        server.close(server.receipts)
+        shares.append(share := server.state.paces[0].whitening)
+        checker.shrink(rule.shrinking, rule.rising)
+        assert checker.allows_share(share, mean, phones), number
+        assert not (number > 1 and checker.allows_share(share + 0.05, mean, phones)), number
+        assert checker.explains(old, server.weights[0], mean, server.rates[0], rule.damping, share), number
+    assert shares[19::20] == [1, 0, 0, 1] and not checker.allows_share(0.8, mean, 60)
+
+
+@pytest.mark.parametrize("layer", [layer_of((8, 16), kind="head"), layer_of((4, 400)), layer_of((9,))])
+def test_the_checker_allows_no_share_on_a_layer_that_is_never_whitened(layer):
+    checker, mean = Optimiser({"optimiser": "muon"}, layer), normal(layer.size)
+    assert checker.allows_share(0, mean, 10**6) and not checker.allows_share(0.01, mean, 10**6)
+
+
 def test_an_expert_that_gets_no_more_tokens_rests():
     layer, (first, second) = layer_of((32, 16)), normal((2, 4, 128))
     second[1] = 0

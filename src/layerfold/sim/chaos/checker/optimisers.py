@@ -13,6 +13,8 @@ Doubles = NDArray[np.float64]
 
 TOLERANCE = 1e-3
 """Of the step's length. The servers work in float32, and their matrix products round as they please."""
+SHARE_TOLERANCE = 0.02
+"""The servers keep the recent momentum in bfloat16, and a limit can be five times as steep as its cosine."""
 
 
 class Optimiser:
@@ -23,7 +25,8 @@ class Optimiser:
         self._kind = "adam" if (kind, layer.kind) == ("muon", "head") else kind
         self._layer = layer
         self._steps, self._rising = 0, 1.0
-        self._momentum = self._variance = np.zeros(layer.size)
+        self._momentum = self._recent = self._variance = np.zeros(layer.size)
+        self._share = 0.0
         self._covariances: dict[int, tuple[Doubles, Doubles]] = {}
 
     def knows_state(self, steps: int) -> bool:
@@ -32,6 +35,22 @@ class Optimiser:
     def shrink(self, factor: float, rising: float = 1.0) -> None:
         self._rising = rising
         self._momentum, self._variance = factor * self._momentum, factor**2 * self._variance
+        self._recent = factor * self._recent
+
+    def allows_share(self, share: float, mean: Floats, most_examples: float) -> bool:
+        """Whether the next step may whiten so much, if the layer usually has at most so many examples."""
+        shapes = [sorted(each.shape) for each in matrices(self._layer, self._momentum) if min(each.shape) > 1]
+        sides = np.array(shapes).ravel()
+        if self._kind != "muon" or not shapes or sides.max() > 2048 or sides @ sides > 5 * self._layer.size:
+            return share == 0
+        lengths = np.linalg.norm(mean.astype(np.float64)) * np.linalg.norm(self._recent)
+        limit = min(
+            np.interp(most_examples / sides[::2].max(), (1, 3), (0, 1)),
+            np.interp(mean @ self._recent / (lengths or 1), (-0.95, -0.75, 0.3, 0.6), (0, 1, 1, 0)),
+        )
+        change = max(0.1, 1 / (self._steps + 1))
+        least, most = self._share - change, min(self._share + change, max(self._share - 0.1, limit))
+        return 0 <= share <= 1 and bool(least - SHARE_TOLERANCE <= share <= most + SHARE_TOLERANCE)
 
     def explains(
         self,
@@ -72,7 +91,9 @@ class Optimiser:
         plain = min(0.2, max(0.05, 10 / self._steps))
         b, c = (1 - w) * plain + w * min(0.2, max(0.01, 5 / self._steps)), (1 - w) * plain + w * 0.25
         noises = matrices(self._layer, mean - self._momentum)
+        recent = (1 - plain) * (self._recent if self._share else self._momentum) + plain * mean
         self._momentum = (1 - b) * self._momentum + b * mean
+        self._recent, self._share = recent if w else self._momentum, w
         aheads = matrices(self._layer, (1 - c) * self._momentum + c * mean)
         strip = _even if self._steps > 50 else _orthogonal
         parts = [(1 - w) * by_strip(strip, each) for each in aheads]

@@ -196,6 +196,9 @@ class Audit:
             return
         self.tally["stepped"] += 1
         optimiser.shrink(outcome.shrinking, outcome.rising)
+        most_examples = len(receipts) * self._settings["recipe"]["steps"]
+        if not optimiser.allows_share(outcome.whitening, mean, most_examples):
+            yield Violation("counted_once", f"{name} may not whiten {outcome.whitening} of its step")
         if not optimiser.explains(start, weights, mean, outcome.rate, outcome.damping, outcome.whitening):
             yield Violation("counted_once", f"{name} is not the step that its total gives")
 
