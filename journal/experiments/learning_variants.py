@@ -24,12 +24,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks import full_size
+from benchmarks.server import Server
 from benchmarks.study import checkpoint, suite
-from benchmarks.study.rounds import Training
+from benchmarks.study.rounds import PHONE_RATE, Training
 from benchmarks.study.run import FEDADAM, Run
 from journal.experiments import shampoo
 from journal.experiments.step_lab import Knobs
-from layerfold.learning import optimiser, policy, rates, steering, votes, weighting, whitening
+from layerfold.learning import leans, optimiser, policy, rates, steering, votes, weighting, whitening
 from layerfold.protocol.weights import split
 from layerfold.sim.phones.population import MAKERS, battery_costs
 from layerfold.support import config
@@ -227,8 +228,68 @@ def _protecting(most, gain=3.0):
     ]
 
 
+def _hostile(share, size=1.0, after=20):
+    """That share of the phones add `size` clips along each matrix's faintest directions.
+
+    They learn those from the first rounds' means. A real phone could use its own gradients.
+    """
+    grams, found, means = {}, [], Server.means
+
+    def watched(self):
+        given = means(self)
+        for index, mean in () if found else given.items():
+            for name, each in split(self.layout.layers[index], mean / np.linalg.norm(mean)).items():
+                if each.ndim == 2 and self.layout.layers[index].kind == "block":
+                    rows, columns = grams.get(name, (0, 0))
+                    grams[name] = rows + each @ each.T, columns + each.T @ each
+        return given
+
+    def push(self, number, kinds, clips):
+        if number <= after:
+            return ()
+        for layer in self.engine.layout.layers if not found else ():
+            found.append(flat := np.zeros(layer.size, np.float32))
+            for name in split(layer, flat).keys() & grams.keys():
+                split(layer, flat)[name][:] = np.outer(*(np.linalg.eigh(x)[1][:, 0] for x in grams[name]))
+            flat /= np.linalg.norm(flat) or 1
+        pushes = [flat * np.float32(clip / PHONE_RATE) for flat, clip in zip(found, clips, strict=True)]
+        return np.concatenate(pushes), size * (np.arange(len(kinds)) < share * len(kinds))
+
+    return [mock.patch.object(Server, "means", watched), mock.patch.object(Training, "_push", push)]
+
+
+def _capped(most):
+    """No singular value of a whitened step is over so many times the median one."""
+    whiten = whitening._whiten
+
+    def capped(ahead, *rest):
+        whiten(ahead, *rest)
+        squares, vectors = np.linalg.eigh(ahead.astype(float) @ ahead.T)
+        gains = np.minimum(1, most * np.sqrt(np.median(squares) / squares.clip(1e-30)))
+        step = ((vectors * gains) @ vectors.T).astype(np.float32) @ ahead
+        ahead[:] = step * (np.linalg.norm(ahead) / np.linalg.norm(step))
+
+    return [mock.patch.object(whitening, "_whiten", capped)]
+
+
+def _as_in_0_6_0():
+    """No whitening, a thin block's floor falls in proportion to its phones, and feedback hears them all."""
+    root = steering.supply
+    return [
+        mock.patch.object(whitening, "is_affordable", lambda _: False),
+        mock.patch.object(steering, "supply", lambda phones: root(phones) ** 2),
+        *VARIANTS["strays_count"](),
+    ]
+
+
 VARIANTS = {
     "today": {},
+    "0.6.0": _as_in_0_6_0,
+    **{f"capped_{each}": partial(_capped, each) for each in (1.5, 3)},
+    "hostile_0.01": partial(_hostile, 0.01),
+    "half_hostile_0.01": partial(_hostile, 0.01, 0.45),
+    "faintly_hostile_0.01": partial(_hostile, 0.01, 0.2),
+    "strays_count": lambda: [mock.patch.object(leans, "LEAST_FOR_STRAYS", math.inf)],
     "unwhitened": lambda: [mock.patch.object(whitening, "is_affordable", lambda _: False)],
     **{f"levelled_{each}": partial(_levelled, each) for each in (0, 1, 2)},
     "shampoo": shampoo.patches,

@@ -20,6 +20,10 @@ VOTING_PHONES = 4
 """A maker with fewer on a layer says too little, and has no vote."""
 OUTVOTED_ONE_IN = 4
 """Feedback believes no one voter, nor under this part of them together: two of nine."""
+STRAY_DEVIATIONS = 8.0
+"""Feedback leaves out a phone that is so far from its maker's median phone, along the trace."""
+LEAST_FOR_STRAYS = 16
+"""Fewer phones do not show how far honest ones scatter."""
 MEMORY = 0.9
 USUAL_LEANS = 2.5
 """A maker may lean so many times as far as the median maker does."""
@@ -61,8 +65,9 @@ class Pushes:
     believed: Reals
     """By layer: the least and the most of the mean along the trace that makers bear out, as true lengths.
 
-    They are infinite with too few voters. They always include 0, because a sample of a wide layer can be far
-    off for all makers at once. That is also why they only bound the mean's own agreement.
+    They are infinite with too few voters. They include 0, because a sample of a wide layer can be far off for
+    all makers at once. That is also why they only bound the mean's own agreement. But where stray phones have
+    swayed that, the sample is all there is, and both are the other phones' mean.
     """
     damping: Reals
     """By layer: what the mean is multiplied by, so that a new push is lost in the mean's own noise."""
@@ -115,6 +120,9 @@ class Pushes:
         lowest, highest = (sign * _trimmed_least(sign * means, voters) for sign in (1, -1))
         borne_out = usual * np.array([np.minimum(lowest, 0), np.maximum(highest, 0)])
         believed = np.where(voters.sum(axis=0) >= LEAST_MAKERS, borne_out, [[-np.inf], [np.inf]]).T
+        if not cohort.is_pooled:
+            is_swayed, rest = _without_strays(cohort, steps * cohort.agreement, voters)
+            believed[is_swayed] = np.clip(usual * rest, *believed.T)[is_swayed, None]
 
         weights *= present
         surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
@@ -201,6 +209,29 @@ def _stands_out(sizes: Reals, variances: Reals, free: ArrayLike) -> NDArray[np.b
         return np.zeros(len(sizes), np.bool_)
     usual = np.maximum(np.median(np.abs(sizes), axis=0), np.sqrt(variances))
     return np.asarray((sizes > np.maximum(free, USUAL_HABITS * usual)).any(axis=1))
+
+
+def _without_strays(
+    cohort: Cohort, along: Integers, voters: NDArray[np.bool_]
+) -> tuple[NDArray[np.bool_], Reals]:
+    """By layer: whether a few phones move the mean along the trace beyond chance, and the others' mean.
+
+    At a good rate the honest mean is about 0 there. So one phone that keeps to a direction of its own would
+    raise the rate in every round: `journal/bugs/a-few-hostile-phones-drove-the-rates-up.md`.
+    """
+    cells, values = cohort.maker[cohort.phone] * cohort.layer_count + cohort.layer, along.astype(np.float64)
+    makers = medians(cells, values, voters.size).reshape(voters.shape)
+    # What all of a maker's phones do alike is for the votes to judge.
+    off = np.abs(values - np.where(voters, makers, _median(makers, voters)).ravel()[cells])
+    spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, off, cohort.layer_count)
+    is_stray = off > STRAY_DEVIATIONS * spread[cohort.layer]
+    phones = cohort.by_maker_and_layer().sum(axis=0)
+    weights, squares, rest, strays = (
+        cohort.by_maker_and_layer(cohort.weight * each).sum(axis=0)
+        for each in (np.ones_like(along), cohort.weight, along * ~is_stray, along * is_stray)
+    )
+    is_swayed = (phones >= LEAST_FOR_STRAYS) & (spread > 0) & (np.abs(strays) > spread * np.sqrt(squares))
+    return is_swayed, rest / np.maximum(weights, 1) / (_LENGTH_STEPS * probe.ONE)
 
 
 def _steepness(cohort: Cohort, along: Integers, present: NDArray[np.bool_]) -> Reals:
