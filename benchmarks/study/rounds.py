@@ -163,10 +163,12 @@ class Training:
 
     def round(self, number: int, kinds: np.ndarray, tokens: np.ndarray) -> np.ndarray:
         """Returns how many phones trained each layer."""
-        if self.run.choice == "all":  # With equal weights and no clip, the round can count as one phone.
+        if self.run.choice == "all":  # Every phone counts as having sent the mean.
             deltas = self.engine.by_layer(self.engine.sum(tokens) * (PHONE_RATE / len(kinds)))
             receipt = self.server.count("all", Profile(self.layers), 1, dict(enumerate(deltas)))
-            self.server.close([receipt], self.engine.pool.map)
+            for total in self.server.totals:
+                total *= len(kinds)
+            self.server.close([receipt] * len(kinds), self.engine.pool.map)
             return np.full(self.layers, len(kinds))
         trained = self.uploads(number, kinds, tokens)
         for total, found in zip(self.server.totals, self.engine.by_layer(trained.total), strict=True):

@@ -89,8 +89,10 @@ PLANS["second"] = {
 
 FULL = dict(model="standin", phones=5000, rounds=300, every=30)
 RULES = {"0.6.0": {}, "today": dict(step="product", refresh=2)}
-PLANS["standin"] = {name: FULL | rule for name, rule in RULES.items()} | {
-    f"fedadam {rate}": FULL | FEDADAM | dict(rate=rate) for rate in (0.002, 0.005)
+PLANS["standin"] = {
+    f"{name}, {phones} phones": FULL | rule | dict(phones=phones)
+    for phones in (5000, 1024, 256)
+    for name, rule in RULES.items()
 }
 PLANS["pythia"] = {
     f"{name}, {phones} phones": rule | dict(model="pythia", phones=phones, budget=4, rounds=120, every=20)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from steps import SEARCH_STEPS, Directions
 from text import Dealer
 
-from layerfold.learning import probe, rates, whitening
+from layerfold.learning import probe, rates, steering, whitening
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.policy import Policy
 from layerfold.learning.state import initial_state
@@ -384,6 +384,10 @@ class Run:
         losses = torch.cat([model.run(each, False) for each in filled.split(model.windows)])[: len(rows)]
         return losses.view(len(MAKERS), -1).mean(1).nan_to_num(99).double().cpu().numpy()
 
+    def moved(self, since):
+        moved = [a - b for a, b in zip(self.averages[0], since, strict=True)]
+        return short((dots(moved, moved) / dots(self.start, self.start)).sqrt())
+
     def passes(self):
         return self.dealer.passes
 
@@ -394,12 +398,17 @@ class Run:
             "loss": {0: [round(float(SHARES @ first), 4)]},
             "by_maker": {0: first.round(3).tolist()},
             "rates": {},
+            "moved_since": {},
+            "shares": {},
         }
+        scored = [each.clone() for each in self.start]
         with contextlib.ExitStack() as stack:
             for name, value in job.constants.items():
                 stack.enter_context(mock.patch.object(rates, name, value))
             if job.step != "product":
                 stack.enter_context(mock.patch.object(whitening, "is_affordable", lambda _: False))
+                root = steering.supply  # In 0.6.0 a thin block's floor fell in proportion to its phones.
+                stack.enter_context(mock.patch.object(steering, "supply", lambda phones: root(phones) ** 2))
             while self.done < job.rounds and time.time() < deadline_s:
                 self.round()
                 if job.measure and self.done in (5, 15, 30, 60, 120, 240):
@@ -412,12 +421,14 @@ class Run:
                     others = self.averages[1:] if self.done == job.rounds else ()
                     scores = [self.score(each) for each in (self.averages[0], self.w, *others)]
                     found["loss"][self.done] = [round(float(SHARES @ each), 4) for each in scores]
+                    found["moved_since"][self.done] = self.moved(scored)
+                    found["shares"][self.done] = list(self.directions.shares)
+                    scored = [each.clone() for each in self.averages[0]]
                     found["by_maker"]["last"] = scores[job.fade].round(3).tolist()
                     if not SHARES @ scores[0] < SHARES @ first + 1:
                         break
-        moved = [a - b for a, b in zip(self.averages[0], self.start, strict=True)]
         return found | {
-            "moved": short((dots(moved, moved) / dots(self.start, self.start)).sqrt()),
+            "moved": self.moved(self.start),
             "named": self.named,
             "anchors": [] if self.anchors is None else short(np.nan_to_num(self.anchors)),
             "passes": max(self.passes()),
