@@ -243,6 +243,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Each maker's sums have room for its share](room-by-share.md)
 - [Other holders stand in for a maker's that is down](stand-ins.md)
 - [Masked rounds of 200,000 phones, and what they cost](masks-at-scale.md)
+- [Key holders keep what they have checked](holders-keep-what-they-checked.md)
 - [What a server sees of a turn](what-a-server-sees-of-a-turn.md)
 
 ### Operating

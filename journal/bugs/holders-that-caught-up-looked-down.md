@@ -1,17 +1,18 @@
-# Holders that were catching up looked down (partly open)
+# Holders that were catching up looked down
 
 **Found by** a model that traced [slow closes of 32 masked models](../masks-at-scale.md#32-models) after every server was killed.
 
-**How it showed.** `status` listed five models as `stalled`. It said that all nine holders were awaited, with "no answer", and that their makers should bring them back. All nine were up and working, and the rounds were published within 30 s with no help. An operator who restarted them would have begun the wait again.
+**How it showed.** `status` listed five models as `stalled`. It said that all nine holders were awaited, with "no answer", and that their makers should bring them back. All nine were up and working, and the rounds were published within 30 s with no help. An operator who restarted them would have begun the wait again. Reducers also logged `holder_failed` against sound holders, with "round 1 is published", 21 and 25 times in two runs.
 
-**Cause.** A restarted holder has no envelopes, so the close sends it the round again. `Holders.shares` tries for 10 s at a time. It took any holder that had not finished by then for one that had not answered.
+| Cause | Fix |
+|---|---|
+| A restarted holder had no envelopes, so the close sent it the round again. | It [keeps what it has checked](../holders-keep-what-they-checked.md) on its disk. A power cut or an old disk can still cost it some. |
+| `Holders.shares` tries for 10 s at a time, and took a holder that had not finished for one that had not answered. Every such try became `Awaiting`, which `is_stalled` takes to need an operator. | A try in which enough holders are taking envelopes raises `CatchingUp`. The beat carries that apart, so `status` has words for it, and the round is not stalled. |
+| After 5 s the two spare holders were asked too, and each had to be sent everything. | They are not asked while enough of the others are catching up. |
+| `Link._supply` noted the reducer's own failed read as the holder's trouble. | It raises `Unread`, and notes nothing. The message says that the envelopes cannot be read, and no longer names holders. |
 
-**Fixed.** If the holders that are being sent envelopes would be enough, the message says that, and to leave them running. A second run of 32 models showed the new words.
+A holder counts as taking envelopes for 50 s after its last batch, since a batch may take 25 s on a slow link. We first counted the batches of each try, but then a slow link would look stalled in two tries of three. A holder that has been sent the round five times over no longer counts, since it keeps losing them.
 
-**Test.** `test_holders_that_are_being_sent_a_round_again_are_not_said_to_be_down`, in `tests/holder/test_faults.py`, which failed before the fix. What follows has no test.
+**Tests.** In `tests/simulation/test_holder_restarts.py`, `test_a_round_is_not_stalled_while_holders_take_what_they_lack` and `test_a_close_sends_nothing_again_to_holders_that_all_restarted`. In `tests/holder/test_faults.py`, `test_a_read_that_fails_in_the_aggregator_is_not_the_holders_trouble`. All three failed before. `test_a_round_is_stalled_once_no_envelope_gets_through` holds the other side.
 
-**Still open.** `Keys._shares` turns every such try into `Awaiting`, and `diagnosis.is_stalled` takes any `Awaiting` to need an operator. So `stalled` is true until the holders have caught up, and `LayerfoldRoundStalled` would page if that took two minutes. No close here took over one. A round of 200,000 might, and was not tried.
-
-**The fix to make.** Raise a kind of `Unavailable` of its own from a try in which enough holders took at least one batch. Carry it in the beat apart from `awaits`, so that `status` has its words and `is_stalled` passes over it. A try that delivers nothing must still count as stalled.
-
-**Also seen.** A reducer that is overtaken by the publication logs `holder_failed` against sound holders, with "round 1 is published": 21 and 25 times in the two runs. `Link._supply` notes the reducer's own failed read as the holder's trouble, which the next answer clears. It should raise that one without noting it.
+**Cost.** One more field in a beat, which is left out while it is false. If envelopes stop arriving, `status` takes up to a minute to call the round stalled.
