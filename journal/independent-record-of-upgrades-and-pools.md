@@ -46,7 +46,7 @@ The first checker caught each of eleven faults that were planted in the record o
 | Rounds of over a minute | In 8101 the checker had not allowed for a deadline of 65 s, and now does. The others had a comparison, lay across a rescue or a restore, or are in the next row. |
 | Two masked models had no version for over 100 s, in 8107 | Six holders were upgraded within one round, and another was then killed. The round waited for it, [as the manual says](../docs/masks.md#when-holders-fail). **So holders that all upgrade within one round leave that round with none to spare.** |
 | Two masked steps were off by over 0.25, and eleven phones' parts by over 0.35, in 8107 | All were in that model's first whitened round. The checker cannot know the masks' rounding, and covariances of a single sample seem to magnify it: the phones' errors had a deviation of 0.15 there, and 0.04 in the rounds before and after. The largest was 0.49, where a missing phone gives 1. We left the limits as they were. |
-| Bodies that were begun before a close, and ended `stale` | Most had heard `maker_full` or `overloaded`, or were begun beside a frozen or dark server. An app's record does not say which server it tried. **Four were not traced:** two in 8108, begun 0.2 and 1.1 s early, and two in 8109, begun 1.1 and 1.5 s early while every request took about a second. A storm notes when a request is begun, and not when its last byte leaves. So we wrote `last_bytes.py`, below. |
+| Bodies that were begun before a close, and ended `stale` | Most had heard `maker_full` or `overloaded`, or were begun beside a frozen or dark server. An app's record does not say which server it tried. **Four were not traced:** two in 8108, begun 0.2 and 1.1 s early, and two in 8109, begun 1.1 and 1.5 s early while every request took about a second. A storm notes when a request is begun, and not when its last byte leaves. So we wrote `last_bytes.py`, below, and [later traced such uploads](uploads-just-before-a-close.md). |
 | One upload had no answer in 8 s, in 8103 | Most of storage was down for the rescue. We did not trace it further. |
 | Two makers lacked a figure, in 8106 | A restore had taken that round. |
 | A node exited, in 8107 | It had the previous release after the finish, and said so. |

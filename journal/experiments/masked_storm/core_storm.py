@@ -71,7 +71,9 @@ class Storm:
         try:
             async with (
                 asyncio.timeout(limit_s),
-                self.session.request(method, url + path, data=body, headers=headers) as answer,
+                self.session.request(
+                    method, url + path, data=body, headers=headers, trace_request_ctx=got
+                ) as answer,
             ):
                 data = await answer.read()
                 is_file = path.startswith("/v1/files/") and answer.ok
@@ -523,6 +525,12 @@ class Storm:
         await self.cli("restore", "--check", self.backups)
 
 
+async def note_sent(_, context, __):
+    """A request may wait long for its handshake, so its start does not say when its body left."""
+    if isinstance(context.trace_request_ctx, dict):
+        context.trace_request_ctx["whole_at"] = time.time()
+
+
 async def case(folder, control):
     own = {"commit_interval_s": 0.5, "max_open_uploads": 100} | json.loads(options.aggregator)
     cluster = rig.Cluster(
@@ -543,7 +551,9 @@ async def case(folder, control):
         mounts.callback(subprocess.run, ["umount", "--lazy", disk])
     async with mounts, cluster:
         connector = aiohttp.TCPConnector(limit=0, ssl=cluster.ssl_context)
-        session = await mounts.enter_async_context(aiohttp.ClientSession(connector=connector))
+        (tracing := aiohttp.TraceConfig()).on_request_chunk_sent.append(note_sent)
+        session = aiohttp.ClientSession(connector=connector, trace_configs=[tracing])
+        await mounts.enter_async_context(session)
         rig.write_model(path := folder / "model.safetensors", LAYERS, options.width)
         for name, settings in MODELS.items():
             await cluster.command(

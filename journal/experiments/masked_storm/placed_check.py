@@ -48,7 +48,7 @@ for path in Path(of["setup"][0]["folder"]).glob("cluster/*/log.txt"):
                 said.get("round", said.get("version")),
             )
             at = datetime.fromisoformat(said["time"]).timestamp()
-            steps[name] = min(steps.get(name, at), at)
+            steps[name] = min(steps.get(name, at), at - said.get("write_s", 0))
 answers, ways = defaultdict(list), {key(one): one["way"] for one in of["body"]}
 for one in of["put"] + of["look_up"] + of["last_look"]:
     answers[key(one)].append(one)
@@ -58,17 +58,17 @@ given = {
 phones, kept = {name[:4] for name in given}, {(one["model"], one["number"]) for one in of["last_version"]}
 print("receipts by way:", dict(Counter(ways[name] for name in given)))
 
-tried = 0
+tried = in_time = 0
+HAS_LAST_BYTES = any("whole_at" in one for one in of["put"])
 for name, own in answers.items():
     puts = sorted((one for one in own if one["kind"] == "put"), key=lambda one: one["t0"])
     closing = steps.get(("closing", *name[:2]))
     if puts and closing and name[:2] in kept and ways[name] in ("usual", "twice", "old_app", "new_app"):
         early_s = closing - puts[0]["t0"]
         tried += 0.15 < early_s < 1
-        if (
-            early_s > (1 if "app" in ways[name] and "tries" not in puts[0] else 0.15)
-            and name[:4] not in phones
-        ):
+        left = [one["whole_at"] for one in puts[0].get("tries") or puts if "whole_at" in one]
+        in_time += bool(left) and 0 < closing - min(left) < 1
+        if early_s > (0 if HAS_LAST_BYTES else 1 if "app" in ways[name] else 0.15) and name[:4] not in phones:
             told = [
                 (round(o["t0"] - ZERO, 1), o["server"], o.get("reason") or o.get("error")) for o in puts[:5]
             ]
@@ -78,14 +78,22 @@ for name, own in answers.items():
                 "cut_phones" in one for one in during(puts[0]["t0"], closing)
             ):
                 continue  # It was refused for a stated reason, or may never have arrived.
-            if tries := puts[0].get("tries"):  # An app sends its body only when a server asks for it.
-                at = ("t0", "whole_at", "t1")
-                told = [one | {k: round(one[k] - ZERO, 2) for k in at if k in one} for one in tries[:5]]
+            if tries := puts[0].get("tries") or (puts if HAS_LAST_BYTES else ()):
+                times, words = ("t0", "whole_at", "t1"), ("server", "url", "status", "reason", "error")
+                told = [
+                    {k: round(one[k] - ZERO, 2) for k in times if k in one}
+                    | {k: one[k] for k in words if one.get(k) is not None}
+                    for one in tries[:5]
+                ]
+                if "maker_full" in tries[0].get("error", ""):
+                    print("MAKER FULL", *name[:2], ways[name], when, told)
+                    continue
                 if not any(one.get("whole_at", closing) < closing for one in tries):
                     print("NOT SENT IN TIME", *name[:2], ways[name], when, told)
                     continue
             print("UNCOUNTED", *name[:2], ways[name], when, told, during(puts[0]["t0"] - 5, closing))
 print("bodies sent 0.15 to 1 s before a close:", tried)
+print("bodies whose last byte left in the second before a close:", in_time)
 
 for model in of["setup"][0]["models"]:
     times = sorted(at for (step, own, _), at in steps.items() if (step, own) == ("published", model))

@@ -219,9 +219,11 @@ class Closer:
 
     async def _move(self, state: State, move: actions.Move) -> bool:
         to, also = move.to, holdings.OF_THE_SEAL if move.label == "seal" else ()
+        began_s = now_s()
         after = await self._write(transactions.move(state.view, move.label, to, move.members), also)
         if after.applied:
-            logs.event(logger, to.phase, round=to.number, phones=state.book.counted)
+            write_s = round(now_s() - began_s, 3)
+            logs.event(logger, to.phase, round=to.number, phones=state.book.counted, write_s=write_s)
         elif _has_reached(round_in(after), to):  # An earlier copy of this write may have landed.
             logs.event(logger, to.phase, round=to.number, phones=state.book.counted, perhaps_by_another=True)
         if also and round_in(after) == to:
