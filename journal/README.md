@@ -275,6 +275,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The targets for speed with TLS, met and missed](speed-targets.md)
 - [The figures of releases 0.1.0 to 0.3.0](earlier-figures.md)
 - [The figures of 0.5.0: every run, and the aims met and missed](final-figures.md)
+- [The figures of 0.7.0: every run, the aims missed, and their walls](figures-of-0.7.0.md)
 - [Bringing down the cost of a round](cost-of-a-round.md)
 - [The cost of a connection and a request](cost-of-a-request.md)
 - [Bringing down the cost of the close](cost-of-the-close.md)
