@@ -43,7 +43,8 @@ class Busyness:
 
     def note(self, used: Used, has_a_queue: bool) -> None:
         """A bridge or a bond counts bytes that an interface has counted, so only the busiest one tells."""
-        last, self._last = self._last, used
+        last = self._last
+        self._last = used
         passed_s = used.at_s - last.at_s
         moved_bytes = (total - last.link_bytes.get(way, total) for way, total in used.link_bytes.items())
         busy_s = max(
@@ -65,7 +66,8 @@ def _used() -> Used:
 
 def _has_a_queue(aggregator: Aggregator) -> bool:
     """Whether it invites fewer phones because their transfers do not fit."""
-    state, me = aggregator.tracker.state, aggregator.me
+    state = aggregator.tracker.state
+    me = aggregator.me
     told = state.view.traffic.get(me.id) if state and me else None
     return told is not None and told.limit in ("downloads", "uploads")
 

@@ -193,7 +193,8 @@ class Aggregator:
 
     async def _visit(self) -> None:
         """Follow the model without joining it, until this server is wanted."""
-        tracker, spacing_s = self.tracker, 0.0
+        tracker = self.tracker
+        spacing_s = 0.0
         await self._presence.qualify(self._seal_key.fingerprint)
         await self._presence.move_out()
         tracker.is_visiting = True
@@ -496,7 +497,8 @@ class Aggregator:
         traffic = records.Traffic(process=self.admission.process)
         with self.supervisor.containing("admission"):
             traffic = self.admission.traffic(*state, now_s())
-        failing, due = tuple(self.supervisor.failing), self._due.at(now_s(), time.time())
+        failing = tuple(self.supervisor.failing)
+        due = self._due.at(now_s(), time.time())
         return replace(traffic, refusals=dict(self.refusals), failing=failing, renewals=due)
 
     async def _close(self, me: Incarnation, closer: Closer) -> None:

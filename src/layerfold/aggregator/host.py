@@ -56,7 +56,8 @@ class Host:
         self._scopes: dict[str, str] = {}
         """By name, the first model's too."""
         self._running: dict[str, asyncio.Task[None]] = {}
-        self._ending, self._has_begun_one = set[asyncio.Task[None]](), asyncio.Event()
+        self._ending = set[asyncio.Task[None]]()
+        self._has_begun_one = asyncio.Event()
         self._news, self._read = asyncio.Event(), SharedRead(self._follow_list, settings.poll_s)
 
     def known(self, name_or_id: str) -> str | None:

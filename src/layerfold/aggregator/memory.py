@@ -359,7 +359,8 @@ class Budget:
         self._plan_again(() if is_as_before else [one for one in self._taken if one is not self])
 
     def lend(self, is_lending: bool) -> None:
-        was_lending, self._is_lending = self._is_lending, is_lending
+        was_lending = self._is_lending
+        self._is_lending = is_lending
         if is_lending != was_lending and self in self._taken:
             self._plan_again([one for one in self._taken if one is self or not one._is_lending])
 

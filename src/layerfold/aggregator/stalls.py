@@ -76,7 +76,8 @@ async def _watch(tracker: Tracker, me: Incarnation, fitness: Fitness) -> None:
             with contextlib.suppress(Unavailable):  # The poll reports it.
                 if await tracker.ledger.write(transactions.lead(view, me.guard, me.id)):
                     logs.event(logger, "leading", logging.WARNING, incarnation=me.id, why="the leader stalls")
-        began_s, is_timed = now_s(), not tracker.is_dozing
+        began_s = now_s()
+        is_timed = not tracker.is_dozing
         await tracker.pause(_LOOK_EVERY_S)
         if is_timed:
             stalls.note(now_s() - began_s - _LOOK_EVERY_S, now_s())

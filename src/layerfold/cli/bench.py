@@ -257,7 +257,8 @@ def local(
     from layerfold.sim.bench.local import Bench, run
     from layerfold.support.config import assignments
 
-    seed, options = random.randrange(1 << 31) if seed is None else seed, _options(context)
+    seed = random.randrange(1 << 31) if seed is None else seed
+    options = _options(context)
     plan = Bench(
         phones=options["phones"],
         load=_load(options, seed),
@@ -352,7 +353,8 @@ def one_slice(
         raise LayerfoldError(f"{count} slices are numbered from 0 to {count - 1}")
     options = _options(context)
     planned = remote.plan(models, options["phones"], seed) if models else []
-    load, machine = _load(options, seed), (index, count)
+    load = _load(options, seed)
+    machine = (index, count)
     sending = remote.send(settings.load(config), load, planned, machine, options["processes"], start_at)
     for record in run_stoppably(sending).values():
         out.write(msgspec.json.encode(record) + b"\n")

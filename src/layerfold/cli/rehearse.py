@@ -34,7 +34,8 @@ def _named_settings(paths: list[Path], pairs: list[str] | None) -> "dict[str, Ro
 
     found: dict[str, RoundSettings] = {}
     for path in (*paths,) or (None,):
-        name, given = path.stem if path else "defaults", round_settings(path, pairs)
+        name = path.stem if path else "defaults"
+        given = round_settings(path, pairs)
         if name in found:
             raise LayerfoldError(f"two settings files are called {name}: rename {path}")
         found[name] = worth.with_delta(convert(given, RoundSettings, str(path or "--set")), given)

@@ -94,7 +94,8 @@ def _play_text(
     from layerfold.trust.keys import load_key
 
     keys = cluster.load_maker_keys() | {path.stem: load_key(path) for path in key_paths}
-    folder, points = users.read(text), []
+    folder = users.read(text)
+    points = []
     session.tell(*folder.notes)
 
     def on_version(played: live.Played) -> None:

@@ -38,7 +38,8 @@ class Files:
 
     def _list(self) -> None:
         """The paths may come from a generator, which gives them only once."""
-        given, self._given = self._given, ()
+        given = self._given
+        self._given = ()
         self._paths.extend(given)
 
     def read(self) -> list[File]:

@@ -265,7 +265,8 @@ class Holders:
                 raise Refusal(Reason.BAD_LAYOUT, "it has other slots than the terms")
             head.require_from(drawer.maker, drawer.in_a_bucket, sealed, {}, self.pins)
         except Refusal as refusal:
-            link, why = self._links.get(drawer.holder), f"its noise is of no use: {refusal}"
+            link = self._links.get(drawer.holder)
+            why = f"its noise is of no use: {refusal}"
             raise link.failed(why) if link else refusal from None
         try:
             head.sender({}, {})
@@ -376,7 +377,8 @@ class Holders:
         )
         first, keyless = set(links) if shut else first_asked(round) & links.keys(), set[str]()
 
-        voters, spares_at_s = first & {vote.holder for vote in votes}, now_s() + _SPARES_AFTER_S
+        voters = first & {vote.holder for vote in votes}
+        spares_at_s = now_s() + _SPARES_AFTER_S
         lacking, unread, answered = set[str](), set[str](), set[str]()
 
         def will_suffice() -> bool:

@@ -66,7 +66,8 @@ class Holder:
     def __init__(self, trust: Trust) -> None:
         self.trust, self._name = trust, trust.settings.name
         self._disk = Disk(Path(trust.settings.data_dir), self._name)
-        self._voter, self._notebook = Voter(self._disk), Notebook(Path(trust.settings.data_dir))
+        self._voter = Voter(self._disk)
+        self._notebook = Notebook(Path(trust.settings.data_dir))
         self._shelves = Shelves(trust.settings.memory_mb << 20, self._notebook.drop)
         self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
         self._draws, self._noise_thread = Draws(self._name), Pool(1, "noise")
@@ -195,7 +196,8 @@ class Holder:
 
         def work() -> bytes:
             self._close_draw(request)
-            round, signers = self._read(request), [self._voter.key, *self.trust.identities]
+            round = self._read(request)
+            signers = [self._voter.key, *self.trust.identities]
             try:
                 draw = self._draws.of(round, signers, request.strand, request.applied, request.maker)
                 return draw.envelope

@@ -267,7 +267,8 @@ class Link:
         self, round: Round, request: messages.Release, fetch: Fetch, order: Order
     ) -> messages.Released:
         """Sends it the envelopes that it lacks. It has answered once it lacks only those that it refuses."""
-        hopeless, asked = set[bytes](), request
+        hopeless = set[bytes]()
+        asked = request
         given: dict[int, bytes | None] = {}
         too_small: set[int] = set()
         for attempt in range(_MOST_ATTEMPTS):

@@ -105,7 +105,8 @@ class Shelf:
 
     def _add(self, one: Checked) -> None:
         signer = self._signers.setdefault((one.maker, one.key_id), (one.maker, one.key_id))
-        shares, at = one.shares, 0
+        shares = one.shares
+        at = 0
         for place, (slot, weight, signed) in enumerate(one.slots):
             row = shares
             if len(shares) != sharing.SEED_BYTES:

@@ -81,7 +81,8 @@ def make_kit(
     if tokenizer is not None:
         kit = replace(kit, tokens=tokens_of(tokenizer))
         try:
-            kit, why_no_strings = replace(kit, tokenizer=portable(tokenizer, kit.tokens.start)._asdict()), ""
+            kit = replace(kit, tokenizer=portable(tokenizer, kit.tokens.start)._asdict())
+            why_no_strings = ""
         except Unfit as unfit:
             why_no_strings = str(unfit)
     check_limits(kit, {name: each.shape for name, each in tensors.items()})

@@ -138,7 +138,9 @@ def _scored(model: Step) -> dict[int, tuple[str, float]]:
 
 
 def _pieces(model: Step, size: int, special: set[int]) -> Any:
-    made, kinds, scored = ModelProto(), ModelProto.SentencePiece, _scored(model)
+    made = ModelProto()
+    kinds = ModelProto.SentencePiece
+    scored = _scored(model)
     made.trainer_spec.model_type = TrainerSpec.BPE if model["type"] == "BPE" else TrainerSpec.UNIGRAM
     made.trainer_spec.byte_fallback = has_bytes = model["byte_fallback"]
     spec = made.normalizer_spec

@@ -48,7 +48,8 @@ class Factor:
         self._lower = lower = recycled_array(side * side, np.float32).reshape(side, side)
         self._inverses: list[tuple[slice, Floats]] = []
         for columns, panel in _panels(stored, side):
-            first, width = columns.start, panel.shape[1]
+            first = columns.start
+            width = panel.shape[1]
             left = panel - lower[first:, :first] @ lower[columns, :first].T
             corner = np.linalg.cholesky(left[:width] + ridge * np.eye(width))
             inverse = np.linalg.inv(corner).astype(np.float32)

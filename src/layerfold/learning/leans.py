@@ -219,7 +219,8 @@ def _without_strays(
     At a good rate the honest mean is about 0 there. So one phone that keeps to a direction of its own would
     raise the rate in every round: `journal/bugs/a-few-hostile-phones-drove-the-rates-up.md`.
     """
-    cells, values = cohort.maker[cohort.phone] * cohort.layer_count + cohort.layer, along.astype(np.float64)
+    cells = cohort.maker[cohort.phone] * cohort.layer_count + cohort.layer
+    values = along.astype(np.float64)
     makers = medians(cells, values, voters.size).reshape(voters.shape)
     # What all of a maker's phones do alike is for the votes to judge.
     off = np.abs(values - np.where(voters, makers, _median(makers, voters)).ravel()[cells])
@@ -244,7 +245,8 @@ def _steepness(cohort: Cohort, along: Integers, present: NDArray[np.bool_]) -> R
         return np.full(len(cohort.makers), POOLED_STEEPNESS)
     along = along // _LENGTH_STEPS  # The squares' sums must fit 64 bits.
     phones, sums, squares = (cohort.by_maker_and_layer(each) for each in (1, along, along**2))
-    scatter, freedom = present * (squares - sums**2 / np.maximum(phones, 1)), present * (phones - 1)
+    scatter = present * (squares - sums**2 / np.maximum(phones, 1))
+    freedom = present * (phones - 1)
     expected = freedom @ _median(scatter / np.maximum(freedom, 1), freedom > 0)
     found = np.divide(scatter.sum(axis=1), expected, out=np.ones(len(phones)), where=expected > 0)
     return np.asarray(np.clip(found, 1, MOST_STEEPNESS))

@@ -80,7 +80,8 @@ def step(
         remembered = _borne_out(layer, mean, state) if method(settings.optimiser, layer) == "muon" else state
         mean = mean if rule.damping == 1 else mean * np.float32(rule.damping)
         remembered = remembered if rule.rising == 1 else _risen(remembered, mean, steps, rule.rising)
-        swing, share = _swing(mean, recent_of(state)), rule.whitening
+        swing = _swing(mean, recent_of(state))
+        share = rule.whitening
         if rule.pace:
             last = rule.pace.whitening if "covariances" in state else 0.0  # A revert drops those.
             share = whitening.next_share(last, rule.pace.steps, share, -swing)

@@ -194,7 +194,8 @@ class Policy:
         current = [rates.converted(pace, *unit, is_linear) for pace, unit in zip(paces, units, strict=True)]
         trainers = weighting.usual_trainers(self._state.coverage, cohort)
         whitened = self._most_whitening(trainers)
-        freedom, floors = self._freedom(seen), self._floors(cohort, trainers, current, ranges)
+        freedom = self._freedom(seen)
+        floors = self._floors(cohort, trainers, current, ranges)
         fastest = max((current[index].rate for index in self._blocks), default=0.0)
         return [
             rates.Rule(

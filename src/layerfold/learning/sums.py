@@ -85,7 +85,8 @@ class OwnSum:
     def __init__(self, is_for_many_folds: bool = False) -> None:
         """Each fold would unsqueeze and squeeze it. For many, it is found from the running sum's growth."""
         self.shift = self.peak = 0
-        self.data, self.is_for_many_folds = memoryview(b""), is_for_many_folds
+        self.data = memoryview(b"")
+        self.is_for_many_folds = is_for_many_folds
         self.start: memoryview | None = None
         """The running sum as this began, squeezed. While there is one, `data` waits for `settle`."""
 

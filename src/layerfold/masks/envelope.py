@@ -99,7 +99,9 @@ def of_holder(round: Round, drawer: Drawer, identities: Iterable[Ed25519PrivateK
 
 def _holder_in(voucher: bytes, round: Round, holders: committee.Pins, is_witnessed: bool) -> vouchers.Vouched:
     if found := _HOLDERS_VOUCHER.fullmatch(voucher.decode("latin-1")):
-        drawer, public, signatures = Drawer.named(found[1]), found[2], map(bytes.fromhex, found[3].split())
+        drawer = Drawer.named(found[1])
+        public = found[2]
+        signatures = map(bytes.fromhex, found[3].split())
         # Every phone has checked the offer. So its key still counts once the holder's identity is replaced.
         keys = [
             *(offer.life for offer in round.terms.holders if offer.holder == drawer.holder),

@@ -111,7 +111,8 @@ def _is_covered(terms: Terms, noises: Collection[str]) -> bool:
 def flaw_of(terms: Terms, slot: int, phones: Sequence[str], weights: Sequence[int]) -> Flaw | None:
     """Holders apply this too."""
     places = places_of_noise(phones)
-    noises, weights = {phones[at] for at in places}, _without(places, weights)
+    noises = {phones[at] for at in places}
+    weights = _without(places, weights)
     if not weights and tuple(phones) == (NOISE,):
         return None
     if len(weights) < terms.least_phones:

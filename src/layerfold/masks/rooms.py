@@ -80,7 +80,9 @@ def by_share(goal: int, alone: int, makers: Collection[str], last: Mapping[str, 
 
 def errors(plan: Schedule, layers: int, bits: int, rooms: Collection[Room]) -> Errors:
     """As if the layers were alike, and every phone trained them all."""
-    values, rounding, lengths = plan.values // layers, 0.0, 0.0
+    values = plan.values // layers
+    rounding = 0.0
+    lengths = 0.0
     for room in rooms:
         grain = noise.grain(plan, values, bits, room.bucket_phones)
         step = grain * arithmetic.MODULUS / 2**bits / noise.DEVIATION

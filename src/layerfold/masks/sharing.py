@@ -64,7 +64,8 @@ def expand(seed: bytes, place: int, words: int) -> bytes:
 
 def add(rows: Iterable[bytes | memoryview], words: int) -> bytes:
     """A few at a time, so that they stay in the processor's cache."""
-    total, rest = np.zeros(words, np.uint64), iter(rows)
+    total = np.zeros(words, np.uint64)
+    rest = iter(rows)
     while some := list(itertools.islice(rest, _ROWS_AT_ONCE)):
         _native.add_rows(total, b"".join([total.data, *some]))
     return total.tobytes()

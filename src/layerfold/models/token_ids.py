@@ -108,7 +108,8 @@ def _trials(pieces: Sequence[str], added: Sequence[str]) -> Iterator[str]:
 
 def _rules(saved: Mapping[str, Any]) -> object:
     """What decides the ids of texts that no trial has: the order of merges, scores, and longer patterns."""
-    model, patterns = saved["model"], set[str]()
+    model = saved["model"]
+    patterns = set[str]()
 
     def note_patterns(table: dict[str, Any]) -> dict[str, Any]:
         patterns.update(text for text in (table.get("String"), table.get("Regex")) if text and len(text) > 1)

@@ -176,7 +176,9 @@ async def back_up(
 
 async def _with_room(folder: Folder, keep: Keep | None, write: Callable[[], Awaitable[Summary]]) -> Summary:
     """On a full disk, remove the oldest backups that may go, and write again."""
-    steps, sound, removed = backup_keeping.to_make_room(keep, len(folder.listing().indexes)), None, 0
+    steps = backup_keeping.to_make_room(keep, len(folder.listing().indexes))
+    sound = None
+    removed = 0
     while True:
         try:
             return replace(await write(), removed=removed)
@@ -204,14 +206,18 @@ async def _back_up_all(
     ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | None, cluster: Cluster | None
 ) -> Summary:
     began_at = time.time()
-    seen, listing = await ledger.read(records.MODELS, records.SECRETS), folder.listing()
+    seen = await ledger.read(records.MODELS, records.SECRETS)
+    listing = folder.listing()
     if secrets := seen.decoded(records.SECRETS, records.Secrets):
         _require_own(folder, listing, secrets)
-    parts, others, broken = dict[str, Part](), list[Summary](), dict[str, Missing]()
+    parts = dict[str, Part]()
+    others = list[Summary]()
+    broken = dict[str, Missing]()
     for name, scope in scopes.models(seen).scopes.items():
         try:
             if done := await _back_up_another(ledger, blobs, folder, newest, scope):
-                parts[name], others = Part(scope, Path(done.index).name), [*others, done]
+                parts[name] = Part(scope, Path(done.index).name)
+                others = [*others, done]
         except Missing as error:
             broken[name] = error
     listed = scopes.models(seen)

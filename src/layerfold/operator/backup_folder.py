@@ -151,7 +151,9 @@ class Listing(NamedTuple):
 
 class Folder:
     def __init__(self, path: Path) -> None:
-        self.path, self.files, self.lost = path, path / "files", path / "lost"
+        self.path = path
+        self.files = path / "files"
+        self.lost = path / "lost"
 
     def of_model(self, scope: str) -> "Folder":
         return Folder(self.path / "models" / scope)

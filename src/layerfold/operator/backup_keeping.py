@@ -66,7 +66,8 @@ def _facts(backup: Held, keys: Collection[bytes | str]) -> dict[tuple[object, ..
 
     That a key was replaced matters only if it is among the `keys` that a restore could bring back.
     """
-    index, accounts = backup.index, backup.index.accounts
+    index = backup.index
+    accounts = backup.index.accounts
     replaced = [old.ticket_key for old in index.secrets.retired]
     marks = {
         "unprotected": accounts.unprotected,
@@ -93,7 +94,8 @@ def with_evidence(backups: Mapping[Path, Held], kept: Collection[Path]) -> set[P
 
     Later backups know all that earlier ones did, unless a rescue or a restore took the cluster back.
     """
-    found, known = set(kept), dict[tuple[object, ...], float]()
+    found = set(kept)
+    known = dict[tuple[object, ...], float]()
     secrets = [one.index.secrets for path, one in backups.items() if path in kept]
     keys = {key for one in secrets for key in (one.ticket_key, tokens.public_hex(weights.signing_key(one)))}
     for path in sorted(reversed(list(backups)), key=lambda path: path not in kept):

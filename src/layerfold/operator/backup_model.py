@@ -33,7 +33,8 @@ async def back_up_model(
     newest: int | None,
     finish: Callable[[Index], Index] = lambda index: index,
 ) -> Summary:
-    copier, missed = _Copier(blobs, folder), set[str]()
+    copier = _Copier(blobs, folder)
+    missed = set[str]()
     sequence = 1 + max((other.sequence for other in listing.indexes.values()), default=0)
     for attempts_left in reversed(range(_ATTEMPTS)):
         if (index := await _read_ledger(ledger, newest)) is None:
@@ -79,7 +80,8 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index | None:
     if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
         raise LayerfoldError(records.UNFINISHED_RESCUE)
     current = catalogue.current_round(snapshot)
-    release, latest = catalogue.shipping(snapshot), current.base.version
+    release = catalogue.shipping(snapshot)
+    latest = current.base.version
     versions = [
         replace(entry, has_state=version == latest)
         for version, entry in (await paging.version_entries(ledger)).items()

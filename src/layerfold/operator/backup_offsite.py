@@ -105,7 +105,8 @@ async def fetch(store: ObjectStore, folder: Folder, key: Ed25519PrivateKey) -> N
         path.unlink(missing_ok=True)
         files.write(path, data, secret=True)
 
-    there, damaged = await asyncio.to_thread(store.sizes), list[str]()
+    there = await asyncio.to_thread(store.sizes)
+    damaged = list[str]()
     if not (mark := _mark_in(store, there)):
         raise LayerfoldError(f"{store.address} holds no copy of any backups")
     if mark[2] != _name_of(tokens.public_hex(key)):
@@ -168,7 +169,8 @@ def _still_needed(folder: Folder, gone: Collection[str]) -> set[str]:
     """The store may have the last copy of a file that the folder's disk has lost."""
     needed = set[str]()
     for part in (folder, *map(folder.of_model, folder.scopes())) if gone else ():
-        within, listing = part.files.relative_to(folder.path).as_posix(), part.listing()
+        within = part.files.relative_to(folder.path).as_posix()
+        listing = part.listing()
         if listing.damaged:
             needed.update(name for name in gone if name.startswith(f"{within}/"))
         for path in listing.indexes:

@@ -50,7 +50,8 @@ def prune(folder: Folder, keep: Keep, date_s: float, sound: Path) -> Pruned:
 
     named = {path for one in kept for path in parts_of(every[one].index).values()}
     for scope, backups in parts.items():
-        staying, its_folder = named & backups.keys(), folder.of_model(scope)
+        staying = named & backups.keys()
+        its_folder = folder.of_model(scope)
         if staying or scope not in deleted:  # A restore takes its strictest settings from the newest.
             staying = backup_keeping.with_evidence(backups, staying | {*list(backups)[-1:]})
         _remove(its_folder, backups.keys() - staying)

@@ -39,7 +39,8 @@ class BudgetPlan(Struct, frozen=True, kw_only=True):
         cls, settings: RoundSettings, spent: Spending | None, layout: Layout, makers: int
     ) -> "BudgetPlan | None":
         """None without a budget, or if nothing is left of it."""
-        budget, is_masked = settings.budget, bool(settings.masking)
+        budget = settings.budget
+        is_masked = bool(settings.masking)
         if not (budget and (period := accounting.plan(budget, spent, layout, 0))):
             return None
         return cls(

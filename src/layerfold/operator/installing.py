@@ -111,10 +111,12 @@ async def install(
     tell: Callable[[str], None],
 ) -> None:
     """No host is changed before every chosen one has answered, and no server stops before all have built."""
-    hosts, wanted = deployment.read_hosts(folder), _release_of(source)
+    hosts = deployment.read_hosts(folder)
+    wanted = _release_of(source)
     if not (everyone := _servers(hosts)):
         raise LayerfoldError(f"{folder} lists no hosts: name the folder that `layerfold certs` wrote")
-    installer, chosen = _Installer(folder, source, everyone, wait_s, tell), hosts.chosen(names)
+    installer = _Installer(folder, source, everyone, wait_s, tell)
+    chosen = hosts.chosen(names)
     for server in installer.on(chosen):
         if not (path := deployment.place_of(folder, server.host) / f"{server.role}.toml").exists():
             raise LayerfoldError(f"{path} is missing: run `layerfold certs {folder}`")

@@ -116,7 +116,8 @@ async def _stored_config(ledger: Ledger) -> records.Config:
 async def config_of(cluster: Cluster, scope: str) -> tuple[records.Config, Shown]:
     """A lost model's config, by its newest manifests whichever version is copied, and what those show."""
     source = await salvage.Witnesses.of(cluster, (), scope)
-    declared_rho, manifests = await salvage.declared_rho(source), list[Manifest]()
+    declared_rho = await salvage.declared_rho(source)
+    manifests = list[Manifest]()
     for marker in sorted(await source.markers(), key=number_in, reverse=True):
         with contextlib.suppress(Lost):  # An older one may tell as much.
             ref = json.decode(await source.get(marker), type=VersionRef)

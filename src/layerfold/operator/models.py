@@ -90,7 +90,8 @@ async def delete(
             raise commands.overtaken("another change to that model")
         blobs.use(seen.required(records.STORAGE, records.StorageMap))
         await verdicts.catch_up(*scopes.of(ledger, blobs, scope))
-        own, own_blobs = scopes.narrowed(seen, scope), scopes.of(ledger, blobs, scope)[1]
+        own = scopes.narrowed(seen, scope)
+        own_blobs = scopes.of(ledger, blobs, scope)[1]
         spent = await _account(own, own_blobs, is_ending=True)
         known = across_models.merged(listed, spent, await _tokenizer(own, own_blobs))
         shorter = replace(

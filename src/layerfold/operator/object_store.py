@@ -20,7 +20,8 @@ class ObjectStore:
             from botocore.config import Config
         except ModuleNotFoundError:
             raise LayerfoldError("an object store needs `pip install 'layerfold[s3]'`") from None
-        self.address, self._bucket = address.rstrip("/"), parts[1]
+        self.address = address.rstrip("/")
+        self._bucket = parts[1]
         self._prefix = f"{parts[2]}/".lstrip("/")
         config = Config(
             connect_timeout=SILENCE_S,

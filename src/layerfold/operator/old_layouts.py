@@ -22,7 +22,8 @@ from layerfold.storage.interfaces import Blobs, Ledger
 
 async def identities(ledger: Ledger, blobs: Blobs, checkpoint: Checkpoint) -> list[str]:
     """The checkpoint's `weights.identity` in each such layout of the cluster that has the same tensors."""
-    every, found = await every_model.read(ledger, records.ROUND), list[Manifest]()
+    every = await every_model.read(ledger, records.ROUND)
+    found = list[Manifest]()
     for scope, seen in every.having(records.ROUND).items():
         with contextlib.suppress(Missing):
             name = every_model.open_round(seen).base.manifest
@@ -43,7 +44,8 @@ def _shapes(layout: Layout) -> dict[str, tuple[int, ...]]:
 
 
 def _identity_in(old: Manifest, checkpoint: Checkpoint) -> str:
-    layers, frozen = list[LayerFiles](), None
+    layers = list[LayerFiles]()
+    frozen = None
     for layer in old.layout.layers:
         data = weights.encode_file(weights.split(layer, weights.join(layer, checkpoint.tensors)))
         layers.append(LayerFiles(file := names.version_file(0, "weights", data), file))

@@ -206,7 +206,8 @@ async def finish(
 
     used = max(found.highest, shipping(seen).number, config.release_floor)
     number = _fresh_number(used, above)
-    after, shown = found.shown.over(config), found.shown
+    after = found.shown.over(config)
+    shown = found.shown
     dropped = found.dropped + (
         [] if opened.number in found.entries else await dropped_receipts.counted(ledger)
     )
@@ -265,7 +266,8 @@ def _manifest_key(secrets: records.Secrets) -> str:
 
 def _loss(opened: records.Round, config: records.Config, known: Manifest | None, new: VersionRef) -> Loss:
     """`known` is None if no manifest is left."""
-    version, budget = known.version if known else opened.base.version, config.settings.budget
+    version = known.version if known else opened.base.version
+    budget = config.settings.budget
     is_later = version > opened.base.version
     period = known.privacy.period if known and known.privacy else None
     has_changed = period and not (budget and asdict(period.budget) == asdict(budget))

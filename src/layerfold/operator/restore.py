@@ -65,11 +65,13 @@ def _replaced_key(backup: Backup) -> str:
 
 def _lost_rounds(backup: Backup) -> tuple[Manifest | None, Loss]:
     """By every backup in the folder: the highest account, if any has a manifest, and the loss after it."""
-    indexes, manifests = backup.of_this_cluster(), list[Manifest]()
+    indexes = backup.of_this_cluster()
+    manifests = list[Manifest]()
     for index in (backup.index, *indexes):
         with contextlib.suppress(LayerfoldError):  # If it is the newest, the operator is asked.
             manifests.append(backup.folder.manifest(index))
-    known, newest = record.dearest(manifests) if manifests else None, indexes[-1]
+    known = record.dearest(manifests) if manifests else None
+    newest = indexes[-1]
     version = known.version if known else -1
     is_unsure = version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
     is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > version

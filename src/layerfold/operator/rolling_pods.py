@@ -29,7 +29,8 @@ def _pod_of(found: Item | None, its_set: Item) -> _Pod:
     """A pod that is ending, or not made yet, comes back with the present values."""
     if found is None or "deletionTimestamp" in found["metadata"]:
         return _Pod("", "", False, False)
-    own, conditions = found["metadata"], found["status"].get("conditions", ())
+    own = found["metadata"]
+    conditions = found["status"].get("conditions", ())
     is_ready = any((one["type"], one["status"]) == ("Ready", "True") for one in conditions)
     is_outdated = own["labels"]["controller-revision-hash"] != its_set["status"]["updateRevision"]
     return _Pod(own["name"], own["uid"], is_ready, is_outdated)
@@ -74,9 +75,11 @@ class _Api:
     async def pods(self) -> dict[rolling.Server, _Pod]:
         sets = await self._call("GET", f"/apis/apps/v1/{self._place}/statefulsets{self._servers}")
         listed = await self._call("GET", f"/api/v1/{self._place}/pods{self._servers}")
-        by_name, found = {one["metadata"]["name"]: one for one in listed["items"]}, {}
+        by_name = {one["metadata"]["name"]: one for one in listed["items"]}
+        found = {}
         for one in sets["items"]:
-            name, role = one["metadata"]["name"], one["metadata"]["labels"]["app.kubernetes.io/component"]
+            name = one["metadata"]["name"]
+            role = one["metadata"]["labels"]["app.kubernetes.io/component"]
             found[rolling.Server(name, role)] = _pod_of(by_name.get(f"{name}-0"), one)
         return found
 
@@ -85,7 +88,8 @@ class _Api:
 
     async def end(self, pod: _Pod) -> None:
         """The disruption budget keeps this apart from a drain, but would spare even a broken pod."""
-        path, only_this = f"/api/v1/{self._place}/pods/{pod.name}", {"preconditions": {"uid": pod.uid}}
+        path = f"/api/v1/{self._place}/pods/{pod.name}"
+        only_this = {"preconditions": {"uid": pod.uid}}
         if pod.is_ready:
             eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod.name}}
             await self._call("POST", f"{path}/eviction", eviction | {"deleteOptions": only_this})
@@ -107,7 +111,8 @@ async def roll(
         trust = ssl.create_default_context(cafile=account / "ca.crt")
     except OSError as error:
         raise LayerfoldError(f"cannot read {account / 'ca.crt'}: {error}") from None
-    connector, timeout = aiohttp.TCPConnector(ssl=trust), aiohttp.ClientTimeout(_CALL_S)
+    connector = aiohttp.TCPConnector(ssl=trust)
+    timeout = aiohttp.ClientTimeout(_CALL_S)
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         api = _Api(session, url, account, helm_release, wait_s)
         while True:

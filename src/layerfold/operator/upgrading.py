@@ -50,7 +50,8 @@ async def _look(ledger: Ledger, blobs: Blobs, status: Status | None = None) -> _
     every = await every_model.read(ledger, *keys)
     if storage := every.cluster.decoded(records.STORAGE, records.StorageMap):
         blobs.use(storage)
-    nodes, models = await blobs.health(), every.having(records.ROUND).values()
+    nodes = await blobs.health()
+    models = every.having(records.ROUND).values()
     rounds = {every_model.name_in(seen): every_model.open_round(seen).format for seen in models}
     servers = upgrades.answering(nodes, _aggregators(every.cluster), status.holders if status else ())
     in_force = max([ledger_format.stated(every.cluster), *rounds.values()])
@@ -104,10 +105,12 @@ async def finish(
 
     `status` tells of the key holders. `approve` gets the servers that are silent, and may raise.
     """
-    wanted, approved = records.LEDGER_FORMAT, None
+    wanted = records.LEDGER_FORMAT
+    approved = None
     for _ in range(_ATTEMPTS):
         seen = await _look(ledger, blobs, status)
-        standing, cluster = seen.standing, seen.every.cluster
+        standing = seen.standing
+        cluster = seen.every.cluster
         current_round(cluster)
         if records.is_being_rescued(cluster.decoded(records.RESCUE, records.Rescue)):
             raise LayerfoldError(records.UNFINISHED_RESCUE)

@@ -105,7 +105,8 @@ def plan(budget: Budget, spent: Spending | None, layout: Layout, version: int) -
     budget = convert(asdict(budget), Budget)
     if spent and _goes_on(spent, budget):
         return spent.period
-    left, gap = rho_left(budget, spent), gap_of(budget)
+    left = rho_left(budget, spent)
+    gap = gap_of(budget)
     if not left:
         return None
     # Taking back more leaves less noise in the weights, but a phone's update then shows for longer.

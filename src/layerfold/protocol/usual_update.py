@@ -36,7 +36,8 @@ def _as_sent(spec: TensorSpec, wire: Wire) -> tuple[str, tuple[int, ...]]:
 
 
 def _run(layout: Layout, layer: int, wire: Wire, start: int) -> _Run:
-    entries, forms = {}, list[Form]()
+    entries = {}
+    forms = list[Form]()
     for spec in layout.layers[layer].tensors:
         dtype, shape = _as_sent(spec, wire)
         end = start + math.prod(shape) * tensors.DTYPES[dtype].itemsize
@@ -61,7 +62,9 @@ class UsualUpdates:
             return None
         text, payload = bytes(body[8 : 8 + header_bytes]).rstrip(b" "), body[8 + header_bytes :]
         metadata_end = at = text.find(b"}") + 1
-        layers, last, start = dict[int, Adjoining](), -1, 0
+        layers = dict[int, Adjoining]()
+        last = -1
+        start = 0
         while at < len(text) - 1 and len(layers) < most_layers:
             layer = self._layers.get(text[at + 2 : text.find(b'"', at + 2)], -1)
             if layer <= last or not (run := self._run_at(text, at, layer, start)):

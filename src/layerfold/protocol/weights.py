@@ -179,7 +179,8 @@ def identity(manifest: Manifest) -> str:
 
 def _identity_of_tensors(manifest: Manifest) -> list[str]:
     """The same whatever their files. None is known while some file is one that release 0.6.0 wrote."""
-    layout, lines = manifest.layout, list[str]()
+    layout = manifest.layout
+    lines = list[str]()
     groups = [*zip((one.tensors for one in layout.layers), manifest.layer_files("average"), strict=True)]
     for specs, file in groups + ([(layout.frozen, manifest.frozen)] if manifest.frozen else []):
         if not file.tensors:

@@ -28,7 +28,8 @@ def shortened(text: str, most_characters: int) -> str:
         return text
     start, _, last = text.rpartition(". ")
     advice = f" {last}" if start and "`" in last and len(last) < most_characters // 2 else ""
-    rest, room = text.removesuffix(advice), most_characters - len(advice)
+    rest = text.removesuffix(advice)
+    room = most_characters - len(advice)
     return textwrap.shorten(rest, room, placeholder=" …", break_on_hyphens=False) + advice
 
 

@@ -60,7 +60,8 @@ def _input_scales(weight: Tensor, variances: Tensor) -> Tensor:
         return float((variances @ scales.square()) * (some / scales[:, None]).amax(0).square().mean())
 
     some = weight[:, :: -(-weight.shape[1] // _OUTPUTS_TRIED)].abs()
-    sizes, spreads = floored(some.square().mean(1).sqrt()), floored(variances.sqrt())
+    sizes = floored(some.square().mean(1).sqrt())
+    spreads = floored(variances.sqrt())
     return min(
         (sizes**own / spreads**given for own in (0, 0.5, 1) for given in (0, 0.125, 0.25, 0.5)), key=error
     )
@@ -100,7 +101,8 @@ class Product(nn.Module):
         self.register_buffer("bias", self.mean @ weight + (0 if bias is None else bias))
 
     def forward(self, given: Tensor) -> Tensor:
-        matrix, outputs = self.matrix, len(self.bias)
+        matrix = self.matrix
+        outputs = len(self.bias)
         rows = (given.reshape(-1, 1, len(self.mean)) - self.mean) * matrix.input_scales
         largest = rows.abs().amax(2, keepdim=True) + _TINY
         first = (rows := rows * (_LARGEST_TERM / largest)).round()
@@ -122,7 +124,8 @@ class Table(nn.Embedding):
     matrix: Matrix
 
     def forward(self, tokens: Tensor) -> Tensor:
-        matrix, flat = self.matrix, tokens.flatten()
+        matrix = self.matrix
+        flat = tokens.flatten()
         rows = matrix.codes.index_select(1, flat).float() * matrix.output_scales.index_select(0, flat)
         return (rows.T * matrix.input_scales).reshape(*tokens.shape, len(matrix.input_scales))
 
@@ -149,11 +152,13 @@ def _inputs(model: nn.Module, run: Callable[[], object]) -> dict[nn.Module, list
 @torch.no_grad()
 def shrink(model: nn.Module, run: Callable[[], object]) -> None:
     """Replaces the model's products and embeddings. `run` must run it on typical text."""
-    seen, matrices = _inputs(model, run), dict[Tensor, Matrix]()
+    seen = _inputs(model, run)
+    matrices = dict[Tensor, Matrix]()
     tables = [each for each in model.modules() if isinstance(each, nn.Embedding)]
     looked_up = {id(each.weight) for each in tables}
     for name, module in _products(model).items():
-        stored, bias = module.get_parameter("weight"), getattr(module, "bias", None)
+        stored = module.get_parameter("weight")
+        bias = getattr(module, "bias", None)
         weight = stored.T if isinstance(module, nn.Linear) else stored
         inputs = Inputs.of(torch.cat(seen.pop(module))) if module in seen else None
         matrices[stored] = Matrix(weight, inputs, spreads_errors=id(stored) not in looked_up)

@@ -50,7 +50,8 @@ class _Cache(transformers.DynamicCache):
 
     def __init__(self, parts: list[Tensor]) -> None:
         super().__init__()
-        self._parts, self.added = parts, list(parts)
+        self._parts = parts
+        self.added = list(parts)
 
     def get_seq_length(self, layer_idx: int = 0) -> int:
         return self._parts[0].shape[2]

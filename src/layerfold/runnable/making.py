@@ -43,7 +43,8 @@ def make_runnable(model: Any, tokenizer: Any) -> Made:
             model = model.merge_and_unload()
     start = tokens_of(tokenizer).start
     rules, pieces = portable(tokenizer, start)
-    window, start = _window(model), start or (tokenizer.eos_token_id,)
+    window = _window(model)
+    start = start or (tokenizer.eos_token_id,)
     if None in start or len(start) > window // 4:
         raise Unrunnable("its tokenizer has no token that a text can begin with, or too many")
     model.eval().set_attn_implementation("eager")
@@ -88,7 +89,9 @@ def _written(model: Any, start: tuple[int, ...], length: int) -> tuple[Tensor, T
     """Texts that the model draws itself, so in its own languages, and its first choice after each token."""
     generator = torch.Generator().manual_seed(0)
     texts = torch.tensor(start).repeat(_TEXTS_FOR_SCALES + _TEXTS_FOR_CHECK, 1)
-    new, cache, choices = texts, None, []
+    new = texts
+    cache = None
+    choices = []
     while True:
         found = model(input_ids=new, cache=cache, use_cache=True)
         if not found.logits.isfinite().all():
@@ -98,7 +101,8 @@ def _written(model: Any, start: tuple[int, ...], length: int) -> tuple[Tensor, T
             return texts, torch.cat(choices, 1)
         sums = found.logits[:, -1].softmax(1).cumsum(1)
         new = torch.searchsorted(sums, sums[:, -1:] * torch.rand(len(texts), 1, generator=generator))
-        texts, cache = torch.cat([texts, new], 1), found.cache
+        texts = torch.cat([texts, new], 1)
+        cache = found.cache
 
 
 def _require_fit_for_phones(made: onnx.ModelProto) -> None:
@@ -118,12 +122,14 @@ def _choices(data: bytes, texts: NDArray[np.int64], cache_width: int) -> NDArray
     options.log_severity_level = 4
     session = onnxruntime.InferenceSession(data, options, ["CPUExecutionProvider"])
     length = texts.shape[1]
-    owners, positions = np.tile([0, 1], length), np.arange(length).repeat(2)
+    owners = np.tile([0, 1], length)
+    positions = np.arange(length).repeat(2)
     sees = (owners[:, None] == owners) & (positions[:, None] >= positions)
     mask = np.where(np.pad(sees, ((0, 0), (1, 0))), 0, graph.HIDDEN).astype(np.float32)
     found = []
     for pair in texts.reshape(-1, 2, length):
-        cache, tokens = np.ones((1, cache_width), np.float32), pair.T.flatten()
+        cache = np.ones((1, cache_width), np.float32)
+        tokens = pair.T.flatten()
         for rows in np.split(np.arange(2 * length), 2):
             given = tokens[rows], positions[rows], mask[rows, : rows[-1] + 2], cache, rows - rows[0]
             chances, added = session.run(None, dict(zip(graph.INPUTS, given, strict=True)))

@@ -83,7 +83,8 @@ async def first_page(ledger: Ledger, span: Span, most_keys: int) -> Page:
 
 async def in_use(ledger: Ledger, prefixes: Iterable[str]) -> list[str]:
     """The prefixes that have a key under them."""
-    wanted, found = list(prefixes), list[str]()
+    wanted = list(prefixes)
+    found = list[str]()
     for start in range(0, len(wanted), _SPANS_A_READ):
         some = wanted[start:][:_SPANS_A_READ]
         keys = (await ledger.read(*(under(prefix)._replace(limit=1) for prefix in some))).entries
@@ -93,7 +94,8 @@ async def in_use(ledger: Ledger, prefixes: Iterable[str]) -> list[str]:
 
 async def by_key(ledger: Ledger, prefix: str) -> dict[str, bytes]:
     """In order. A later page may be of a later revision."""
-    found, span = dict[str, bytes](), under(prefix)._replace(limit=_LARGE_ENTRIES_A_READ)
+    found = dict[str, bytes]()
+    span = under(prefix)._replace(limit=_LARGE_ENTRIES_A_READ)
     while page := (await ledger.read(span)).entries:
         found |= {key: page[key].value for key in sorted(page)}
         span = span._replace(start=max(page) + "\0")

@@ -120,7 +120,9 @@ class _Message:
         at = 0
         try:
             while at < len(data):
-                tag, value, at = data[at], data[at + 1], at + 2
+                tag = data[at]
+                value = data[at + 1]
+                at = at + 2
                 if tag > 127 or value > 127:
                     tag, at = _varint(data, at - 2)
                     value, at = _varint(data, at)

@@ -37,7 +37,8 @@ def _blocks(smaps: bytes) -> Iterator[int]:
 
 def gather() -> None:
     """No byte changes, so a mapping may come or go meanwhile. Linux before 6.1 refuses, at no cost."""
-    libc, are_held = ctypes.CDLL(None), ctypes.create_string_buffer(_PAGES)
+    libc = ctypes.CDLL(None)
+    are_held = ctypes.create_string_buffer(_PAGES)
     for start in _blocks(Path("/proc/self/smaps").read_bytes()):
         block = ctypes.c_void_p(start), ctypes.c_size_t(_BLOCK_BYTES)
         if not libc.mincore(*block, are_held) and are_held.raw.count(1) >= _LEAST_FULL * _PAGES:
@@ -46,7 +47,8 @@ def gather() -> None:
 
 async def keep_gathered() -> None:
     """Soon after the start, and then whenever the process has taken a block's worth of new pages."""
-    waits_s, gathered_at = iter(_FIRST_WAITS_S), 0
+    waits_s = iter(_FIRST_WAITS_S)
+    gathered_at = 0
     while True:
         await tick(next(waits_s, _EVERY_S))
         if resource.getrusage(resource.RUSAGE_SELF).ru_minflt >= gathered_at + _PAGES:

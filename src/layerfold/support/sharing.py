@@ -169,7 +169,8 @@ class SharedRead(Generic[T]):
         return serve
 
     def _end(self, served: list[_Callers[T]]) -> list[asyncio.Future[T]]:
-        self._ended_s, self._stretch = asyncio.get_running_loop().time(), 1.0
+        self._ended_s = asyncio.get_running_loop().time()
+        self._stretch = 1.0
         self._waiting = [callers for callers in self._waiting if callers not in served]
         return [callers.result for callers in served if not callers.result.done()]
 

@@ -63,7 +63,8 @@ def is_full() -> bool:
 
 def new_failure() -> OSError | None:
     """Why a file could not be made, if that has happened since the last call."""
-    failure, _room.failure = _room.failure, None
+    failure = _room.failure
+    _room.failure = None
     return failure
 
 

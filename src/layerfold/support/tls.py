@@ -76,7 +76,8 @@ class Following(Generic[T]):
 
     def __init__(self, identity: Identity, load: Callable[[Identity], T]) -> None:
         self.identity, self._load = identity, load
-        self._stamps, self._look_at_s = stamps_of(identity), time.monotonic() + LOOK_EVERY_S
+        self._stamps = stamps_of(identity)
+        self._look_at_s = time.monotonic() + LOOK_EVERY_S
         self._failed_stamps: object = None
         """Those files are tried again, since the cause may be a lack of descriptors, but logged once."""
         self.public = _read_public(identity)

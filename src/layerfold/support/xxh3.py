@@ -22,7 +22,8 @@ class _Digest(ctypes.Structure):
 def _library() -> ctypes.PyDLL:
     """The library's calls from here are too short to give up the GIL for."""
     library = ctypes.PyDLL(importlib.import_module("xxhash._xxhash").__file__)
-    library.XXH3_createState.restype, library.XXH3_128bits_digest.restype = ctypes.c_void_p, _Digest
+    library.XXH3_createState.restype = ctypes.c_void_p
+    library.XXH3_128bits_digest.restype = _Digest
     library.XXH3_64bits_digest.restype = ctypes.c_uint64
     digests = library.XXH3_128bits_digest, library.XXH3_64bits_digest
     for function in *digests, library.XXH3_128bits_reset, library.XXH3_64bits_reset, library.XXH3_freeState:
@@ -41,7 +42,8 @@ class Hashing:
     _KIND = "XXH3_128bits"
 
     def __init__(self, body: bytes | bytearray | memoryview = b"") -> None:
-        self._body, self._state = body, 0
+        self._body = body
+        self._state = 0
 
     def __enter__(self) -> Self:
         if not (state := _library().XXH3_createState()):

@@ -36,12 +36,14 @@ class Due:
     """The certificates in use that are due for renewal. Their files are looked at only every few seconds."""
 
     def __init__(self, *identities: tls.Identity | None) -> None:
-        self._identities, self._look_at_s = identities, -math.inf
+        self._identities = identities
+        self._look_at_s = -math.inf
         self._found: tuple[Expiry, ...] = ()
 
     def at(self, now_s: float, date_s: float) -> tuple[Expiry, ...]:
         if now_s >= self._look_at_s:
-            self._found, self._look_at_s = of(*self._identities), now_s + _LOOK_EVERY_S
+            self._found = of(*self._identities)
+            self._look_at_s = now_s + _LOOK_EVERY_S
         return tuple(one for one in self._found if one.due_at <= date_s)
 
 

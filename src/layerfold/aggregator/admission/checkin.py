@@ -246,7 +246,8 @@ class Desk:
         return invitation
 
     async def _counted_in(self, phone: str) -> dict[str, Bound]:
-        found, trackers = {}, [desk._tracker for desk in self.every_desk()]
+        found = {}
+        trackers = [desk._tracker for desk in self.every_desk()]
         # A visitor's last read may be of an earlier round.
         visited = (
             one for one in trackers if one.is_visiting and one.state and one.state.book.settings.budget

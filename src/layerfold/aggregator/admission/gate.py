@@ -307,7 +307,9 @@ class Admission:
         return self._round
 
     def _plan_returns(self, view: View, current: _Round, seconds: float, now_s: float) -> None:
-        settings, spread_s, servers = current.book.settings, current.quota.spread_s, self.inviters(view)
+        settings = current.book.settings
+        spread_s = current.quota.spread_s
+        servers = self.inviters(view)
         draw = Draw() if view.config.paused or current.book.is_spent else self._draw  # No place was open.
         self._returns.models = len(self._load.of_every_model)
         per_s = self._returns.next_window(settings, servers, view.others, draw, seconds, now_s)
@@ -316,11 +318,11 @@ class Admission:
         self._returns.takes_anyone = is_scarce or not spread_s
 
     def _plan_places(self, view: View, current: _Round, others: Others, seconds: float, now_s: float) -> int:
-        quota, settings, servers = current.quota, current.book.settings, self.inviters(view)
-        served_s, news = (
-            current.book.served.elapsed_s(now_s),
-            current.book.counted + current.invitations.total(),
-        )
+        quota = current.quota
+        settings = current.book.settings
+        servers = self.inviters(view)
+        served_s = current.book.served.elapsed_s(now_s)
+        news = current.book.counted + current.invitations.total()
         # A cohort that is invited at once falls silent while it trains.
         unserved_s = now_s - served_s + (current.hush.total_s(news, served_s) if quota.spread_s else 0.0)
         if abs(unserved_s - current.unserved_s) >= self._window_s:

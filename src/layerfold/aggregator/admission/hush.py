@@ -18,7 +18,8 @@ class Hush:
         self.check_ins = 0
         """At this server, since the last look."""
         self._usual_per_s = self._quiet_s = self._past_s = 0.0
-        self._news, self._looked_s = 0, served_s
+        self._news = 0
+        self._looked_s = served_s
 
     def total_s(self, news: int, served_s: float) -> float:
         """How much of the round's time served was an outage. `news` changes when any server hears a phone."""
@@ -30,7 +31,9 @@ class Hush:
             self._usual_per_s += (1 - math.exp(-seconds / _MEMORY_S)) * (
                 self.check_ins / seconds - self._usual_per_s
             )
-        self.check_ins, self._news, self._looked_s = 0, news, served_s
+        self.check_ins = 0
+        self._news = news
+        self._looked_s = served_s
         return self._so_far_s
 
     @property

@@ -132,7 +132,8 @@ class Closer:
         if standstill and not standstill.is_near:
             return False
         self._keep_up(state)
-        flushing, values = None, sum(layer.size for layer in book.base.layout.layers)
+        flushing = None
+        values = sum(layer.size for layer in book.base.layout.layers)
         if view.round.phase != "open":
             self._turns.note(book.number, "closing", values, now_s())
         elif view.leader != self._me.id:
@@ -218,7 +219,8 @@ class Closer:
         return self._bases
 
     async def _move(self, state: State, move: actions.Move) -> bool:
-        to, also = move.to, holdings.OF_THE_SEAL if move.label == "seal" else ()
+        to = move.to
+        also = holdings.OF_THE_SEAL if move.label == "seal" else ()
         began_s = now_s()
         after = await self._write(transactions.move(state.view, move.label, to, move.members), also)
         if after.applied:
@@ -240,7 +242,8 @@ class Closer:
         return await (await self._shares_of(state)).answer(asks)
 
     def _work_of(self, state: State) -> Snapshot | None:
-        work, self._work = self._work, None
+        work = self._work
+        self._work = None
         return (
             work
             if work and work.revision_of(records.ROUND) == state.view.revision_of(records.ROUND)
@@ -308,7 +311,8 @@ class Closer:
         if mine:
             recorded = await self._reduce(state, self._reducer, source, mine)
             if leading and len(recorded) == len(mine) == len(actions.layers_left(state, results)):
-                self._work, self.has_followed = work._replace(entries=work.entries | recorded), True
+                self._work = work._replace(entries=work.entries | recorded)
+                self.has_followed = True
         elif to_do and leading and await self._reducer.keep_copies(view, work, results):
             listing = await self._lister.begin(leading)
             ledger, blobs = self._tracker.ledger, self._tracker.blobs
@@ -333,7 +337,8 @@ class Closer:
     async def _reduce(
         self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]
     ) -> dict[str, Entry]:
-        began_s, left = now_s(), set(layers)
+        began_s = now_s()
+        left = set(layers)
 
         def note_done(layer: int) -> None:
             left.discard(layer)

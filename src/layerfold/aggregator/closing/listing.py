@@ -122,7 +122,8 @@ class Lister:
 
     async def _make(self, state: Booked) -> Listing:
         view, book = state
-        blobs, size_bytes = self._blobs, 2 * BYTES_A_RECEIPT * book.counted
+        blobs = self._blobs
+        size_bytes = 2 * BYTES_A_RECEIPT * book.counted
         before = await summarise.stored(blobs, book.base.round)
         await book.scheme.gather_figures()
         head_start, self._head_start = self._head_start, None

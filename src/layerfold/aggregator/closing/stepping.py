@@ -25,7 +25,8 @@ def needed(files: LayerFiles) -> list[FileRef]:
 
 def step(scheme: AnyScheme, final: Final, index: int, mean: Floats, old: list[names.Bytes]) -> Taken | None:
     """None if the layer must carry over. `old` has the `needed` files, and is emptied to bound the memory."""
-    layer, files = scheme.base.layout.layers[index], scheme.base.layers[index]
+    layer = scheme.base.layout.layers[index]
+    files = scheme.base.layers[index]
     average = old.pop() if files.average else None
     state = weights.decode_state(old.pop()) if files.state else {}
     flat = weights.view_layer(layer, old.pop())

@@ -61,7 +61,8 @@ class Turns:
         self.is_waiting = stage == "ready"
         if not (before and (before.round, before.stage) == (number, stage)):
             self._places.pop(self, None)
-            self._first_since_s, before = math.inf, None
+            self._first_since_s = math.inf
+            before = None
         since_s = before.since_s if before else now_s
         if stage == "closing" and not (before and values >= before.values):
             until_s = min(now_s + STUCK_S, since_s + LONGEST_S)
@@ -77,7 +78,8 @@ class Turns:
 
     def may_close(self, values: int, now_s: float) -> bool:
         """A smaller model may pass. Closes that keep passing the first in line soon stop counting for it."""
-        own, passed_s = _share(values), self._first_since_s + STUCK_S
+        own = _share(values)
+        passed_s = self._first_since_s + STUCK_S
         closing = [
             _share(place.values)
             for model, place in self._places.items()

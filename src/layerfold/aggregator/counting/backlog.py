@@ -45,7 +45,9 @@ class Backlog:
 
     def next_commit(self, sequence: int, touched: Collection[int], log_bytes: int, flush: bool) -> list[int]:
         """Return the layers whose sums it must store. With no `log_bytes` that is all that it touched."""
-        owed, store, self._charged = self._owed_since, set[int](), []
+        owed = self._owed_since
+        store = set[int]()
+        self._charged = []
         if log_bytes:
             owed |= {layer: sequence for layer in sorted(touched) if layer not in owed}
         else:
@@ -59,7 +61,8 @@ class Backlog:
             store.add(layer)
         self._owed_since = {layer: since for layer, since in owed.items() if layer not in store}
         if not self._owed_since:
-            self._credit_bytes, self._charged = 0.0, []
+            self._credit_bytes = 0.0
+            self._charged = []
         return sorted(store)
 
     def note_sizes(self, stored_bytes: Mapping[int, int]) -> None:

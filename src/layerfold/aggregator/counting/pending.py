@@ -140,7 +140,8 @@ class Pending:
 
     def folded_for(self, phones: Iterable[str]) -> list[Update]:
         """The updates that a commit of these receipts lists. They must be exactly the folded ones."""
-        folded, listed = self._at[Stage.FOLDED], list(phones)
+        folded = self._at[Stage.FOLDED]
+        listed = list(phones)
         if len(listed) != len(folded) or folded.keys() != set(listed):
             raise Miscount(f"a commit has {len(listed)} receipts, and they are not the {len(folded)} folded")
         return [folded[phone] for phone in listed]

@@ -124,7 +124,9 @@ class CommitSpeed:
         self.is_flat = min(seconds) > _LEAST_FLAT_S and are_alike and max(counts) >= 2 * min(counts)
         self._compare_remembered()
         if fullness < 1 or self.is_flat:
-            self._cheap, self.is_linear, self._have_swollen = {}, False, False
+            self._cheap = {}
+            self.is_linear = False
+            self._have_swollen = False
         else:
             self._compare_full(updates, self.last.seconds / updates)
 
@@ -132,7 +134,8 @@ class CommitSpeed:
         """Between sites, or behind other models, the quickest commit was only a lucky one."""
         self._remembered.append(self.last)
         counts, _, seconds, _ = zip(*self._remembered, strict=True)
-        correlation, mean_s = _correlation(counts, seconds), statistics.fmean(seconds)
+        correlation = _correlation(counts, seconds)
+        mean_s = statistics.fmean(seconds)
         if len(counts) >= _ENOUGH_TO_COMPARE:
             is_unexplained = correlation <= _LOOSELY or _rests_on_one(self._remembered)
             self.unexplained_s = mean_s if is_unexplained else _of_no_update_s(counts, seconds)

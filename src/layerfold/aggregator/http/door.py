@@ -174,7 +174,8 @@ class Door:
         """Whether more may be waiting."""
         queue, take_greeted = self._queues[kind], self.greetings.native.take_greeted
         for _ in range(most):
-            greeted, at_s = take_greeted(kind), time.monotonic()
+            greeted = take_greeted(kind)
+            at_s = time.monotonic()
             self._lateness[kind].note_wait(waited_s := at_s - greeted[2] if greeted else 0.0, at_s)
             if greeted:
                 self._taken[kind] += 1
@@ -213,7 +214,8 @@ class Door:
 
     def _limit_waits(self) -> None:
         """Operators are never refused for a wait."""
-        native, at_s = self.greetings.native, time.monotonic()
+        native = self.greetings.native
+        at_s = time.monotonic()
         for kind in set(_KINDS.values()):
             if refused := native.take_overdue_count(kind):
                 self._lateness[kind].note_refusals(at_s)

@@ -53,7 +53,9 @@ class PassingOn:
     """A request tries the model's homes, then its standby. If none will have it, this server stands in."""
 
     def __init__(self, host: Host, tunnels: Tunnels) -> None:
-        self._host, self._steward, self._tunnels = host, host.steward, tunnels
+        self._host = host
+        self._steward = host.steward
+        self._tunnels = tunnels
         self.silence_s = _SILENCE_IN_FENCINGS * host.settings.fence_after_s
         self.lines: dict[str, Line] = {}
         """By name, to every other server, while any model is placed."""
@@ -67,7 +69,8 @@ class PassingOn:
         host.on_placed, host.on_visit = self._follow_servers, self._rouse_members
 
     def _follow_servers(self) -> None:
-        me, at_s = self._steward.name, now_s()
+        me = self._steward.name
+        at_s = now_s()
         others = {name: one for name, one in self._steward.servers.items() if name != me}
         wanted = others if self._steward.is_placing else {}
         for name in [name for name, line in self.lines.items() if line.server != wanted.get(name)]:
@@ -171,7 +174,8 @@ class PassingOn:
         aggregator = self._host.served[scope]
         if not scope or aggregator.residence.place is None:
             return True
-        me, state = aggregator.me, aggregator.tracker.state
+        me = aggregator.me
+        state = aggregator.tracker.state
         stays_for_the_round = bool(me and state and me.id in state.view.sequences)
         return (aggregator.residence.is_home or stays_for_the_round) and aggregator.is_serving
 
@@ -232,10 +236,8 @@ class PassingOn:
 
     @contextlib.contextmanager
     def _room_for(self, ticket: tickets.Ticket, passage: Passage) -> Iterator[None]:
-        room, phone = (
-            self._steward.aggregator(ticket.scope).entrance.room,
-            tickets.phone_key(ticket.maker, ticket.phone),
-        )
+        room = self._steward.aggregator(ticket.scope).entrance.room
+        phone = tickets.phone_key(ticket.maker, ticket.phone)
         if self._of_phones[phone] >= _MOST_OF_A_PHONE:
             raise Refusal(Reason.IN_PROGRESS, "another upload by this phone is still arriving")
         if not room.has(1):

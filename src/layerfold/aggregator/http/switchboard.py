@@ -49,7 +49,9 @@ def _is_replaced(name_or_id: str, scope: str) -> bool:
 
 class Switchboard:
     def __init__(self, host: Host, passing: PassingOn) -> None:
-        self._host, self._passing, self._promptly = host, passing, host.first.patience().run
+        self._host = host
+        self._passing = passing
+        self._promptly = host.first.patience().run
         self.models: dict[str, PhoneRoutes] = {}
         """By scope."""
 
@@ -191,7 +193,8 @@ class Switchboard:
         for offer in request.models:
             if (scope := self._host.known(offer.model or model_ids.UNNAMED)) is not None:
                 seen = 0 if _is_replaced(offer.model, scope) else offer.seen_version
-                profile, homes = offer.profile or request.profile, UNSET if offered else request.homes
+                profile = offer.profile or request.profile
+                homes = UNSET if offered else request.homes
                 alone = replace(request, profile=profile, seen_version=seen, models=others, homes=homes)
                 offered[scope] = self._offered(scope, offer.model, alone)
         if None in known and not offers.allows_any(token, list(offered.values())):

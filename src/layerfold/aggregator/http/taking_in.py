@@ -107,7 +107,8 @@ class TakingIn:
             return self.answer_turn(ask)
         if not self._is_fit(ask.scope):
             return self._answer_once_fit(ask)
-        routes, aggregator = self._models[ask.scope], self._host.served[ask.scope]
+        routes = self._models[ask.scope]
+        aggregator = self._host.served[ask.scope]
         try:
             match ask:
                 case messages.Admit():
@@ -164,7 +165,8 @@ class TakingIn:
 
         One that has long been out of reach has joined the model, unless its own way here is open.
         """
-        lost_s, given_up = self._out.lost_s.get(name, -math.inf), list[GivenUp]()
+        lost_s = self._out.lost_s.get(name, -math.inf)
+        given_up = list[GivenUp]()
         if line := self._out.lines.get(name):
             try:
                 reply = await line.ask(messages.HandOver(scope))

@@ -50,7 +50,9 @@ async def _for_any_model(request: web.Request, *roles: tokens.Role) -> tokens.Ca
 
 
 def _of_the_shape(host: Host, storage: list[NodeHealth]) -> list[str]:
-    servers, demands, nodes = host.steward.servers, list[shape.Demand](), 1
+    servers = host.steward.servers
+    demands = list[shape.Demand]()
+    nodes = 1
     for one in host.served.values():
         if state := one.tracker.state:
             homes = len(place.homes if (place := one.residence.place) else servers)

@@ -63,7 +63,9 @@ class Reading(NamedTuple):
 
 def read(data: Bytes, upload: body.Upload, bits: int) -> Reading:
     """The upload's codes are the end of `data`, in order."""
-    codes, checksums, found = upload.codes, b"", {}
+    codes = upload.codes
+    checksums = b""
+    found = {}
     with xxh3.Hashing(data) as whole:
         whole.update(bytes(data[: len(data) - sum(map(len, codes.values()))]))
         for layer, own in codes.items():

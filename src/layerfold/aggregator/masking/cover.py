@@ -48,7 +48,8 @@ def of(round: Round, maker: str, stored: Mapping[str, Sized], due_draws: int) ->
     """The drawers whose draws the plan would take now. Empty while the maker's phones must sit out."""
     if len(stored.get(maker, ())) >= due_draws:
         return [Drawer(maker)]
-    stand_ins, needed = _stand_ins(stored, maker), round.thresholds.shares
+    stand_ins = _stand_ins(stored, maker)
+    needed = round.thresholds.shares
     return stand_ins[:needed] if len(stand_ins) >= needed else []
 
 

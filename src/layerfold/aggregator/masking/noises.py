@@ -62,7 +62,8 @@ class Noises:
             seen = await self._ledger.read(records.ROUND, under(records.NOISE))
             if garbage.published(seen) + 1 != self._number:
                 raise Unavailable(f"round {self._number} was published while its noise was being read")
-            by_name, stored = seen.decoded_under(records.NOISE, Stored), dict[str, list[Stored]]()
+            by_name = seen.decoded_under(records.NOISE, Stored)
+            stored = dict[str, list[Stored]]()
             for drawer in sorted(name for name in by_name if "/" not in Drawer.named(name).maker):
                 own = stored[drawer] = []
                 while one := by_name.get(name_of_draw(drawer, len(own))):

@@ -101,7 +101,8 @@ def in_steps(
 
     opener = (Opener if round.terms.is_even else OldOpener)(round, layer, frame, shares)
     clip, meter, variance = round.terms.layers[layer].clip, policy.meter(layer), 0.0
-    rotated, weight = np.zeros(arithmetic.padded(frame.values), np.float32), 0.0
+    rotated = np.zeros(arithmetic.padded(frame.values), np.float32)
+    weight = 0.0
     directions = [frame.facing(meter.direction(is_recent)) for is_recent in (False, True)] if meter else []
     pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
@@ -157,7 +158,8 @@ class NoisedLayer:
         by_mark = {bucket.mark: noise for bucket, noise in zip(buckets, noises, strict=True)}
 
         def total_of(bucket: Bucket) -> names.Bytes | None:
-            noise, own = by_mark[bucket.mark], cells_of(bucket)
+            noise = by_mark[bucket.mark]
+            own = cells_of(bucket)
             if noise is None or self._cells.phones(own) != len(bucket.weights):
                 return None
             total = bytearray(noise)
@@ -182,7 +184,8 @@ class NoisedLayer:
         if self._shut:
             raise Shut(self._shares, self._shut)
         applied = [one.bucket for one in self._judged if one.fate == "opened"]
-        pooled, strands = dict[str, Pooled](), dict[str, tuple[int, ...]]()
+        pooled = dict[str, Pooled]()
+        strands = dict[str, tuple[int, ...]]()
         for bucket in applied:
             for drawer in bucket.drawers:
                 strands[drawer.name] = (*strands.get(drawer.name, ()), bucket.strand)

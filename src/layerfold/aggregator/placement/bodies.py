@@ -58,14 +58,18 @@ class Passage:
         self.phone, self._waits = phone, waits
         self._early = early + phone.take_over() if phone else early
         self._left_bytes = max(0, size_bytes - len(self._early))
-        self._frames, self._rest = list[bytes](), b""
+        self._frames = list[bytes]()
+        self._rest = b""
         self._passed_up_to_s = -1.0
         """All that had reached this machine by then has gone into the tunnel, and it was not the whole."""
-        self._moved, self._has_ended = asyncio.Event(), False
+        self._moved = asyncio.Event()
+        self._has_ended = False
 
     def give_back(self) -> bytes:
         """The start of the body, for this server to take the upload itself."""
-        early, self._early, self._left_bytes = self._early, b"", 0
+        early = self._early
+        self._early = b""
+        self._left_bytes = 0
         self.end()
         return early
 
@@ -75,7 +79,8 @@ class Passage:
 
     async def is_accepted(self, tunnel: Connection, patience_s: float) -> bool:
         """If not, nothing of the body has been used."""
-        self._frames, self._rest = [], b""
+        self._frames = []
+        self._rest = b""
         return not (await self._next(tunnel, patience_s)).is_unfit
 
     async def carry(self, tunnel: Connection, room_bytes: int, patience_s: float) -> Reply:
@@ -86,7 +91,8 @@ class Passage:
             if self.phone:
                 self.phone.write(CONTINUE)
             self._waits = False
-        early, self._early = self._early, b""
+        early = self._early
+        self._early = b""
         if early:
             await tunnel.send([early])
         if self._left_bytes:
@@ -98,7 +104,8 @@ class Passage:
         while self._left_bytes and not self._has_a_frame(tunnel):
             if not self.phone or self.phone.has_ended:
                 raise Refusal(Reason.SHORT_BODY, "the body ended before its Content-Length")
-            space, began_s = room[: self._left_bytes], now_s()
+            space = room[: self._left_bytes]
+            began_s = now_s()
             count = await self.phone.receive(space, self._left_bytes - len(space), _LOOK_S)
             self._left_bytes -= count
             if count:

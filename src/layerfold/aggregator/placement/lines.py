@@ -38,8 +38,11 @@ class _End:
     """An end reads even while its writes are stuck. Two that each waited to write would wait for ever."""
 
     def __init__(self, link: Link) -> None:
-        self._link, self._fd = link, link.fd
-        self._rest, self._outbox, self._unsent = b"", list[bytes](), memoryview(b"")
+        self._link = link
+        self._fd = link.fd
+        self._rest = b""
+        self._outbox = list[bytes]()
+        self._unsent = memoryview(b"")
         self.loop = asyncio.get_running_loop()
         self.has_ended = asyncio.Event()
         self.loop.add_reader(self._fd, self.read)
@@ -55,7 +58,8 @@ class _End:
         if self.has_ended.is_set():
             return
         if not self._unsent:
-            self._unsent, self._outbox = memoryview(b"".join(self._outbox)), []
+            self._unsent = memoryview(b"".join(self._outbox))
+            self._outbox = []
         self._unsent = self._unsent[self._link.send([self._unsent], 0) :]
         if self._link.error:
             self.close()
@@ -92,7 +96,8 @@ class Answering(_End):
 
     def __init__(self, link: Link, answer: Answerer, silence_s: float) -> None:
         super().__init__(link)
-        self._answer, self._every_s = answer, silence_s / _SIGNS_A_SILENCE
+        self._answer = answer
+        self._every_s = silence_s / _SIGNS_A_SILENCE
         self._owed = set[asyncio.Task[None]]()
         self._sign: asyncio.TimerHandle | None = None
         self.send(_STILL_HERE)
@@ -120,7 +125,8 @@ class Asking(_End):
 
     def __init__(self, link: Link, silence_s: float) -> None:
         super().__init__(link)
-        self._silence_s, self._numbers = silence_s, itertools.count(1)
+        self._silence_s = silence_s
+        self._numbers = itertools.count(1)
         self._waiting: dict[int, tuple[str, asyncio.Future[Reply]]] = {}
         self._by_scope = Counter[str]()
         self._watch: asyncio.TimerHandle | None = None
@@ -172,7 +178,8 @@ class Line:
 
     def __init__(self, tunnels: Tunnels, me: str, server: Member, silence_s: float) -> None:
         self.server, self.silence_s = server, silence_s
-        self._tunnels, self._hello = tunnels, Hello(me, server.name)
+        self._tunnels = tunnels
+        self._hello = Hello(me, server.name)
         self._end: Asking | None = None
         self._was_tried = asyncio.Event()
         self.down_since_s = now_s()

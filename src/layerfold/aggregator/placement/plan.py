@@ -110,8 +110,10 @@ class _Draft:
         for scope, name in self._standbys.items():
             heirs[self._homes[scope][0]][name] += self._loads[scope]
         for scope, names in allowed.items():
-            inherited, load = heirs[self._homes[scope][0]], self._loads[scope]
-            now, least = self._standbys.get(scope), min(names, key=inherited.__getitem__, default=None)
+            inherited = heirs[self._homes[scope][0]]
+            load = self._loads[scope]
+            now = self._standbys.get(scope)
+            least = min(names, key=inherited.__getitem__, default=None)
             if now and least and inherited[now] - load <= inherited[least] + _STANDBYS_APART * self._fair:
                 continue
             if now:

@@ -46,7 +46,8 @@ class Residence:
         return self.is_home or now_s < self._stands_in_until_s
 
     def follow(self, place: records.Place | None) -> None:
-        was_home, self.place = self.is_home, place
+        was_home = self.is_home
+        self.place = place
         if self.is_home and not was_home:
             self.on_wanted()
 
@@ -80,7 +81,8 @@ class Residence:
             self._stand_in(now_s)
 
     def _stand_in(self, now_s: float) -> None:
-        was_wanted, self._stands_in_until_s = self.is_wanted(now_s), now_s + STANDING_IN_S
+        was_wanted = self.is_wanted(now_s)
+        self._stands_in_until_s = now_s + STANDING_IN_S
         if not was_wanted:
             self.on_wanted()
 

@@ -38,7 +38,8 @@ class Steward:
         self._served, self._key = served, key
         self._first = served[FIRST_SCOPE]
         self.name, self._poll_s = self._first.settings.name, self._first.settings.poll_s
-        self._table, self._table_revision = records.Placement(), 0
+        self._table = records.Placement()
+        self._table_revision = 0
         self._servers: dict[str, records.Member] = {}
         self._roster_revision = -1
         self._gone: dict[str, tuple[str, float]] = {}
@@ -47,7 +48,8 @@ class Steward:
         self._peaks = demand.Peaks()
         self._me: Incarnation | None = None
         self._joined_s = math.inf
-        self._planned_s, self._outdated_s = -math.inf, math.inf
+        self._planned_s = -math.inf
+        self._outdated_s = math.inf
 
     @property
     def servers(self) -> dict[str, records.Member]:
@@ -103,7 +105,8 @@ class Steward:
 
     def for_turn(self, scope: str, maker: str, subject: str) -> list[str]:
         """The same for a phone's downloads and upload. Empty if any server is as good as another."""
-        aggregator, phone = self.aggregator(scope), tickets.phone_key(maker, subject)
+        aggregator = self.aggregator(scope)
+        phone = tickets.phone_key(maker, subject)
         place, state = aggregator.residence.place, aggregator.tracker.state
         if not (state and state.book.settings.masking):
             return self.for_check_in(scope, phone) if place else []
@@ -121,12 +124,14 @@ class Steward:
 
     def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
         """For an invitation. The server that invites a phone takes it, so it can tell when it is full."""
-        names, state = self.for_turn(scope, maker, subject), self._served[scope].tracker.state
+        names = self.for_turn(scope, maker, subject)
+        state = self._served[scope].tracker.state
         if not (names and state) or len(self.servers) < 2:
             return ()
         if not state.book.settings.masking:
             names = [self.name, *names]
-        members, servers = {one.name for one in state.view.members.values()}, self.servers
+        members = {one.name for one in state.view.members.values()}
+        servers = self.servers
         members |= {place.standby} if (place := self._table.get(scope)) else set()
         urls = [servers[name].url for name in names if name in members and name in servers]
         if not all(urls[:1]):  # The next in line would get all of that server's phones.
@@ -135,7 +140,8 @@ class Steward:
 
     def homes(self, scope: str) -> tuple[str, ...]:
         """The homes' addresses, for a phone's next check-in. Empty unless a phone could reach each."""
-        place, servers = self._table.get(scope), self.servers
+        place = self._table.get(scope)
+        servers = self.servers
         urls = (
             [one.url.rstrip("/") if (one := servers.get(name)) else "" for name in place.homes]
             if place
@@ -151,7 +157,8 @@ class Steward:
         self._first.tracker.rouse()
 
     def _leading_view(self) -> View | None:
-        state, me = self._first.tracker.state, self._first.me
+        state = self._first.tracker.state
+        me = self._first.me
         return state.view if state and me and state.view.leader == me.id else None
 
     async def step(self) -> None:
@@ -180,7 +187,8 @@ class Steward:
 
     def _replanned(self, view: View) -> records.Placement | None:
         """None if the table should stay."""
-        at_s, settling_s = now_s(), _SETTLING_IN_POLLS * self._poll_s
+        at_s = now_s()
+        settling_s = _SETTLING_IN_POLLS * self._poll_s
         placed = [set(self._table[one].servers) if one in self._table else set() for one in self._served]
         awaited = {name: site for name, (site, _) in self._away.items() if any(name in one for one in placed)}
         sites = self._sites(view) | awaited

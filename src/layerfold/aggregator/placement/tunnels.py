@@ -33,7 +33,8 @@ def framed(message: object) -> bytes:
 
 def split_frames(data: bytes) -> tuple[list[bytes], bytes]:
     """The whole frames, and what is left."""
-    frames, start = [], 0
+    frames = []
+    start = 0
     while len(data) - start >= _LENGTH.size:
         [size_bytes] = _LENGTH.unpack_from(data, start)
         if size_bytes > _MOST_FRAME_BYTES:
@@ -49,7 +50,9 @@ class Tunnels:
     """Owns the tunnels' connections. The phones' door hears in batches, which would delay each hop."""
 
     def __init__(self, settings: AggregatorSettings, sockets: Sockets, key: SealKey) -> None:
-        self._sockets, self._name, self.idle_s = sockets, settings.name, settings.idle_s
+        self._sockets = sockets
+        self._name = settings.name
+        self.idle_s = settings.idle_s
         self._seal = Seal(key.derive("tunnels between aggregators"))
         self._threads = settings.threads or max(1, min(_MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
         self.hearing = Hearing()

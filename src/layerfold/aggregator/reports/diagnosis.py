@@ -106,7 +106,8 @@ def _impasse(view: View, book: Book) -> str | None:
 
 
 def _words_for(wait: actions.Wait, view: View, book: Book, invited: int, now_s: float) -> str:
-    settings, layers = book.settings, book.base.layout.layers
+    settings = book.settings
+    layers = book.base.layout.layers
     match wait.reason:
         case "rescued":
             assert view.config.loss

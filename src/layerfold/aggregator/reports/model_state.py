@@ -45,7 +45,8 @@ def members_of(view: View, date_s: float) -> list[AggregatorHealth]:
     """The view must have every beat."""
     found = []
     for key, member in sorted(view.members.items(), key=lambda item: item[1].name):
-        beat, leads = view.beats[key], key == view.leader
+        beat = view.beats[key]
+        leads = key == view.leader
         failing = view.traffic.get(key, records.Traffic()).failing
         ahead_s = beat.date and beat.date - date_s
         state = beat.open_uploads, beat.trouble, ahead_s, member.address, beat.cut_off_from, failing
@@ -56,7 +57,8 @@ def members_of(view: View, date_s: float) -> list[AggregatorHealth]:
 
 async def look(watcher: Aggregator) -> Footing:
     """`watcher` is the server's oldest model. An idle younger one is slow to notice an outage."""
-    nodes, members = await watcher.tracker.blobs.health(), []
+    nodes = await watcher.tracker.blobs.health()
+    members = []
     if state := watcher.tracker.state:
         members = members_of((await watcher.tracker.with_every_beat(state)).view, time.time())
     return _footing(nodes, members, watcher.me.id if watcher.me else None)

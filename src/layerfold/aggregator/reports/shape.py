@@ -45,7 +45,8 @@ class Demand(NamedTuple):
 
     def stored_bytes_per_s(self, aggregators: int, interval_s: float) -> float:
         """For each layer, a commit stores the bodies or their sum, whichever is smaller."""
-        homes, bits = max(1, round(self.homes_share * aggregators)), 0.0
+        homes = max(1, round(self.homes_share * aggregators))
+        bits = 0.0
         for values, share in self.layers:
             updates = self.phones_per_s * share * interval_s / homes
             bits += values * min(updates * self.bits, _BITS_A_SUM + math.log2(max(1, updates)) / 2)
@@ -65,10 +66,12 @@ def demand_of(state: State, homes: int, aggregators: int, has_cdn: bool) -> Dema
     view, book = state
     if view.config.paused or not is_paced(book):
         return None
-    settings, sizes = book.settings, (layer.size for layer in book.base.layout.layers)
+    settings = book.settings
+    sizes = (layer.size for layer in book.base.layout.layers)
     phones, by_layer = book.counted, book.toward_quorum
     if (last := book.base.round) and last.phones > phones:
-        phones, by_layer = last.phones, [layer.toward_quorum for layer in last.layers]
+        phones = last.phones
+        by_layer = [layer.toward_quorum for layer in last.layers]
     files = () if has_cdn else book.base.layer_files(settings.recipe.precision)
     sums_bytes = sum(map(book.scheme.sum_bytes, book.open_layers))
     return Demand(
@@ -114,16 +117,20 @@ def warnings(
     by_site = Counter(one.site or f"/{name}" for name, one in servers.items())
     if len(by_site) == 1:
         by_site = Counter(list(servers))
-    lost, per_s = max(by_site.values(), default=0), sum(one.phones_per_s for one in demands)
-    left, needed = max(1, len(servers) - lost), math.ceil(per_s / PHONES_A_PROCESS_PER_S)
-    fault, found = "one site" if lost > 1 else "one aggregator", []
+    lost = max(by_site.values(), default=0)
+    per_s = sum(one.phones_per_s for one in demands)
+    left = max(1, len(servers) - lost)
+    needed = math.ceil(per_s / PHONES_A_PROCESS_PER_S)
+    fault = "one site" if lost > 1 else "one aggregator"
+    found = []
     if left < needed:
         found.append(
             f"The rounds take {per_s:,.0f} phones a second, which needs about {needed} aggregators, "
             f"and the loss of {fault} would leave {len(servers) - lost}. Add aggregators, or lower the goals."
         )
     need = links(demands, left, nodes, settings.commit_interval_s or settings.poll_s)
-    most, limit = FULL_SHARE * settings.link_gbit_s, f"and `link_gbit_s` is {settings.link_gbit_s:g}"
+    most = FULL_SHARE * settings.link_gbit_s
+    limit = f"and `link_gbit_s` is {settings.link_gbit_s:g}"
     if (gbit_s := max(need.into_an_aggregator, need.out_of_an_aggregator)) > most:
         has_downloads = need.out_of_an_aggregator > most and any(one.download_bytes for one in demands)
         remedy = "Put a CDN in front (files_url), add" if has_downloads else "Add"

@@ -147,7 +147,8 @@ class Reporter:
         view, book = state = await self._tracker.with_every_beat(state)
         history_length, date_s = min(history_length, MAX_HISTORY), time.time()
         notes = await self._tracker.ledger.read(*_NOTES)
-        members, absent = model_state.members_of(view, date_s), absences.current(notes, view, date_s)
+        members = model_state.members_of(view, date_s)
+        absent = absences.current(notes, view, date_s)
         if missed and missed.decoded_under(records.ABSENT, Absence):
             beats = await self._tracker.ledger.read(under(records.BEAT))
             gone = _gone(members, missed, beats)

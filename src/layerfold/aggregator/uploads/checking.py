@@ -57,7 +57,8 @@ class _Visit:
         self._end_all(verdicts)
 
     def _end_all(self, verdicts: list[Verdict]) -> None:
-        waiting, self.waiting = self.waiting, {}
+        waiting = self.waiting
+        self.waiting = {}
         for (result, sent), verdict in zip(waiting.items(), verdicts, strict=True):
             _end(result, sent, verdict)
         verdicts.clear()  # An error's traceback leads to them.
@@ -78,7 +79,8 @@ class Checks:
         loop = asyncio.get_running_loop()
         result: asyncio.Future[Checked] = loop.create_future()
         is_small = len(sent.body) < self.least_for_a_thread_bytes
-        is_in_a_crowd, self._last_s = now_s() < self._last_s + _GATHER_S, now_s()
+        is_in_a_crowd = now_s() < self._last_s + _GATHER_S
+        self._last_s = now_s()
         visit = self._next
         if not (visit and visit.timer and visit.scheme is scheme and visit.is_on_the_loop == is_small):
             visit = self._next = _Visit(scheme, is_small)

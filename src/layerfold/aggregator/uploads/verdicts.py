@@ -55,7 +55,9 @@ class Verdicts:
         key: SealKey,
         awaited: Awaited,
     ) -> None:
-        self._key, self._awaited, self._finder = key, awaited, Finder(tracker.ledger)
+        self._key = key
+        self._awaited = awaited
+        self._finder = Finder(tracker.ledger)
         self._tracker, self._archive, self._tally_for = tracker, archive, tally_for
 
     async def look_up(self, ticket: Ticket, digest: str) -> Receipt | None:

@@ -661,7 +661,8 @@ class Phone:
             if isinstance(error, Refusal):
                 raise Unavailable(f"the body's terms cannot be fetched: {error}") from None
             raise
-        ticket, named = _ticket(invitation), fetching.named_in(invitation)
+        ticket = _ticket(invitation)
+        named = fetching.named_in(invitation)
         renew = partial(self._new_ticket, invitation)
         return await upload.upload(self._servers, self._anchor, ticket, body, renew, named)
 

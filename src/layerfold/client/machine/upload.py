@@ -149,7 +149,8 @@ async def upload(
     """
     attempted, may_renew, has_begun, may_patch = False, True, False, True
     gains, cut_at, fell_silent = Gains(body.size_bytes), "", False
-    failover, first_s = servers.failover(named), servers.timeouts.first_s
+    failover = servers.failover(named)
+    first_s = servers.timeouts.first_s
     # A phone whose limits have stretched has a slow link, or servers that are all slow.
     may_hurry = len(failover) > 1 and servers.take_expect and servers.limit_s(math.inf) == first_s
 
@@ -210,12 +211,14 @@ async def upload(
     async def send_in_haste(url: str) -> Receipt:
         """A server that fails before it has asked for the body leaves nothing to look up at the next."""
         nonlocal attempted, cut_at, may_hurry
-        attempted, cut_at = True, url
+        attempted = True
+        cut_at = url
         try:
             return await _send(servers, url, ticket, body, None, note_begun, _HASTE * first_s)
         except Broken as broken:
             if not has_begun:
-                attempted, may_hurry = False, not broken.silent
+                attempted = False
+                may_hurry = not broken.silent
                 broken.silent = False  # So short a wait says nothing of the link.
             raise
 

@@ -218,14 +218,16 @@ async def measured(
     say: Callable[[str], object],
 ) -> tuple[dict[str, Record], figures.Figures]:
     """Play the load through its faults. Return each model's record, and the servers' figures."""
-    meter, watch = Meter(cluster), Watch(cluster, lit) if bench.has_timeline else None
+    meter = Meter(cluster)
+    watch = Watch(cluster, lit) if bench.has_timeline else None
 
     async def measure() -> figures.Figures:
         await (watch.until(load.published) if watch else load.published.wait())
         return meter.read()
 
     striking = strike(cluster, lit, bench.kill, bench.faults, load, bench.phones, bench.load.fleet.waves)
-    striker, measuring = asyncio.create_task(striking), asyncio.create_task(measure())
+    striker = asyncio.create_task(striking)
+    measuring = asyncio.create_task(measure())
     others = [asyncio.create_task(job) for job in (meter.watch(), narrate(load, bench.phones, say))]
     try:
         async with in_time(bench, cluster):

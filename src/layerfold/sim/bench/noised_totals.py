@@ -48,7 +48,8 @@ def _masked_draw(
 ) -> tuple[arithmetic.Ints, memoryview]:
     """The draw's key and its codes."""
     assert round.terms.budget
-    budget, padded = round.terms.budget, arithmetic.padded(frame.values)
+    budget = round.terms.budget
+    padded = arithmetic.padded(frame.values)
 
     def drawn(of: bytes) -> Any:
         keys = (blake3(f"noise {layer} {piece}".encode(), key=of).digest() for piece in pieces(frame.values))
@@ -76,12 +77,14 @@ def problems(
 ) -> Iterator[str]:
     """`seen` has the totals that the step took in. `receipts` have only the layers that were applied."""
     assert manifest.round
-    round, draws = pool.round, _noted(folders, pool.round)
+    round = pool.round
+    draws = _noted(folders, pool.round)
     for layer in round.noised_layers:
         frame = arithmetic.Frame(
             round.digest, layer, manifest.layout.layers[layer], b"", round.terms.bits, True
         )
-        total, squared_grains = np.zeros(arithmetic.padded(frame.values)), 0
+        total = np.zeros(arithmetic.padded(frame.values))
+        squared_grains = 0
         for maker, portions in round.terms.makers.items():
             # Generated phones' updates mostly cancel, so all of a maker's buckets fit the range of one.
             key, codes = pool.total(layer, [one for one in receipts if one.maker == maker])

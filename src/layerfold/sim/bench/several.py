@@ -90,7 +90,8 @@ def share_out(load: Load, models: list[Model], pools: Mapping[str, Path], count:
 
 
 async def _add(bench: local.Bench, cluster: LocalCluster, model: Model, pool: Path) -> None:
-    seed, layout = bench.load.seed, model.layout(bench.shape)
+    seed = bench.load.seed
+    layout = model.layout(bench.shape)
     settings = model.settings(bench.shape, bench.load.fleet.speed, bench.round_settings)
     await asyncio.to_thread(write_pool, pool, layout, bench.load.wire, seed)
     await cluster.add_model(model.name, shapes.filled(layout, seed), settings)

@@ -85,7 +85,8 @@ def _deal(faults: Sequence[Fault], rng: Random) -> Iterator[Fault]:
 
 async def _inject(stage: Stage, plan: Plan, faults: Sequence[Fault], report: Report) -> None:
     """Aggregators, storage nodes and key holders each get their own series of faults, and those overlap."""
-    end_s, fired = time.monotonic() + plan.seconds, Counter[str]()
+    end_s = time.monotonic() + plan.seconds
+    fired = Counter[str]()
     turns = {"storage": asyncio.Lock(), "aggregator": asyncio.Lock(), "holder": stage.holders_turn}
 
     async def series(role: str) -> None:

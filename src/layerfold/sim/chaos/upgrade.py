@@ -118,7 +118,8 @@ async def _require_the_next_format(stage: Stage) -> None:
 
 async def go_through(stage: Stage, turns: Turns) -> None:
     """Where one can be spared, a node of this release is silent at the finish, and then returns."""
-    rng, spared = Random(f"{stage.plan.seed}/upgrade"), int(len(stage.blob_nodes) >= 3)
+    rng = Random(f"{stage.plan.seed}/upgrade")
+    spared = int(len(stage.blob_nodes) >= 3)
     stage.switches.leave(f"{switches.NEXT_RELEASE}-stranger", "yes")  # This run's commands found its cluster.
     for is_next, but_for in (True, 0), (False, 0), (True, spared):
         await roll(stage, turns, is_next, rng, but_for)

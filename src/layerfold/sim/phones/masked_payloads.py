@@ -98,7 +98,8 @@ class MaskedPool:
     def total(self, layer: int, receipts: Sequence[Receipt]) -> tuple[arithmetic.Ints, bytearray]:
         """The sums of those phones' keys and codes. Phones that sent the same are added by doubling."""
         phones = (one.phone for one in receipts if any(each.layer == layer for each in one.layers))
-        keys, total = np.zeros(arithmetic.DEGREE, np.int32), bytearray(self.round.code_bytes(layer))
+        keys = np.zeros(arithmetic.DEGREE, np.int32)
+        total = bytearray(self.round.code_bytes(layer))
         for choice, times in Counter(self._choice(phone, layer) for phone in phones).items():
             key, codes, _ = self._signed(layer, *choice)
             keys += times * key

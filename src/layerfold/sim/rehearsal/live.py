@@ -62,7 +62,8 @@ class Played(NamedTuple):
 
 def _turn(first: Version, access: _Access, user: User, profile: Profile, number: int, seed: int) -> str:
     """In a training process. It returns how the turn ended, or why the phone was told to come back."""
-    player, key = Player.of(first), Ed25519PrivateKey.from_private_bytes(access.key)
+    player = Player.of(first)
+    key = Ed25519PrivateKey.from_private_bytes(access.key)
 
     async def take_part() -> str:
         async with Client(
@@ -82,7 +83,8 @@ def _turn(first: Version, access: _Access, user: User, profile: Profile, number:
             if not (answer.private_layers or player.windows(user, answer.recipe, user.rng(seed, number))):
                 return _SILENT
             player.loaded = []
-            text, rng = player.text(user.paths), user.rng(seed, number)
+            text = player.text(user.paths)
+            rng = user.rng(seed, number)
             await train_and_submit(client, answer, player.trainer, profile, text, rng)
             return _COUNTED
 
@@ -138,7 +140,8 @@ class _Rounds:
     async def play(self, version: Version, number: int) -> Counter[str]:
         """Sends the goal's phones, and waits for the round's version. Those turned away try again later."""
         settings = (await self._operator.status(history=0)).round.settings
-        waiting, outcomes = deque(self._folder.arrivals(settings, self._seed, number)), Counter[str]()
+        waiting = deque(self._folder.arrivals(settings, self._seed, number))
+        outcomes = Counter[str]()
         takes_anyone = not (settings.invite_s or settings.budget)
         refused: Counter[User] = Counter()
 
@@ -191,9 +194,11 @@ async def play(
             access = {
                 maker: _Access(*shared, keys[maker].private_bytes_raw(), scratch) for maker in folder.makers
             }
-            rounds, began_s = _Rounds(operator, workers, folder, access, options.seed), time.monotonic()
+            rounds = _Rounds(operator, workers, folder, access, options.seed)
+            began_s = time.monotonic()
             for done in range(options.rounds + 1):
-                number, point = base.version + done, None
+                number = base.version + done
+                point = None
                 outcomes = await rounds.play(version, number) if done else Counter[str]()
                 manifest = await operator.manifest(number)
                 if options.is_scored(done):

@@ -128,7 +128,8 @@ def update(
     path: Path,
 ) -> bool:
     """Writes the body of the user's upload, which costs the parent less than a pipe. False if it has none."""
-    player, rng = Player.at(version), user.rng(seed, invitation.round)
+    player = Player.at(version)
+    rng = user.rng(seed, invitation.round)
     windows = player.windows(user, invitation.recipe, rng)
     if not (windows or invitation.private_layers):
         return False

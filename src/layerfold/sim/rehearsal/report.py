@@ -36,7 +36,8 @@ class Result(Struct, frozen=True, kw_only=True):
     @classmethod
     def of(cls, run: Run, notes: Sequence[str], has_failed: bool = False) -> "Result":
         progress, settings = run.progress, run.settings
-        manifest, period = progress.version, progress.version.privacy and progress.version.privacy.period
+        manifest = progress.version
+        period = progress.version.privacy and progress.version.privacy.period
         layers = [file.size_bytes for file in manifest.layer_files(settings.recipe.known_precision)]
         once = sum(file.size_bytes for file in (manifest.frozen, *manifest.assets.values()) if file)
         upload_bytes = float(progress.upload_bytes)
@@ -78,7 +79,8 @@ def in_words(score: Score) -> str:
 
 def by_maker(points: Sequence[Point]) -> list[str]:
     """Each maker's figures at the first point and at the last."""
-    first, last = points[0], points[-1]
+    first = points[0]
+    last = points[-1]
     rows = (
         [maker, *(f"{a} -> {b}" for a, b in zip(_cells(first.makers[maker]), _cells(score), strict=True))]
         for maker, score in last.makers.items()

@@ -166,13 +166,16 @@ class Run:
 
     async def _train(self, round: Round, workers: Workers, watcher: Watcher) -> tuple[list[int], list[str]]:
         """Returns the uploads' sizes, and the files of the users who had nothing to train on."""
-        base, goal, seed = self._base, self.scale.played.goal, self._options.seed
+        base = self._base
+        goal = self.scale.played.goal
+        seed = self._options.seed
         is_quick = bool(self.progress.is_quick)
         sizes_bytes, silent = list[int](), list[str]()
 
         async def play(user: User) -> None:
             profile = user.profile(base.manifest.layout, self.settings)
-            invitation, path = round.invite(user, profile), scratch / user.phone
+            invitation = round.invite(user, profile)
+            path = scratch / user.phone
             if await workers.run(player.update, base, user, profile, invitation, seed, is_quick, path):
                 body = Shelf(scratch).read(user.phone)
                 path.unlink()

@@ -35,7 +35,8 @@ class Scale(NamedTuple):
 
     def notes(self, users: int, rounds: int) -> list[str]:
         """Where the rehearsal differs from the real rounds."""
-        phones, notes = self.played.goal, list[str]()
+        phones = self.played.goal
+        notes = list[str]()
         if phones < self.real_phones:
             notes.append(
                 f"It plays {phones:,} of each round's {self.real_phones:,} phones, with a quorum of "

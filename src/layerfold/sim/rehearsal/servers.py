@@ -94,7 +94,8 @@ class Round:
         return f"{user.phone}-{self._scheme.number}"
 
     def invite(self, user: User, profile: Profile) -> Invitation:
-        scheme, settings = self._scheme, self._scheme.settings
+        scheme = self._scheme
+        settings = self._scheme.settings
         draft = Invitation(
             "", scheme.number, self._view.round.base, 0.0, [], settings.max_layers, "", recipe=settings.recipe
         )
@@ -116,7 +117,8 @@ class Round:
 
     async def close(self, threads: int) -> Manifest:
         """The next version, whose files are then on the shelf."""
-        scheme, base = self._scheme, self._scheme.base
+        scheme = self._scheme
+        base = self._scheme.base
         sealed = self._sealed()
         final = await scheme.finalise(sealed, _compute)
         slots = asyncio.Semaphore(threads)
@@ -147,7 +149,8 @@ class Round:
         return Sealed(self._view, self.counts, receipts, False)
 
     async def _reduce(self, final: Final, layer: int) -> records.Reduced:
-        scheme, old = self._scheme, self._scheme.base.layers[layer]
+        scheme = self._scheme
+        old = self._scheme.base.layers[layer]
         counted = records.Count(final.counts.by_layer[layer], final.counts.weights[layer])
         blank = records.Reduced(0, "", old, 0.0)
         total = scheme.new_total(layer)

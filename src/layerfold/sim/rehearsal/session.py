@@ -37,7 +37,9 @@ def tell(*lines: str) -> None:
 
 def _objections(checkpoint: Checkpoint, settings: Mapping[str, RoundSettings]) -> dict[str, list[str]]:
     """Raises for settings under which no round could be played."""
-    spent, layout, found = first_spending(checkpoint), checkpoint.layout, {}
+    spent = first_spending(checkpoint)
+    layout = checkpoint.layout
+    found = {}
     for name, one in settings.items():
         why = worth.objection(one, spent, layout)
         if one.budget and not accounting.plan(one.budget, spent, layout, 0):

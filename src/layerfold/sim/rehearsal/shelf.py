@@ -65,7 +65,8 @@ class Version(NamedTuple):
         return [*frozen, *manifest.assets.values(), *manifest.layer_files(self.precision)]
 
     def model(self) -> Model:
-        manifest, read = self.manifest, self.shelf.read
+        manifest = self.manifest
+        read = self.shelf.read
         tensors = tensor_files.decode(read(manifest.frozen.name)) if manifest.frozen else {}
         for layer, file in zip(manifest.layout.layers, manifest.layer_files(self.precision), strict=True):
             tensors |= weights.decode_tensors(layer, read(file.name))

@@ -141,7 +141,8 @@ class QuickTrainer(Trainer[Tensor]):
         for index in layers:
             if any(each.grad is not None for each in self.parameters[index]):
                 sizes = [each.numel() for each in self.parameters[index]]
-                flat, changes = torch.empty(sum(sizes)), dict[Tensor, Tensor]()
+                flat = torch.empty(sum(sizes))
+                changes = dict[Tensor, Tensor]()
                 for each, piece in zip(self.parameters[index], torch.split(flat, sizes), strict=True):
                     gradient = torch.zeros_like(each) if each.grad is None else each.grad.to_dense()
                     changes[each] = torch.mul(gradient, -self.rate, out=piece.view(each.shape))

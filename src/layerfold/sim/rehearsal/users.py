@@ -73,7 +73,9 @@ class Folder(NamedTuple):
 
 def read(folder: Path) -> Folder:
     """Reads every file once, so that a bad one stops the run before it begins, and is named."""
-    paths, problems, empty = text_files(folder), list[str](), list[Path]()
+    paths = text_files(folder)
+    problems = list[str]()
+    empty = list[Path]()
     found: dict[tuple[str, str], list[Path]] = {}
     sizes_bytes: Counter[tuple[str, str]] = Counter()
     digest = blake3()

@@ -94,7 +94,9 @@ class BlobClient:
         """The batch's lane is free again once the nodes can copy the batch from each other."""
         await self._version_lanes.acquire()
         self._close(batch)
-        size_bytes, paces, passing_on = sum(map(len, batch.values())), self._version_paces, None
+        size_bytes = sum(map(len, batch.values()))
+        paces = self._version_paces
+        passing_on = None
 
         def copy(to: Peer, source: Peer) -> Awaitable[bool]:
             limit_s = _COPY_S + size_bytes / _SLOWEST_COPY_BYTES_PER_S

@@ -54,7 +54,8 @@ async def remembering(peers: Peers, settings: list[str], folder: str | None) -> 
 
 
 async def _keep_noted(peers: Peers, settings: list[str], path: Path) -> None:
-    noted, changed_s = None, time.monotonic()
+    noted = None
+    changed_s = time.monotonic()
     while True:
         newest, urls = peers.newest, peers.all_urls
         if newest and peers.nodes and (urls, newest.newness[:2]) != noted:

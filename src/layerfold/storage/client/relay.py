@@ -55,7 +55,8 @@ class Relay:
         """
         self._on_sent, self._far_peers = on_sent, far
         journey_s = max(far.values(), default=0.0)
-        self._near, self._far = _Tree(copy, patience_s), _Tree(copy, patience_s + journey_s)
+        self._near = _Tree(copy, patience_s)
+        self._far = _Tree(copy, patience_s + journey_s)
         self._near.begin(None)
 
     async def put(self, transfer: Transfer, send: Send) -> None:
@@ -84,7 +85,8 @@ class _Tree:
     def begin(self, outsider: Peer | None) -> None:
         """The first copy may come from there, unless the wait for that was given up."""
         if not self._has_begun:
-            self._has_begun, self._outsider = True, outsider
+            self._has_begun = True
+            self._outsider = outsider
             self._sources.put_nowait(outsider)
             if self._timer:
                 self._timer.cancel()
@@ -111,7 +113,8 @@ class _Tree:
         """A node is judged by its own hop alone, so its time begins afresh."""
         self._waiting += 1
         self._timer = self._timer or self._look_later()
-        transfer.began_s, transfer.is_waiting = time.monotonic(), True
+        transfer.began_s = time.monotonic()
+        transfer.is_waiting = True
         try:
             return await self._sources.get()
         finally:

@@ -60,7 +60,8 @@ def cut(blob: str, data: names.Bytes, k: int, numbers: Sequence[int]) -> list[tu
     from layerfold.storage.coding import _strips, isal, proof
     from layerfold.support.pages import recycled_buffer
 
-    row_bytes, coded = -(-len(whole) // k), tuple(number for number in numbers if number >= k)
+    row_bytes = -(-len(whole) // k)
+    coded = tuple(number for number in numbers if number >= k)
     parity = recycled_buffer(len(coded) * row_bytes)
     rows = {number: whole[number * row_bytes :][:row_bytes] for number in range(k)}
     rows |= {number: parity[place * row_bytes :][:row_bytes] for place, number in enumerate(coded)}

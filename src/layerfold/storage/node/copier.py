@@ -23,7 +23,8 @@ _TURN_S, _COPY_S = 10.0, 600.0
 
 class Copier:
     def __init__(self, state: NodeState, peers: Peers) -> None:
-        self._state, self._loop = state, asyncio.get_running_loop()
+        self._state = state
+        self._loop = asyncio.get_running_loop()
         self._blobs = BlobClient(peers, without=state.settings.url)
         self._room = asyncio.Semaphore(_FILES_AT_ONCE)
 

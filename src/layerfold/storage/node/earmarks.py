@@ -55,7 +55,8 @@ class Earmarks:
     def note_stored(self, files: Iterable[tuple[str, int]]) -> None:
         """By name and size."""
         for name, size_bytes in files:
-            parsed, scope = pieces.parse_blob(name), names.unscoped(name)[1]
+            parsed = pieces.parse_blob(name)
+            scope = names.unscoped(name)[1]
             if isinstance(parsed, names.SumName) and parsed.sequence:  # 0 is a trial, which no receipt needs.
                 self.note_commit(scope, parsed.round)
             elif isinstance(parsed, names.VersionFileName):
@@ -66,7 +67,8 @@ class Earmarks:
     def note_commit(self, scope: str, round_number: int) -> None:
         with self._lock:
             if round_number > (model := self._models.setdefault(scope, _Model())).round:
-                model.round, model.written_bytes = round_number, 0
+                model.round = round_number
+                model.written_bytes = 0
 
     def keep_only(self, scopes: Collection[str]) -> None:
         with self._lock:

@@ -38,7 +38,8 @@ class Renewal:
         self.damaged = damaged & live
 
     def doubt(self, live: set[str], now_s: float) -> None:
-        self.doubted, self._shrank_s = set(live), now_s
+        self.doubted = set(live)
+        self._shrank_s = now_s
 
     def count(self, census: Census[str], now_s: float) -> None:
         self._keep({blob for blob in self.doubted if not census.does_its_part(self._node, blob)}, now_s)

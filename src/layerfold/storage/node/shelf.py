@@ -191,7 +191,8 @@ class Shelf:
         self._round_revision = round_revision
         if complete:
             self._pruned_revision = pruned_revision
-            self._reread_after, self._must_reread = began_after, False
+            self._reread_after = began_after
+            self._must_reread = False
             self._reread_at = time.monotonic() + count * REREAD_S_PER_VERSION
 
     async def _match_versions(self) -> set[str]:
@@ -211,7 +212,8 @@ class Shelf:
         return stored
 
     def _read_fetched(self, name: str, data: names.Bytes) -> None:
-        version, manifest = garbage.number_in(name), decode_manifest(bytes(data))
+        version = garbage.number_in(name)
+        manifest = decode_manifest(bytes(data))
         self.catalogue.read(version, manifest)
         if version == self.catalogue.latest:
             self._state.earmarks.note_latest(self.scope, version, next_version_bytes(manifest))

@@ -47,7 +47,8 @@ class Activity:
             await asyncio.to_thread(self._sample)
 
     def _sample(self) -> None:
-        groups, found = self._groups(), {}
+        groups = self._groups()
+        found = {}
         for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
             with suppress(OSError):
                 if role := groups.get(os.getpgid(pid)):

@@ -71,7 +71,8 @@ def _least_s(work: Callable[[], object], times: int, clock: Callable[[], float] 
 
 def _socket_prices(piece: bytes) -> tuple[float, float, float]:
     """Of sending a byte, of receiving one, and of the server's end of a connection."""
-    inbox, spent_s = bytearray(len(piece)), []
+    inbox = bytearray(len(piece))
+    spent_s = []
     with socket.create_server(("127.0.0.1", 0)) as listener:
         for _ in range(_TRIES * 10):
             with socket.create_connection(listener.getsockname()) as near:
@@ -109,9 +110,13 @@ def _disk_prices(folder: Path) -> tuple[float, float]:
 
 def measure(folder: Path) -> Prices:
     """Measuring takes about a second. `folder` is on the servers' disk."""
-    piece, cipher, signer = os.urandom(_PIECE_BYTES), AESGCM(bytes(16)), SigningKey.generate()
-    signed, own = signer.sign(bytes(200)), ec.generate_private_key(ec.SECP256R1())
-    public, values = own.public_key(), np.zeros((2, _PIECE_BYTES // 4), np.int32)
+    piece = os.urandom(_PIECE_BYTES)
+    cipher = AESGCM(bytes(16))
+    signer = SigningKey.generate()
+    signed = signer.sign(bytes(200))
+    own = ec.generate_private_key(ec.SECP256R1())
+    public = own.public_key()
+    values = np.zeros((2, _PIECE_BYTES // 4), np.int32)
     total, term = values
 
     def handshake() -> None:

@@ -47,7 +47,8 @@ def read_events(logs: Mapping[str, str], since: float) -> list[Event]:
         for line in text.splitlines():
             with suppress(ValueError, KeyError, TypeError):  # A traceback, or a line that a kill cut short.
                 fields = json.loads(line)
-                at, model = datetime.fromisoformat(fields["time"]).timestamp(), fields.get("model", "")
+                at = datetime.fromisoformat(fields["time"]).timestamp()
+                model = fields.get("model", "")
                 events.append(Event(at, server, fields["event"], model_ids.name_of(model), fields))
     return sorted((one for one in events if one.at >= since), key=lambda one: one.at)
 
@@ -82,7 +83,8 @@ def _counted(record: Record) -> list[Outcome]:
 
 def ends(records: Mapping[str, Record], closed: Mapping[str, Close], began_at: float) -> Figures:
     """The first four are from the start of the load. The others are lengths."""
-    counted, every = [_counted(record) for record in records.values()], closed.values()
+    counted = [_counted(record) for record in records.values()]
+    every = closed.values()
     reducing = defaultdict[str, list[float]](list)
     for close in every:
         for one in close.reducers:

@@ -65,7 +65,8 @@ class Watch:
     ) -> figures.Figures:
         """Call it once the load has ended, because it measures this machine."""
         logs = {node.name: node.log_path.read_text(errors="replace") for node in self._aggregators}
-        found, totals = of_records(records, logs, struck, rules), self._counters.totals
+        found = of_records(records, logs, struck, rules)
+        totals = self._counters.totals
         prices = await asyncio.to_thread(floors.measure, self._cluster.directory)
         work = self._work(records)
         receipts = (one.ended_at for each in records.values() for one in each.outcomes if one.receipt)

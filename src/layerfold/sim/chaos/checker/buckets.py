@@ -90,7 +90,8 @@ class Buckets:
         """By slot, the phones of a round that shared a bucket with a hostile one."""
         files = (self._history.record.read(self._history.updates[one.digest].secrets) for one in receipts)
         every = (msgspec.msgpack.decode(file, type=Secrets) for file in files)
-        hostile, found = {one.mark: one for one in every if one.is_hostile}, Counter[int]()
+        hostile = {one.mark: one for one in every if one.is_hostile}
+        found = Counter[int]()
         for digest, slot in {(one.terms, slot) for one in hostile.values() for slot in one.layers}:
             for marks, (roll, *_) in self._given[digest, slot].items():
                 if not hostile.keys().isdisjoint(_each(marks)):

@@ -87,7 +87,8 @@ class NoisedBuckets(Buckets):
 
     def _cover(self, draws: Sequence[Drawn], maker: str, digest: str) -> bool:
         """One draw of the maker's own holder, or else one each of most listed makers' holders."""
-        holders, listed = [one.holder for one in draws], set(self._history.start.makers)
+        holders = [one.holder for one in draws]
+        listed = set(self._history.start.makers)
         if any((one.maker, one.terms) != (maker, digest) for one in draws):
             return False
         if len(listed.intersection(holders)) < len(holders):
@@ -124,7 +125,8 @@ class NoisedBuckets(Buckets):
             yield f"opened {outcome.opened} and dropped {stated}, and only {due} had a flaw or garbage"
 
     def _decay(self, budget: Mapping[str, Any], secret: bytes) -> float:
-        earlier, left = self._by_secret[secret], 1024
+        earlier = self._by_secret[secret]
+        left = 1024
         for _ in range(earlier.place, budget["place"]):
             left = left * budget["schedule"]["decay"] // 1024
         return left / 1024
@@ -146,7 +148,8 @@ class NoisedBuckets(Buckets):
     ) -> Iterator[str]:
         assert after.round and self._history.privacy
         yield from self._unopened(after, index, sent, digest)
-        terms, outcome = self._terms(digest), after.round.layers[index]
+        terms = self._terms(digest)
+        outcome = after.round.layers[index]
         given = _sound(self._given[digest, index], sent)
         kept = [one for marks in given for one in _members(marks, sent)]
         if outcome.total_hash != blake3(_packed(sum(one.codes for one in kept), terms["bits"])).hexdigest():

@@ -49,7 +49,8 @@ class Optimiser:
             np.interp(mean @ self._recent / (lengths or 1), (-0.95, -0.75, 0.3, 0.6), (0, 1, 1, 0)),
         )
         change = max(0.1, 1 / (self._steps + 1))
-        least, most = self._share - change, min(self._share + change, max(self._share - 0.1, limit))
+        least = self._share - change
+        most = min(self._share + change, max(self._share - 0.1, limit))
         return 0 <= share <= 1 and bool(least - SHARE_TOLERANCE <= share <= most + SHARE_TOLERANCE)
 
     def explains(
@@ -89,11 +90,13 @@ class Optimiser:
 
     def _muon(self, mean: Doubles, w: float) -> Doubles:
         plain = min(0.2, max(0.05, 10 / self._steps))
-        b, c = (1 - w) * plain + w * min(0.2, max(0.01, 5 / self._steps)), (1 - w) * plain + w * 0.25
+        b = (1 - w) * plain + w * min(0.2, max(0.01, 5 / self._steps))
+        c = (1 - w) * plain + w * 0.25
         noises = matrices(self._layer, mean - self._momentum)
         recent = (1 - plain) * (self._recent if self._share else self._momentum) + plain * mean
         self._momentum = (1 - b) * self._momentum + b * mean
-        self._recent, self._share = recent if w else self._momentum, w
+        self._recent = recent if w else self._momentum
+        self._share = w
         aheads = matrices(self._layer, (1 - c) * self._momentum + c * mean)
         strip = _even if self._steps > 50 else _orthogonal
         parts = [(1 - w) * by_strip(strip, each) for each in aheads]

@@ -17,7 +17,8 @@ _WRITES_A_TABLE, _WRITE_EVERY_S = 8, 0.5
 
 async def _misplace(stage: Stage, rng: Random) -> bool:
     """Some of the tables name a server that does not exist, or give a model no standby."""
-    names, has_landed = [*(node.name for node in stage.aggregators), "nobody"], False
+    names = [*(node.name for node in stage.aggregators), "nobody"]
+    has_landed = False
     async with operating(stage) as cluster:
         for _ in range(rng.randint(1, 3)):
             with contextlib.suppress(Unavailable):

@@ -160,7 +160,8 @@ def has_damaged_database(data: DataDir) -> bool:
 
 def can_stand_alone(data: DataDir) -> bool:
     """Whether the database is sound, and the log holds all that it has applied. Either may be copied."""
-    applied, position = database.applied_entry(database_of(data)), wal.last_position(data.etcd)
+    applied = database.applied_entry(database_of(data))
+    position = wal.last_position(data.etcd)
     return applied is not None and position is not None and applied <= position.entry
 
 

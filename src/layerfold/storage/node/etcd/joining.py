@@ -254,7 +254,8 @@ class _Start:
 
     def _knows_the_removals(self, guide: NodeInfo, members: list[EtcdMember]) -> bool:
         """If not, it could give a suspended member that runs on the last vote of an old election."""
-        nodes, voting = self._me.voters, {member.name for member in members if not member.is_learner}
+        nodes = self._me.voters
+        voting = {member.name for member in members if not member.is_learner}
         if len(voting) >= len(nodes):
             return True
         roll = self._turn.do(Hands.roll_at, guide.url)
@@ -348,7 +349,8 @@ class _Start:
         return Next(Confirming(self._wait))
 
     def confirm(self) -> Next:
-        turn, others = self._turn, self._with_relayed(hearing.survey(self._turn))
+        turn = self._turn
+        others = self._with_relayed(hearing.survey(self._turn))
         action, others = self._decide(others)
         if action == "rescue":
             return self._begin_rescue()
@@ -466,10 +468,8 @@ class _Start:
 
     def _free_a_place(self, others: Survey) -> None:
         """Members that ran on may hold every place, and not reach each other. A stop is always safe."""
-        ran_on, needed = (
-            [one for one in self._running_in_reach(others) if one.serving],
-            majority(len(self._me.voters)),
-        )
+        ran_on = [one for one in self._running_in_reach(others) if one.serving]
+        needed = majority(len(self._me.voters))
         if len(ran_on) < needed or self._awaited(others) or self._me.now_s - self._wait.since_s < TURN_S:
             return
         for name, info in (found := self._ask_rolls(others)).items():
@@ -488,7 +488,9 @@ class _Start:
         return reports | {self._name: self._report("waiting")}
 
     def _decision(self, others: Survey) -> startup.Decision:
-        me, limit_s, reports = self._me, self._me.settings.start_without_silent_s, self._reports(others)
+        me = self._me
+        limit_s = self._me.settings.start_without_silent_s
+        reports = self._reports(others)
         decision = suspension.decide(me.name, me.voters, reports, self._excused)
         if suspension.voters_left(me.voters, reports, self._excused):
             return decision
@@ -534,7 +536,8 @@ class _Start:
 
     def _mend_the_log(self, source: NodeInfo | None) -> None:
         """By a copy of that node's, or else by noting that its own last change of members is committed."""
-        turn, record = self._turn, self._wait.record
+        turn = self._turn
+        record = self._wait.record
         self._announce("waiting")
         if source:
             turn.say(words := f"copying the ledger of {source.name}")
@@ -601,7 +604,8 @@ class _Start:
             raise Blocked("the ledger has moved to machines of its own")
 
     def _require_own_url(self, others: Survey) -> None:
-        me, in_reach = self._me, {n: info for n, info in others.items() if n not in self._wait.relays}
+        me = self._me
+        in_reach = {n: info for n, info in others.items() if n not in self._wait.relays}
         if len(me.voters) > 1 and (life := hearing.who_answers(self._turn, in_reach)) != me.life:
             closed = f"the other nodes cannot call {me.settings.url}: open it, or use this host's settings"
             raise Blocked(hearing.twin_words(me) if life else closed)

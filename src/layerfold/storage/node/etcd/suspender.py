@@ -60,7 +60,8 @@ class Suspender:
         return self._state.serving and is_possible
 
     async def keep_watch(self) -> None:
-        state, due_s = self._state, 0.0
+        state = self._state
+        due_s = 0.0
         usual_s = state.settings.suspend_vote_after_s
         while True:
             calm_s = min(CALM_POLL_S, usual_s)
@@ -75,7 +76,8 @@ class Suspender:
                 due_s = 0.0
             elif state.is_asked_to_watch or now_s >= due_s:
                 due_s = now_s + calm_s - POLL_S / 2
-                is_asked, state.is_asked_to_watch = state.is_asked_to_watch, False
+                is_asked = state.is_asked_to_watch
+                state.is_asked_to_watch = False
                 try:
                     if is_asked or not (self._is_all_well and await self._next_node_serves()):
                         due_s = 0.0 if await self._look(2 * CALM_POLL_S) else due_s
@@ -112,7 +114,8 @@ class Suspender:
 
     async def _next_node_serves(self) -> bool:
         """In a ring by name, so of any nodes that fail, one follows a node that has not."""
-        others, own = self._others, self._state.settings.name
+        others = self._others
+        own = self._state.settings.name
         name = min(others, key=lambda other: (other < own, other))
         info = (await self._peers.survey({name: others[name]})).get(name)
         return bool(info and info.serving and _takes_part(info))
@@ -203,7 +206,8 @@ class Suspender:
         logs.event(log, "vote_suspended", logging.WARNING, node=self._state.settings.name, of=name)
 
     async def _note_a_commit(self, voters: list[EtcdMember]) -> None:
-        state, follows = self._state, self._state.data.memory.follows
+        state = self._state
+        follows = self._state.data.memory.follows
         await self._own.barrier()  # etcd writes the news of a commit along with its next entry.
         roll = await asyncio.to_thread(folder.read_roll, state.data)
         if not roll or roll.counted != {url for member in voters for url in member.peer_urls}:

@@ -104,7 +104,8 @@ def _is_the_survivor(
     The suspended nodes then join it. It takes that word because the other half would not know, and beside old
     copies of these disks they would start without the suspended nodes.
     """
-    roll, silent = reports[name].roll, set(nodes) - reports.keys()
+    roll = reports[name].roll
+    silent = set(nodes) - reports.keys()
     if not (roll and roll.removals and len(roll.counted) < len(nodes)) or _is_rescue(reports):
         return False
     heard = [one for one in reports.values() if one.peer_url in roll.counted]

@@ -41,7 +41,8 @@ def may_be_needed(own: Report, reports: Collection[Report], voters: int) -> bool
     A learner may have a vote and not know. Among an even number, the others would then be too few. And
     whatever list they count by, the best log can help to elect no worse one.
     """
-    roll, may_make_even = best_roll(reports), own.learner and voters % 2 == 1
+    roll = best_roll(reports)
+    may_make_even = own.learner and voters % 2 == 1
     if not roll or own.peer_url not in roll.counted:
         return may_make_even and not roll
     running = [one.roll for one in reports if one.phase == "running" and not one.is_spared]

@@ -81,7 +81,8 @@ def whole_bytes(path: Path) -> int:
 
 def sound_position(folder: Path) -> Position | None:
     """The last entry before any record whose checksum fails. Each file goes on from the one before."""
-    parts, checksum = list[_Part](), None
+    parts = list[_Part]()
+    checksum = None
     for path in log_files(folder):
         log, size_bytes = path.read_bytes(), 0
         with contextlib.suppress(LookupError):
@@ -106,7 +107,8 @@ def is_sound_snapshot(content: bytes) -> bool:
 
 def loadable_snapshots(folder: Path) -> Iterator[tuple[Position, Path]]:
     """The snapshots that the log records and commits, newest first. A file may be damaged or gone."""
-    committed, has_any = None, any(folder.glob("member/snap/*.snap"))
+    committed = None
+    has_any = any(folder.glob("member/snap/*.snap"))
     for part in _newest_first(folder) if has_any else ():
         committed = part.committed if committed is None else committed
         for taken in sorted(part.snapshots, reverse=True):
@@ -173,7 +175,9 @@ def begin(folder: Path, identity: Identity) -> None:
 
 def adopt(folder: Path, member: int) -> None:
     """Make another member's log this member's. `LookupError` if it is damaged, which that would hide."""
-    named, old_sum, new_sum = _named(identity_in(folder)._replace(member=member)), None, 0
+    named = _named(identity_in(folder)._replace(member=member))
+    old_sum = None
+    new_sum = 0
     for path in log_files(folder):
         frames = []
         for numbers, payload in map(_fields, _records(memoryview(path.read_bytes()))):
@@ -252,7 +256,8 @@ def _whole_part(log: bytes) -> tuple[int, int]:
             may_be_torn = size_bytes and (record[-1] == 0 or bytes(_SECTOR_BYTES) in record)
             if may_be_torn and not (payload and numbers.get(2) == _crc32c(payload, checksum)):
                 break
-            size_bytes, checksum = size_bytes + 8 + len(record) + -len(record) % 8, numbers.get(2, 0)
+            size_bytes = size_bytes + 8 + len(record) + -len(record) % 8
+            checksum = numbers.get(2, 0)
     return size_bytes, checksum
 
 
@@ -273,7 +278,9 @@ def _newest_first(folder: Path) -> Iterator[_Part]:
 
 
 def _part_of(log: memoryview) -> _Part:
-    last_entry, committed, snapshots = None, None, list[Position]()
+    last_entry = None
+    committed = None
+    snapshots = list[Position]()
     with contextlib.suppress(LookupError):  # A damaged record ends the log.
         for numbers, payload in map(_fields, _records(log)):
             if numbers.get(1) == _ENTRY:
@@ -288,7 +295,8 @@ def _part_of(log: memoryview) -> _Part:
 
 def _end_of(newest_first: Iterable[_Part]) -> Position | None:
     """A leader's snapshot replaces the log. The member's own lies behind the log's end."""
-    ends, committed = list[Position](), None
+    ends = list[Position]()
+    committed = None
     for part in newest_first:
         committed = part.committed if committed is None else committed
         ends += [taken for taken in part.snapshots if taken.entry <= (committed or 0)]
