@@ -49,3 +49,6 @@ On those cores the aggregators took half a minute to join again, and single comm
 
 So a crowded machine can give exactly one violation with that seed: the 90 s of one series run on through the other's restart of nearly everything. The first run also shared its cores, which makes this the best guess.
 It is no proof, since nobody knows which promise that run broke. The limit was left alone.
+
+**At the release of 0.7.0 we looked once more, and found no further evidence.** We did not run `tiny` again: a pass on other source would say nothing of that run. One observation fits the guess. With no bytecode, on three full cores, a storage node of `layerfold chaos` took 13 s to over 45 s to start, and that run too failed by a limit of progress alone.
+No test can show a failure of which nothing is known. So the line has left the README's list of open bugs, and [the guarantees' results](../docs/guarantees.md#results) state it instead.

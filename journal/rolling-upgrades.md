@@ -97,6 +97,23 @@ The waits of the last five include the faults' own. Those of 7705 had a restart 
 
 With no other fault, one run missed the target of 10 s, and its record was not kept. In the second run of that seed the cores were 0 to 14% idle during the restarts. The first also shared them with other work, and came before a draining aggregator handed its models over at once. We did not separate the two causes.
 
+### The two long waits, traced
+
+[`longest_waits.py`](experiments/longest_waits.py) prints every request of a run's slowest phones, beside the faults. These runs had three cores of a loaded 32-core EPYC.
+
+| Seed and options | Cores idle | Longest wait | What it was |
+|---|---|---|---|
+| 7701, `--upgrade --seconds 0 --models 5`, by mistake with no bytecode | 0% | 8.9 s | Seven requests, most of 1 to 2 s. **The run failed:** a node took over 45 s to start. It had no violation. |
+| The same, with bytecode and `--check-ins-per-s 25`. We stopped it after 295 s. | 0 to 1% | 12.3 s | Seven requests, of which three passed the test phones' limit of 2 s |
+| **7701, `--models 5`, with no upgrade and no fault** | 0% in one sample | **12.3 s** | The same: seven requests, most of 1.5 to 2.5 s |
+| 7705, `--upgrade --seconds 90 --models 4`, beside other work. We stopped it after 7 faults. | 0 to 9% | 10.4 s | A fault had killed every aggregator and emptied a node. Every other wait over 7.9 s began in the same two seconds. |
+
+**So the 11 s were not the upgrade's.** Five models whose rounds follow each other at once fill three cores, whatever the rate of check-ins. Every request then takes a second or two, and a test phone that misses its reply on purpose needs six or seven. Most of those waits end in `stale`, and not in a receipt.
+
+The 21 s cannot be traced, since that record was not kept, and a seed's faults depend on timing. That run had a restart of every server, and a dead site followed by a restart, for which the target is 30 s. In the rerun, too, the longest waits were a fault's own. We changed nothing in the servers.
+
+One thing to know for a crowded host: a node whose restart outlasts the wait for a suspension loses its vote, and must then copy the ledger. Its restart then took 30 to 45 s here. Receipts went on meanwhile.
+
 ## Wrong guesses
 
 - We gave the check its own call whenever a read had 126 operations or more, taking that to be rare. A busy aggregator fills its calls to exactly that, so it would have paid a second round trip at peak load. No test or run showed it, and we found it by reading the callers. A test now counts the calls.

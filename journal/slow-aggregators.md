@@ -48,3 +48,6 @@ Ending the wait once no resend is under way should give about 6.5 s, by arithmet
 Beginning the wait 3 s before the fence failed that test's case with a long `fence_after_s`.
 
 **We looked again, and left it.** The seal must come 10 s after the last body that the frozen server may have had, and that body may have come as the close began. So with the default `flush_s` no design closes within 10 s, unless every invited phone is counted. The 0.7 s that are left are the close itself.
+
+**At the release it stays missed,** and `tests/known_issues/test_servers.py` shows it, at 10.9 s. A default `flush_s` of 4.5 would meet the figure for a small model, and only by giving the frozen server's phones less time. They have none to spare: a phone notices a silence after 4 s, and 4.2 MB then take 7 s at 5 Mbit/s.
+Only a server that named each phone in the ledger before it asked for the body would let a close know whom to wait for. That is a write before every body, where claims now wait to share one. We did not build it.
