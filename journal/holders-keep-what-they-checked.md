@@ -19,8 +19,8 @@ A holder checks two signatures and opens one box for each phone, about 0.3 ms in
 After each batch, a holder appends one page to a file for that round's terms. When it is first asked about a round, it reads that file. The file goes when the round is published or is pushed out of memory, or a day after a restart if nobody asks for it.
 
 - **Nothing rests on it.** It is never synced. A holder lacks whatever a torn or damaged page held, and says so, and the close sends that as before. So an old disk is harmless too. Votes are elsewhere, and their rules have not changed.
-- **The disk can neither read nor forge a page.** Each is sealed with AES-GCM, under a key that is derived from the round's box key, its terms and the seat. A forged page could otherwise put a made-up phone into a bucket as cover.
-- **It outlives no secret.** Once the box key is deleted, a stray page is as useless as a stray envelope. A thief of the whole disk gets the open rounds' shares. Before, the same thief had the box key and needed the operator's envelopes too. Shares open no update without the operator's masked bodies, but those of five holders do give the open rounds' scores and norms.
+- **Only the box key reads or forges a page.** Each is sealed with AES-GCM, under a key that is derived from the round's box key, its terms and the seat. A forged page could put a made-up phone into a bucket as cover, and so draw out this holder's share of one phone. Whoever has the box key can read that share anyway.
+- **It outlives no secret.** Once the box key is deleted, a stray page is as useless as a stray envelope. A thief of the whole disk gets the open rounds' shares. Before, the same thief had the box key and needed the operator's envelopes too. Shares open no update without the operator's masked bodies, but those of five holders do give each phone's scores and norms in those rounds.
 - **Pins are still checked at the release.** A page names the maker's key that vouched, so dropping a key has the same effect with a restart as without one.
 - **Votes come first.** No page is written while the disk has under 256 MB free.
 
