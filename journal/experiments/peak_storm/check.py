@@ -102,7 +102,13 @@ def check_model(events, model):
     deletions = [one for one in events if one["kind"] == "deletion" and name == "guest"]
     own += [one | {"kind": "loss", "t1": one["t1"] + 15} for one in deletions]  # An answer may be on its way.
     own.insert(0, setup | {"models": {model: (settings := setup["models"][name])}})
-    wrong, counts = check_record.check(own)
+    # A rescue follows the loss of most disks, which may take a version's receipts and leave its weights.
+    rescued_at = max((one["t0"] for one in own if one.get("what", "").endswith("rescue")), default=0)
+    earlier = {one["number"] for one in own if one["kind"] == "version" and one["t0"] < rescued_at}
+    bare = [one for one in own if one["kind"] == "last_version" and one["number"] in earlier]
+    bare = {id(one) for one in bare if None in one["lists"].values()}
+    wrong, counts = check_record.check(own := [one for one in own if id(one) not in bare])
+    counts["versions whose receipts a rescue lacked"] = len(bare)
     of, signer = by_kind(own), VerifyKey(bytes.fromhex(setup["key"]))
     receipts = {key(one): one for kind in ANSWERS[::-1] for one in of[kind] if one["status"] == 200}
     phones, kept = {name[:4] for name in receipts}, {one["number"] for one in of["last_version"]}
