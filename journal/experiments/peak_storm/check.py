@@ -47,6 +47,7 @@ def in_the_weights(of, model, wrong, counts):
     settings = of["setup"][0]["models"][model]
     receipts = {key(one): one["reply"] for kind in ANSWERS for one in of[kind] if one["status"] == 200}
     versions, sent = {one["number"]: one for one in of["last_version"]}, defaultdict(list)
+    pooled = defaultdict(lambda: np.zeros(2))
     for one in of["body"]:
         sent[one["round"]].append(one)
     for number, version in versions.items():
@@ -86,6 +87,7 @@ def in_the_weights(of, model, wrong, counts):
                 )
             for maker, is_counted in itertools.product(set(makers), (True, False)):
                 own = offs[(makers == maker) & ((shares > 0) == is_counted)]
+                pooled[maker, is_counted] += np.array([own.sum(), len(own)]) / max(noise, 0.1) ** 2
                 if len(own) and abs(own.mean()) > 0.1 + 5.5 * noise / len(own) ** 0.5:
                     wrong.append(
                         (
@@ -93,6 +95,11 @@ def in_the_weights(of, model, wrong, counts):
                             f"{model} {number} {at} {maker} {is_counted} {own.mean():.2f} of {len(own)} noise {noise:.2f}",
                         )
                     )
+    for whose, (total, weight) in pooled.items():  # Holders' noise hides more than one round can show.
+        if weight and abs(total / weight) > 0.05 + 5 / weight**0.5:
+            wrong.append(
+                ("1 a maker in the weights", f"{model} {whose} {total / weight:.2f} over all rounds")
+            )
 
 
 def check_model(events, model):
@@ -112,6 +119,15 @@ def check_model(events, model):
     of, signer = by_kind(own), VerifyKey(bytes.fromhex(setup["key"]))
     receipts = {key(one): one for kind in ANSWERS[::-1] for one in of[kind] if one["status"] == 200}
     phones, kept = {name[:4] for name in receipts}, {one["number"] for one in of["last_version"]}
+    listed = {
+        (statement(one), str(one["layers"]))
+        for version in of["last_version"]
+        for some in version["lists"].values()
+        for one in some or ()
+    }
+    for name, one in receipts.items():
+        if name[1] in kept and (statement(one["reply"]), str(one["reply"]["layers"])) not in listed:
+            wrong.append(("1 the round lists another receipt", str(name)))
     for one in list(receipts.values())[::10]:
         try:
             signer.verify(
@@ -198,13 +214,20 @@ def plant(events):
             )
         copied = [
             one | {"seed": one["seed"] + 2**50}
-            if one["kind"] == "body" and (one["round"], one["maker"]) == (number, "b")
+            if one["kind"] == "body" and one["maker"] == "b" and (one["round"] == number or model == "noised")
             else one
             for one in events
         ]
         caught[f"one maker is not in {model}'s weights"] = "1 a maker in the weights" in dict(
             check_model(copied, model)[0]
         )
+    copied = changed(
+        "plain",
+        lambda o: o["kind"] == "last_version" and o["lists"].get("a"),
+        lambda o: o["lists"]["a"][0].update(examples=7),
+    )
+    due = "1 the round lists another receipt"
+    caught[due] = due in dict(check_model(copied, "plain")[0])
     for due, reason, change in (
         ("1 no longer known", "stale", {"status": 410, "final": False}),
         ("a sound body was refused", "stale", {"reason": "bad_format"}),
