@@ -1,0 +1,48 @@
+"""Storage nodes that have room only for versions, while phones keep sending."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from layerfold.errors import Unavailable
+from layerfold.protocol import names
+from tests.simulation.loop import watched
+from tests.simulation.world import UNDECIDED, counted, simulated
+
+LONGEST_WAIT_S = 65 + 10
+"""The longest of a close's waits in docs/guarantees.md, and then the wait after a fence."""
+
+
+def is_a_commit(name):
+    """A trial write, which is smaller, has the sequence 0."""
+    parsed = names.parse(name)
+    return isinstance(parsed, names.SumName) and parsed.sequence not in (0, names.REPLAY_SEQUENCE)
+
+
+_AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each refused commit prolongs the wait")
+
+
+@pytest.mark.parametrize("tries", [1, pytest.param(1000, marks=_AGAIN)])
+@simulated
+async def test_a_round_is_published_though_full_nodes_refuse_its_last_phones(world, tries):
+    async def refusing(put, blobs, storage):
+        if any(map(is_a_commit, blobs)):
+            raise Unavailable("the disk is full")
+        await put(blobs, storage)
+
+    async def keep_sending(update):
+        for _ in range(tries):
+            if await world.rng.choice(servers).upload(update, patience_s=4) not in UNDECIDED:
+                return
+            await asyncio.sleep(world.rng.uniform(1, 5))
+
+    servers = await world.start(servers=3, goal=100, deadline_s=20)
+    for number in range(5):
+        await counted(servers[number % 3], world.update(f"early-{number}"))
+    for server in servers:
+        server.link.put = partial(refusing, server.link.put)
+    for number in range(6):
+        watched(keep_sending(world.update(f"late-{number}")))
+    await world.until(lambda: world.history.round.phase != "open", 300)
+    await world.published(1, within_s=LONGEST_WAIT_S)
