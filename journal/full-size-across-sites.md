@@ -62,7 +62,7 @@ Here links are no limit, and the question is the round trips. Six aggregators of
 
 No model starved. But **four loops cannot carry the crests on these machines,** whose hosts stole up to half of their time. A commit took 0.6 s while the loops had room, and 1.2 to 2.6 s once they were full.
 Phones then left servers that were only busy, 39,000 times, and were passed back to them. The longer patience made that 27,000, and doubled the other refusals. One pair cannot tell its gain from the hosts' luck, so the clients are unchanged.
-This is [the open bug of overfull loops](bugs/overfull-loops-count-almost-nothing.md).
+This is [the bug of overfull loops](bugs/overfull-loops-count-almost-nothing.md), which was still open then.
 
 ## Power cuts
 

@@ -14,7 +14,7 @@ from layerfold.aggregator import polling, reach, stalls
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
-from layerfold.aggregator.closing.closer import Closer
+from layerfold.aggregator.closing.closer import Closer, quiet_stopwatch
 from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
@@ -116,6 +116,7 @@ class Aggregator:
         self._tally: Tally | None = None
         self.orphans = Orphans(settings.flush_s, self._invited)
         self.turns: Turns = Turns(beside.turns if beside else None)
+        self._quiet = quiet_stopwatch(settings.poll_s)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
@@ -292,7 +293,7 @@ class Aggregator:
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
-        knowing = self._own_sums, self._invited, self.turns
+        knowing = self._own_sums, self._invited, self.turns, self._quiet
         closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, *knowing)
         self._closing, keep = (exchange, closer), self.supervisor.keep
         try:

@@ -45,7 +45,7 @@ _POLLS_A_GAP = 4
 """A leader that has not looked at the ledger for so many polls was out of touch."""
 
 
-class _Stopwatch:
+class Stopwatch:
     """Time between two looks counts up to `gap_s`: in an outage of the ledger nobody could beat or commit.
 
     Others may take longer to find the ledger again, so a gap also starts the time afresh, but only once.
@@ -65,6 +65,11 @@ class _Stopwatch:
             self._was_forgiven = True
         self._looked_s = now_s()
         return now_s() - self.since_s
+
+
+def quiet_stopwatch(poll_s: float) -> Stopwatch:
+    """Times a close's wait for commits. It outlives incarnations, which end whenever a commit fails."""
+    return Stopwatch(_POLLS_A_GAP * poll_s)
 
 
 def _stage_at(action: actions.Action) -> Stage | None:
@@ -97,6 +102,7 @@ class Closer:
         own_sums: Callable[[State], Sums | None],
         invited: Callable[[State], int],
         turns: Turns,
+        quiet: Stopwatch,
     ) -> None:
         self._invited = invited
         self._turns = turns
@@ -120,9 +126,9 @@ class Closer:
         """The last step learned its own outcome as it wrote, so the next needs no read first."""
         self._work: Snapshot | None = None
         """The results as they were a moment ago, for the next look alone."""
-        self._progress = _Stopwatch()
-        self._sealed = _Stopwatch()
-        self._quiet = _Stopwatch(_POLLS_A_GAP * settings.poll_s)
+        self._progress = Stopwatch()
+        self._sealed = Stopwatch()
+        self._quiet = quiet
 
     async def step(self, state: State, awaits_orphans: bool) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""

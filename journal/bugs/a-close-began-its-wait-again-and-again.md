@@ -1,0 +1,16 @@
+# A close began its wait again and again
+
+**Found by** a model recording requests under faults, on nearly full disks, just after nodes had begun to [keep room for versions](../room-for-versions.md).
+
+**How it showed.** The nodes refused commits, as they should. Four rounds with receipts went to `closing`, and none was sealed in the 80 s until space was freed. So the room that had been kept was never used. Nothing was lost.
+The test of that room had missed it, because it stopped its phones first.
+
+**Cause.** A close waits at most 65 s for commits. The leader timed that in its incarnation, which ends when a commit has failed for 15 s. Its small trial write then landed, it took the phones' bodies again, and their commit failed again. So every aggregator started afresh within the 65 s, for as long as phones kept sending.
+
+**Fix.** The process keeps the stopwatch, and hands it to each incarnation. Every member runs one, so a change of leader does not restart it either. A process that restarts still begins at 0.
+
+We first thought of having the nodes refuse trial writes too. But free space comes and goes with other models' rounds, and the same endless wait follows from any storage that takes small writes and fails commits.
+
+**Test.** `tests/simulation/test_close_without_commits.py`. Without the fix, two servers had not published after 600 simulated seconds. With it, one to three servers publish 63 to 65 s after the deadline.
+
+**Cost.** In a long outage of commits, a body that was given up can now miss its round after those 65 s, as the guarantees always allowed.
