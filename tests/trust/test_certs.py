@@ -358,6 +358,6 @@ def test_no_warning_says_that_apps_refuse_a_certificate_that_the_system_trusts(t
     monkeypatch.setattr(
         trust_warnings.keyring, "verify", lambda *_: Mock(authorities=Path(own.ca).read_text())
     )
-    view = Mock(config=Mock(makers={}, operators={}))
+    view = Mock(config=Mock(makers={}, operators={}), members={})
     found = [trust_warnings.warnings(view, Mock(tls=one), {}, 0) for one in (own, other, public)]
     assert list(map(len, found)) == [0, 1, 0]

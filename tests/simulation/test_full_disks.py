@@ -20,10 +20,7 @@ def is_a_commit(name):
     return isinstance(parsed, names.SumName) and parsed.sequence not in (0, names.REPLAY_SEQUENCE)
 
 
-_AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each refused commit prolongs the wait")
-
-
-@pytest.mark.parametrize("tries", [1, pytest.param(1000, marks=_AGAIN)])
+@pytest.mark.parametrize("tries", [1, 1000])
 @simulated
 async def test_a_round_is_published_though_full_nodes_refuse_its_last_phones(world, tries):
     async def refusing(put, blobs, storage):
