@@ -205,7 +205,14 @@ async def test_slow_uploads_beyond_the_scratch_budget_are_told_to_try_again(phon
     *slow, fast = await phones.cohort(*[LARGE] * 5)
     async with contextlib.AsyncExitStack() as stack:
         connections = [await stack.enter_async_context(begun(phones, upload, 10)) for upload in slow]
-        reasons = [answer.reason for answer in await asyncio.gather(*(c.answer() for c in connections))]
+        answers = [asyncio.create_task(connection.answer()) for connection in connections]
+        # One that fell silent would give its room to the next, so all trickle until one is answered.
+        for position in range(10, 600):
+            if (await asyncio.wait(answers, timeout=0.1, return_when=asyncio.FIRST_COMPLETED))[0]:
+                break
+            for connection, upload in zip(connections, slow, strict=True):
+                await connection.send(upload.body[position : position + 1])
+        reasons = [answer.reason for answer in await asyncio.gather(*answers)]
     assert sorted(reasons) == ["idle_timeout"] * 3 + ["overloaded"]
     await finish(phones, fast)
 

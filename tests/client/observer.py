@@ -6,15 +6,25 @@ import struct
 from collections import Counter
 from contextlib import asynccontextmanager
 
+from msgspec.structs import replace
+
 from layerfold.masks.envelope import MAGIC
+from layerfold.protocol import tickets
 from tests.client.front_end import front_end
 
 _OF_THIS_PHONE = re.compile(r"[\w.=-]{32,}")
 """A token, a ticket or a digest. Only its length is kept."""
 
 
+def _length(text):
+    """A ticket has the time of its invitation, which gains a digit as the round goes on."""
+    if ticket := tickets.peek(text):
+        text = tickets.issue(replace(ticket, invited_s=0.0), bytes(32))
+    return len(text)
+
+
 def _blurred(text):
-    return _OF_THIS_PHONE.sub(lambda found: f"<{len(found[0])}>", text)
+    return _OF_THIS_PHONE.sub(lambda found: f"<{_length(found[0])}>", text)
 
 
 def _in_the_clear(body):
