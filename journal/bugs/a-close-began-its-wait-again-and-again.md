@@ -18,3 +18,6 @@ We first thought of having the nodes refuse trial writes too. But free space com
 **Test.** `tests/simulation/test_full_disks.py`, which the finder wrote. In a like case without the fix, two servers had not published after 600 simulated seconds. With it, one to three servers publish 63 to 65 s after the deadline.
 
 **Cost.** In a long outage of commits, a body that was given up can now miss its round after those 65 s, as the guarantees always allowed.
+
+**Still open.** The finder ran the same storm on the fix. Two small rounds were published 63 and 72 s after they began to close. Three busy ones were still closing after 122 s, when space was freed.
+On real nodes, each replay frees its logs, so a few commits land every 30 to 60 s. The 65 s run from the last commit that landed, and so begin again. Each such commit counts more phones, so the wait does end. `tests/known_issues/test_nearly_full_disks.py` shows it. No fix was tried, since the source was frozen. One would be a bound on the whole phase.

@@ -6,18 +6,9 @@ from functools import partial
 import pytest
 
 from layerfold.errors import Unavailable
-from layerfold.protocol import names
+from tests.kit.full_nodes import LONGEST_WAIT_S, is_a_commit
 from tests.simulation.loop import watched
 from tests.simulation.world import UNDECIDED, counted, simulated
-
-LONGEST_WAIT_S = 65 + 10
-"""The longest of a close's waits in docs/guarantees.md, and then the wait after a fence."""
-
-
-def is_a_commit(name):
-    """A trial write, which is smaller, has the sequence 0."""
-    parsed = names.parse(name)
-    return isinstance(parsed, names.SumName) and parsed.sequence not in (0, names.REPLAY_SEQUENCE)
 
 
 @pytest.mark.parametrize("tries", [1, 1000])
