@@ -79,3 +79,5 @@ It has room for three full-size closes, which is 1.9 GB on each node: 6 s of a 2
 
 The EPYC's runs differ by up to three times, and we take its disk for the cause. The line made the typical close shorter in each pair, and the longest in two. The last version came 4 and 6 s later in two pairs.
 **The aim of 10 s for every close is still missed there,** by 1 to 4 s. Two live nodes wrote 15 GB to that one disk, at about 0.6 GB/s, so three closes at once take 6 s or more. A room that follows the nodes' measured pace was not built.
+
+The room was later halved, and [two leaks were closed](bugs/slow-closes-let-in-more.md). These runs were not repeated after that, but [those on separate machines](full-size-across-sites.md#full-size-again) were.

@@ -70,3 +70,12 @@ A phone that is told `overloaded` still meets dark servers on its way to the nex
 **A wrong forecast.** Each storage node held 7.5 GB during the round. `status` allowed 3.9, since it took a blob to be cut in five. It now takes a third of the nodes to be down, and allows 8.9.
 
 The four rounds took 62 core-hours.
+
+## What the manual said of it
+
+Until release 0.7.0 had such runs of its own, the manual gave this one.
+
+15 aggregators, 9 storage nodes and 3 ledger nodes, with one site of three dark, counted 50,000 lean uploads in 527 s, with no downloads.
+Receipts took 2.9 s at the median, 7.8 s at p99 and 39 s at worst, and the close 11 s.
+
+That is [one round](../benchmarks/scaling.md#a-site-dark), in waves and 1,500-byte packets, between sites 50 ms apart that lose 0.05%. The storage nodes' links were the limit.

@@ -44,11 +44,11 @@ A commit took 1.05 s at the median and 2.1 s at the 90th percentile. Claims and 
 The arithmetic allows links 70% full. Then a commit's bytes alone take 1.05 s of each 1.5, so that sizing could never give a p99 of 3 s. [The manual](../docs/performance.md#sizing) now has a column for 35%. We did not run that shape, which would need about twice these machines.
 
 **Closes wait for the storage nodes.** All 32 rounds fall due within a minute or so, and each node must take every version beside the last commits. The nodes took in 1.5 to 2.4 Gbit/s then, which is all that their links and disks carry. The slowest close had added and stepped in 1.6 s, and stored for 45.
-The [line of closes](closes-in-turn.md#one-line-for-the-cluster) was in force, and a model of 4.5 million values still stored for 18 s. We have not traced why the line let in more than the nodes could take.
+The [line of closes](closes-in-turn.md#one-line-for-the-cluster) was in force, and a model of 4.5 million values still stored for 18 s. We [later found why](bugs/slow-closes-let-in-more.md) the line let in more than the nodes could take.
 
 **The first of the two filled its disks.** Logs of commits may grow to eight times a model's sums on each of its homes, and took 16 GB of each node's 25. With no room, no round could publish for four minutes, and so none could free its logs. Once we had moved version 0 to a second disk, all closed with no command.
 For the second we moved it beforehand, and two nodes still ran out for a moment near the end. `status` now adds up all models' open rounds, and warns.
-A log earns its checkpoint by the sums' size in memory, though they are stored in about a third of that. Charging what is stored would cut those 16 GB to about 6, for about 8% more bytes in commits. That is not built.
+A log earns its checkpoint by the sums' size in memory, though they are stored in about a third of that. Charging what is stored would cut those 16 GB to about 6, for about 8% more bytes in commits. That was [built later](room-for-versions.md#smaller-logs).
 
 ## A tenth of the size, on few servers
 
@@ -93,10 +93,58 @@ The hosts stole less than in the runs on six aggregators, so not all of the gain
 1. **After a power cut of two sites beside a dark one, in the middle of a round, is the first receipt within 30 s?** The cause of the 78 s was fixed, but tried only after a round. One machine cannot drop unsynced writes, and the same nine servers are the fewest that have three sites.
 2. **With the queue of closes mended, smaller logs and the door that refuses a full loop's surplus, what are the waits at full size?** One machine can carry neither the 11 Gbit/s nor [the versions](versions-across-sites.md).
 
+## Full size again
+
+The same shape and seed, with eight cores for each aggregator and storage node, and six for each of twelve machines of phones. Both runs had one set of machines, whose hosts stole 1 to 46% of a server's time. Every total was recomputed and matched in both.
+Version 0 was moved to memory beforehand, which left each node 24.3 GB.
+
+| | Before, `e4b74698` | `b68f10ae` | `1d76f976`, with half the room kept for versions | Target |
+|---|---|---|---|---|
+| Phones counted | 201,809 | **147,091** | **201,887** | 200,000 |
+| Last byte to receipt: typical, slowest 1%, longest, s | 2.3, 9.8, 66 | 3.1, 40, 416 | 2.8, **12.2**, 54 | 3 and 30 |
+| The slowest 1% of the uploads that were open at the kill, s | 39 | | 21 | |
+| The whole close: half, 90% and the last, s | 31, 42, 58 | 34 to 302 | 19, 29, **38** | 10 |
+| The last version, s from the start | 636 | 935 | 707 | |
+| The open rounds on a node at their most, GB | 16 | 10.5, and then refused | 10.7 | |
+
+**In the first run the nodes refused commits from 400 s on.** They [kept 13.7 GB for the versions](room-for-versions.md), and the logs and sums reached the rest. We had guessed 6 GB for those, by arithmetic. They were 7 to 9 GB for five minutes, and grew when late nodes made pieces larger.
+All 32 rounds then published with no command, which is what the room is for. But [each close was prolonged](bugs/full-nodes-prolonged-a-close.md) by commits that failed again and again, which was partly mended afterwards, and a quarter of the phones were not counted. Without the rule this run would probably have fitted, since 10.7 GB and the versions' 12.1 are under 24.3.
+
+**So the second run changed one constant,** `_GROWING_STEPS = 0` in `storage/node/earmarks.py`, which keeps 6.8 GB. That stands for a disk with 7 GB more. One of its nodes was still fetching version 0 in the first minute.
+
+**Receipts were slower than before, and we do not know how much of that is the code.** Commits carry up to 8% more bytes, on links that were the wall already, and the machines were other ones. Four fifths of the slowest 1% only waited for their commit. Each node took in 159 to 173 MB/s throughout, and [some of these machines carry under 120](versions-across-sites.md#the-floor-was-not-the-links-speed) while they also send. Aggregators passed over a node 1,626 times, the dark ones included.
+
+**The queue now holds for large models.** The twelve of 27 million values or more closed last, one to three at a time, in 10.5 to 19.5 s. The largest took 18.9, and its bytes alone take 12 to 15 on idle nodes. The price is that the last version came 71 s later.
+
+**The slowest closes are now the smallest.** Seventeen models of up to 18 million values began within 17 s, while the large ones still committed at the full pace. Seven of them are too small to ask, and the rest need little room. They took 16 to 38 s, and the three slowest were on a machine whose host stole 43% of its time in mid-round.
+The room knows nothing of commits, which take most of a node's link. Having every model ask, and counting each as at least 20 million values, would have let in three at a time. We found that after the source was closed.
+
+We did not run the shape whose links are 35% full. It needs twice these machines.
+
+## Power cuts again
+
+The same nine servers, load and cuts as [before](#power-cuts), with seed 43. **Every receipt held in both runs, and every total matched.** Nobody typed a command.
+
+| Seconds | Before | `64fc071e` | `509c4a3d` | Target |
+|---|---|---|---|---|
+| Receipts, of goals of 66,667 | 66,885 | 67,032 | 66,975 | |
+| The slowest 1% of the uploads that were open at the first cut | 11 | 14 | 13 | |
+| From the start after the second cut: both nodes run etcd | | 10 | 13 | |
+| Both are ready | About 60 | 23 | 24 | |
+| The aggregators have joined the first model | | 25 to 27 | 27.5 | |
+| **The first receipt** | 78 | **30.2**, and the next at 37.5 | **34.7** | 30 |
+| Half of each aggregator's other models are joined | | 38 to 48 | 35 to 38 | |
+| The longest wait for a receipt | 209 | 94 | 122 | |
+
+The target is missed by 5 to 8 s, and no one step is to blame. The nodes take 10 s or more to agree that they may start without the third, and we did not trace where those go. They take 11 s more to elect a leader and compare their ledgers. The aggregators then join 32 models within about 10 s, while the phones that gathered meanwhile are all at the door.
+In the first run their loops stalled for 4 s as they did so. We suspected the planning of memory, which was made cheaper between the runs, and the second logged no such stall. We changed nothing in the rule for starting, which guards receipts.
+
 ## Where the walls are
 
-| Wall | What would move it |
-|---|---|
-| At full size, a commit's bytes times 3.5 through a link of 2.3 Gbit/s | Links of 10 Gbit/s, which allow three nodes and so a factor of 2. We had none. |
-| Every version to every node, within a minute | The same links and faster disks, or rounds that do not all end together |
-| One loop an aggregator, at about 100 phones a second across sites | More aggregators, and admission that sees a full loop |
+| Target | Wall | What would move it |
+|---|---|---|
+| 99% of receipts in 3 s, at full size | A commit's bytes times 3.5, through links of at most 2.3 Gbit/s | Links of 10 Gbit/s, which allow three nodes and so a factor of 2. We had none. |
+| A large model's close in 10 s | The slowest sound node takes every byte of its version, at about 100 MB/s | The same links, or [the optimiser's state in pieces](versions-across-sites.md#must-a-close-wait-for-every-node) |
+| A small model's close in 10 s | Many begin together beside the commits | A queue that counts them, as above |
+| Receipts 30 s after a power cut | Three steps in a row, of about 11 s each, with 32 models | Aggregators that read their models while the nodes still compare, and a comparison of only the live keys before a node serves |
+| A dozen servers | One loop an aggregator, at about 100 phones a second across sites | More aggregators |

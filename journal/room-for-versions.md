@@ -42,4 +42,8 @@ A commit earns an eighth of its log's bytes, and spends that on storing the sums
 | Receipt p99, s | 2.4, 3.0, 2.3 | 2.3, 3.6, 3.6 |
 
 So commits carry 3 to 8% more bytes, and the core-seconds did not show it. The receipts' p99 was worse in two pairs. It is set by ten phones at the kill and the close, on cores that other work shared, so those runs cannot say whether that is real.
-In the long run the open round takes a third of the room, and a replay after a crash reads a third as much.
+By arithmetic the open round takes a third of the room, and a replay after a crash reads a third as much. [At full size](full-size-across-sites.md#full-size-again) the open rounds fell only from 16 GB to 10.7.
+
+## What the rule costs
+
+In that same round the nodes refused commits although logs and versions would just have fitted, and a quarter of the phones were lost to it. The rule takes no credit for the logs that each publication frees. A rule that did would need each model's logs counted, and a bound on the closes that are under way at once. We kept the one that cannot stall.
