@@ -108,7 +108,7 @@ Version 0 was moved to memory beforehand, which left each node 24.3 GB.
 | The open rounds on a node at their most, GB | 16 | 10.5, and then refused | 10.7 | |
 
 **In the first run the nodes refused commits from 400 s on.** They [kept 13.7 GB for the versions](room-for-versions.md), and the logs and sums reached the rest. We had guessed 6 GB for those, by arithmetic. They were 7 to 9 GB for five minutes, and grew when late nodes made pieces larger.
-All 32 rounds then published with no command, which is what the room is for. But [each close was prolonged](bugs/full-nodes-prolonged-a-close.md) by commits that failed again and again, which was partly mended afterwards, and a quarter of the phones were not counted. Without the rule this run would probably have fitted, since 10.7 GB and the versions' 12.1 are under 24.3.
+All 32 rounds then published with no command, which is what the room is for. But [each close was prolonged](bugs/a-close-began-its-wait-again-and-again.md) by commits that failed again and again, which was partly mended afterwards, and a quarter of the phones were not counted. Without the rule this run would probably have fitted, since 10.7 GB and the versions' 12.1 are under 24.3.
 
 **So the second run changed one constant,** `_GROWING_STEPS = 0` in `storage/node/earmarks.py`, which keeps 6.8 GB. That stands for a disk with 7 GB more. One of its nodes was still fetching version 0 in the first minute.
 

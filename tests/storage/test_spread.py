@@ -459,10 +459,9 @@ def test_a_version_leaves_its_writers_site_once(run, count, monkeypatch):
 
 def test_a_node_is_not_late_for_the_time_that_it_waits_for_another_to_copy_from(run):
     async def main(cluster):
-        in_two_sites(cluster)
-        for node in cluster.nodes[1::2]:
-            node.takes_s = 0.4
-        for layer in a_version(10):
+        for index, node in enumerate(cluster.nodes):  # Most are near, so they set the pace.
+            node.distance_s, node.takes_s = (0.001, 0.05) if index < 9 else (0.05, 0.5)
+        for layer in a_version(3):
             await cluster.client.put(layer, cluster.map)
             assert all(node.files.items() >= layer.items() for node in cluster.nodes)
 
