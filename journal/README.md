@@ -191,6 +191,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Steps that swing, which feedback could not see](swings.md)
 - [Learning in large rounds: the evidence for the next rule](large-rounds.md)
 - [Whitening becomes the default](whitening.md)
+- [Checking the whitened default](checking-the-whitened-default.md)
 
 ### Models and phones
 

@@ -62,6 +62,20 @@ Five times the cluster is 1.1 core-seconds a phone with all of that, and we are 
 
 A short run gains less, since about 30 s go on imports, the check of fragile matrices and the trial, and both sides pay the same for scoring. Three rounds took half of the cluster's time in all.
 
+### A second attempt, on another processor
+
+On an overloaded AMD EPYC without AMX, two pairs of seeds 0 and 1 took 26.5 and 36.9 s a round against the cluster's 92.0 and 91.0. **That is 3.5 and 2.5 times.** Only the second pair ran on the release's source, and other work shared its cores. An earlier rehearsal of that seed took 26.4 s. Losses agreed within 0.0013. A third pair did not fit in the time.
+
+We tried to shorten the way back through the head, which is a fifth of a phone's products. It multiplied only the words with the most error in the batch, and gave all others one shared row.
+
+| Words kept | The worst layer's error, on news, Swedish and tweets | Core-seconds for a phone |
+|---|---|---|
+| All | | 1.8 to 2.8 |
+| An eighth | 27%, 11%, 58% | 2.1 to 2.3 |
+| A sixteenth | 50%, 22%, 101% | 1.9 to 2.1 |
+
+We had expected the rare words to matter little. Every case fails the trial's bound of 10%, and the time saved is within the noise, so we dropped it. Even a free way back through the head would give under 4.8 times. The rest of the products are those that the real phone must do too.
+
 ## Flower
 
 Flower 1.47 plays the same users on Ray, with the product's `Trainer` in each client, and a plain mean on the server. Given our shortcuts, it took 15.1 s a round against our 12.6, in one run. So most of the lead is the arithmetic, which a user of Flower could write too.

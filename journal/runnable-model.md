@@ -58,6 +58,19 @@ Apps give the last so many characters, so a context cut at a fixed length would 
 **The wall.** A pass reads 82 MB of weights, and this core read that much in 4.6 to 6.3 ms. A pass takes 11.5 ms for one token, of which the products are about 9, and 16 ms for four. So we are at two to three times the floor. The runtime's kernel and some 750 small operators hold the rest. A word that arrives whole needs two passes, one to read it and one to end the candidates, and so did not reach 20 ms on the loaded machine. Going further needs fewer bytes or kernels of our own.
 Memory is the worse cost: 229 MB at the peak. The runtime repacks each matrix, so a tied table is probably held twice. Keeping the first copies out of its arena took SmolLM2 from 420 MB to 337, and did nothing for distilgpt2. Another 30 to 55 MB is what glibc keeps of freed memory, as a fixed `MALLOC_MMAP_THRESHOLD_` showed.
 
+### A second look, on another processor
+
+On an overloaded AMD EPYC without AMX, three runs on Australian rural news took 19.2 to 20.9 ms after each key and 31.9 to 34.6 ms after a whole word. Three more, on a core that other work shared, took 26.8 to 30.8 and 34.3 to 43.7. The library was the same in all six. **The aim stays missed after a whole word.**
+
+By processor time, a pass there takes 9.5 ms and 2.4 more for each token. Reading 82 MB takes 4.4 ms. The integer products are two thirds of a pass, and no other operator is over 7%.
+Of 201 calls after a whole word, a third took one pass, since the word had been read as a candidate. 60% took two, and the median call reads one token and then three.
+
+| Idea | Result |
+|---|---|
+| Huge pages for the weights, by glibc's `hugetlb` setting | 28.7 and 28.4 ms against 30.4 and 31.8, by processor time, call by call in turns. It would need an allocator of our own, and a phone may have no such pages. Dropped. |
+| Remove every small operator | Not built. It could save a third at the very most, which just reaches 20 ms here. |
+| Skip the second pass, with a stored chance that each token ends a word | Not built. It would save over half, but changes the file's format and the words that are suggested. |
+
 ## The tokenizer
 
 It had to build for a phone from source that a registry has. Of the 1,000 random mixtures of scripts that we tried first, these differed from `tokenizers` reading the same file:

@@ -53,7 +53,7 @@ $RUN quarter/unwhitened/phones=2500/rounds=600/score_every=60
 The pusher was named in 193 to 199 of the 200 rounds under both rules, and no other maker was.
 We also switched a run with 1,024 phones from 0.6.0's rule at round 160. Its shipped loss went 4.020, 4.010, **3.997**, 3.980 and 3.967, ten rounds apart, and that of its weights fell at every scoring too.
 
-**Not run:** the full stand-in, SmolLM2, and the uncut pythia-70m. Private rounds have their own step, which did not change.
+**Not run:** the full stand-in, SmolLM2, and the uncut pythia-70m. Private rounds have their own step, which did not change. [Later checks](checking-the-whitened-default.md) cover all but the last.
 
 ## pythia-70m, and how a block chooses
 
