@@ -29,6 +29,7 @@ python -m journal.experiments.top_blocks out.jsonl 28 today
 python benchmarks/real_text.py --long --only private --set phones=640 --set cohort=5000    # in each release's checkout
 ```
 
+- **0.6.0** is its rule patched into the present code, except under the budget, where that release itself ran. The run with 256 phones had an early form of the fix for hostile phones.
 - **The stand-in** had a third of its usual pre-training, and no codes. 768 phones are the fewest that whiten it fully, and about what 5,000 that choose would give each block. That run reached 0.6.0's round 40 near round 23, so it needs the same share of the rounds as the quarter model.
 - **SmolLM2** would have taken about ten core-minutes a round whole, so its lower 27 blocks were frozen and its head was cut to 6,144 tokens. From round 15 its text was read a second time. Its blocks kept Muon for the first two rounds or more, as their means repeated each other, and were whitened by 96% or more at round 20.
 - **Under a budget** the step is that of 0.6.0, and only the shipped average is new. It trailed by 0.008 at round 100, and led by 0.002 at round 200.
