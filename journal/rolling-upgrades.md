@@ -107,10 +107,11 @@ With no other fault, one run missed the target of 10 s, and its record was not k
 | The same, with bytecode and `--check-ins-per-s 25`. We stopped it after 295 s. | 0 to 1% | 12.3 s | Seven requests, of which three passed the test phones' limit of 2 s |
 | **7701, `--models 5`, with no upgrade and no fault** | 0% in one sample | **12.3 s** | The same: seven requests, most of 1.5 to 2.5 s |
 | 7705, `--upgrade --seconds 90 --models 4`, beside other work. We stopped it after 7 faults. | 0 to 9% | 10.4 s | A fault had killed every aggregator and emptied a node. Every other wait over 7.9 s began in the same two seconds. |
+| 7700, `--upgrade --seconds 0`, one model, on `ad7b4aa2` | 9 to 26% | 4.5 s | It passed, with 1,814 receipts. |
 
 **So the 11 s were not the upgrade's.** Five models whose rounds follow each other at once fill three cores, whatever the rate of check-ins. Every request then takes a second or two, and a test phone that misses its reply on purpose needs six or seven. Most of those waits end in `stale`, and not in a receipt.
 
-The 21 s cannot be traced, since that record was not kept, and a seed's faults depend on timing. That run had a restart of every server, and a dead site followed by a restart, for which the target is 30 s. In the rerun, too, the longest waits were a fault's own. We changed nothing in the servers.
+The 21 s cannot be traced, since that record was not kept, and a seed's faults depend on timing. That run had a restart of every server, and a dead site followed by a restart, for which the target is 30 s. In the rerun, too, the longest waits were a fault's own. We changed nothing in the servers. Three seeds on the final source were planned, and found no free cores, so five models have not been shown within 10 s on cores with room.
 
 One thing to know for a crowded host: a node whose restart outlasts the wait for a suspension loses its vote, and must then copy the ledger. Its restart then took 30 to 45 s here. Receipts went on meanwhile.
 

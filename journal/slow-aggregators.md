@@ -51,3 +51,18 @@ Beginning the wait 3 s before the fence failed that test's case with a long `fen
 
 **At the release it stays missed,** and `tests/known_issues/test_servers.py` shows it, at 10.9 s. A default `flush_s` of 4.5 would meet the figure for a small model, and only by giving the frozen server's phones less time. They have none to spare: a phone notices a silence after 4 s, and 4.2 MB then take 7 s at 5 Mbit/s.
 Only a server that named each phone in the ledger before it asked for the body would let a close know whom to wait for. That is a write before every body, where claims now wait to share one. We did not build it.
+
+## At the release of 0.7.0
+
+We meant to measure a frozen and a slow leader, at a crest and at a close, three times each. **That failed: other fault tests shared the cores, and we stopped after three runs.** These are all that we have, each a single run, and none is a figure for the manual.
+The command was `layerfold bench --model small --lean --tls --paced --cdn --phones 30000 --seconds 30 --crest 2 --aggregators 4 --storage-nodes 3 --processes 1 --kill leader --blow BLOW --timeline`, with `--seconds 24` on the shared cores. That is 50 uploads a second.
+
+| Source | Cores | The leader | Counted | Receipt p99, s | Longest, s | Close, s |
+|---|---|---|---|---|---|---|
+| `ad7b4aa2` | Three, on a loaded machine | Frozen at the close | 1,522 of 1,500 | 1.9 | 4.2 | 12.5, of which 10.8 before the seal |
+| `7317e268` | Four, shared | Frozen at the crest | 1,195 of 1,200 | 4.7 | 4.9 | 7.7 |
+| `7317e268` | The same | Slow at the crest | **653** of 1,200 | 3.3 | 3.6 | 4.9 |
+| `7317e268` | The same | Frozen at the close | About 620, when we cut it off after 100 s | | | |
+| `ad7b4aa2`, with `--models 4 --phones 60000 --seconds 40` in place of the load above | Three, on a loaded machine | Frozen at the crest | **2,550** of 4,000 | 3.3 | 8.7 | Not noted |
+
+The rounds that fell short had full cores, and admission is meant to shrink those. We did not show that this was the only cause. The targets of 3 s and 10 s must count as missed.
