@@ -1,10 +1,10 @@
 # The figures of 0.7.0
 
-Every target was timed in turns with release 0.6.0 (`cdf463cc`), three times each. Each set of runs had a fresh virtual machine that ran nothing else: 32 AMD EPYC vCPUs (Zen 3), one disk and Python 3.11.7.
-**Their hosts had other tenants, and on this day they were busy.** So each table says how long the vCPUs waited for the host's cores. A cell lists the runs in order. Every round was verified, with its totals recomputed.
+The targets of cost were timed in turns with release 0.6.0 (`cdf463cc`), three times each. Those that compare two kinds of round had the two in turns. Each set of runs had a fresh virtual machine that ran nothing else: 32 AMD EPYC vCPUs (Zen 3), one disk and Python 3.11.7.
+**Their hosts had other tenants, and some were busy.** So each table says how long the vCPUs waited for the host's cores. A cell lists the runs in order. Every round was verified, with its totals recomputed.
 
 [`release_figures.py`](experiments/release_figures.py) has the commands, under the names that the headings give. Each release ran its own load generator.
-Only the paced rounds could wait for the final source. The others name their commits, which are up to 90 minutes older.
+The paced rounds ran on the final source, but for one later fix to closes on full disks. The other sets name their commits, which are earlier.
 
 ## Aims
 
@@ -12,6 +12,11 @@ Ratios are of medians, over 0.6.0 unless stated.
 
 | | Aim | Measured | |
 |---|---|---|---|
+| The ten-minute round, core-seconds | 0.6 | 0.69, and about 0.73 with whitening added | **Missed** |
+| ... with `--cdn` | 0.6 | 0.81, and about 0.88 | **Missed** |
+| Its receipt p99 | No worse | 1.67 s against 1.77 | Met |
+| Its close, not whitened | No worse | 2.3 s against 2.2 | Level: the ranges are the same |
+| Its aggregator's and node's memory | No worse | 1.22 GB against 1.32, and 0.150 against 0.148 | Level |
 | Flat out, core-seconds | 0.6 | 0.83 | **Missed** |
 | ... for each byte, over Flower's | 0.65 | 0.99, and 0.74 on one aggregator | **Missed** |
 | Eight cores, uploads a second | 3.5 | 1.25 | **Missed** |
@@ -26,6 +31,35 @@ Ratios are of medians, over 0.6.0 unless stated.
 | Masked, over plain | 2.0 | 2.8 | **Missed** |
 
 Earlier runs on quieter hosts were kinder: [0.72 and 1.35](one-machine.md#the-whole) for the cost and rate on eight cores, 1.76 for 32 models, and [2.3 to 2.6](masks-at-scale.md) for masks. We did not time those commits beside these, so we cannot say how much of the difference is the host's.
+
+## The ten-minute round: `paced+cdn`
+
+`509c4a3d`. Twelve rounds one after another would have taken 95 minutes, so each turn played both kinds side by side, on 16 vCPUs each and one disk, begun 15 s apart.
+That seems to have cost nothing: [alone](where-the-time-goes.md#the-customers-round), 0.6.0 had taken 345 to 373 core-s with the same p99. This host was quiet. The first turn of 0.6.0 waited 21 s for it, and no other turn 2 s.
+
+| | 0.6.0 | 0.7.0 | `--cdn`, 0.6.0 | 0.7.0 |
+|---|---|---|---|---|
+| Counted | 5,001, 5,001, 5,000 | 5,000, 5,001, 5,000 | 5,002, 5,000, 5,005 | 5,000, 5,004, 5,003 |
+| Round, s | 432, 434, 437 | 435, 453, 442 | 440, 432, 432 | 438, 434, 429 |
+| **Core-s** | 363.5, 343.8, 348.7 | 241.4, 250.4, 242.0 | 195.5, 187.5, 193.2 | 154.9, 159.2, 156.1 |
+| Of aggregators' downloads | 155, 148, 149 | 81, 82, 81 | | |
+| Of their loops | 44, 43, 44 | 37, 40, 38 | 41, 40, 40 | 35, 36, 35 |
+| Of their uploads | 17.0, 16.2, 16.4 | 9.4, 9.5, 9.4 | 17.0, 16.4, 16.4 | 9.5, 9.8, 9.7 |
+| Of their handshakes | 7.1, 7.0, 7.0 | 6.7, 7.0, 6.9 | 3.8, 3.7, 3.7 | 4.1, 4.3, 3.9 |
+| Of their working threads | 77, 69, 70 | 55, 57, 54 | 73, 68, 71 | 54, 56, 56 |
+| Of storage nodes | 39, 37, 38 | 30, 32, 31 | 37, 37, 39 | 31, 32, 31 |
+| Of etcd | 25, 24, 24 | 22, 23, 22 | 23, 22, 22 | 21, 21, 21 |
+| On time and counted, % | 98.8, 98.8, 98.9 | 98.6, 98.6, 98.7 | 98.6, 98.5, 98.5 | 98.5, 98.2, 98.3 |
+| Receipt p99, s | 1.77, 1.76, 1.79 | 1.68, 1.67, 1.67 | 1.78, 1.76, 1.75 | 1.67, 1.66, 1.67 |
+| Close, s | 2.7, 2.1, 2.2 | 2.1, 2.7, 2.3 | 2.4, 2.1, 2.3 | 2.3, 2.2, 2.3 |
+| Largest aggregator, GB | 1.42, 1.11, 1.32 | 1.17, 1.39, 1.22 | 1.41, 1.19, 1.32 | 1.40, 1.22, 1.35 |
+| Largest node, MB | 147, 148, 149 | 153, 150, 150 | 147, 148, 148 | 151, 149, 150 |
+
+One thing is slightly worse in all six pairs: about two more on-time updates in a thousand go uncounted. We did not trace it.
+
+**The wall.** The bytes to and from phones met the aim, at 0.55. Everything else took 152 core-s against 183, which is 0.83, and behind a CDN that is nearly all there is.
+To reach 0.6 it would have to lose 33 more, or 40 behind a CDN. Its loops, nodes and etcd have [flat profiles](fewer-steps.md), and an idle cluster alone takes about 16 in a round of this length.
+The figures with whitening add 14 core-s from [another round](#whitening-second-and-whitened). No paced round was whitened.
 
 ## Flat out: `flat` and `eight`
 
