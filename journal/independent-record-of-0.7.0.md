@@ -26,6 +26,7 @@ Everything ran as real processes with TLS, on loopback. Servers and phones share
 
 The checker imports none of the product's code. It caught each of 21 faults that were planted in a real record (`check.py RECORD --plant`).
 On a second record it had first missed three. One was a changed receipt that nobody asked for again, so it now compares every receipt with its round's list. One plant had left nothing to contradict. The third is in the next section.
+Storms 9101, 9103, 9105 and 9109 were judged before those changes, and not again.
 
 ### Finding an update in the weights
 
