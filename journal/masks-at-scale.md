@@ -80,7 +80,7 @@ Watching disturbed the first: we listed the models throughout, and ran 21 `statu
 
 Meanwhile `status` [said that the holders did not answer](bugs/holders-that-caught-up-looked-down.md), which was wrong.
 
-Two things might shorten such a close, and neither was tried. The leader could refill a holder as soon as its greeting shows a restart, while the round is still open. And after 5 s the two spare holders are asked as well, so all nine are sent everything where five would do.
+Holders now [keep what they have checked](holders-keep-what-they-checked.md) through a restart, which removes the third wait. A profile after a restart also showed 15% of the interpreters' samples in planning memory, since each model's first round plans every model again. One plan fell from 3.2 to 3.6 ms to 1.0 to 2.5 ms in a bare loop, by not trying parts that are ample already. We did not time that in a cluster.
 
 ## The cost
 
@@ -124,6 +124,34 @@ The fourth column is an estimate. A plain round fell by a quarter during this wo
 
 The largest part that is left is storing, which is about 35 core-s over the nodes and the aggregators' sealing, coding and sending. A commit comes every 3 s and stores every cell that it touched, and there are nine times as many cells as a plain round has sums. So this cost follows the round's seconds, and not its phones. Under a budget only four layers have cells.
 Longer commits would lower it and delay receipts. Not waking the two spare holders would save 5 core-s, and bring back the slow close. We did neither.
+
+### The last attempt, and the release's figure
+
+The release has [2.59, 2.80 and 2.78](figures-of-0.7.0.md#32-models-and-masks-many-one-masked-and-flat), so **the target is missed by more than the 2.26 above suggested.** That pair had a slow plain run. The masked round's 175 to 180 core-s lie within the earlier 158 to 180, and its nodes and holders cost what they did. We did not run the two commits in turns.
+
+We profiled `bench --masked --lean --tls --phones 2000 --senders 200 --processes 3` with `perf` and `py-spy`, on five cores of a loaded AMD EPYC. It took 116 core-s, and the profile is flat. These figures include each process's start.
+
+| Where | Core-s | Could it go? |
+|---|---|---|
+| The aggregators' Python | 16 | No function has over 6% of it. The largest that masks add is the pool's search for a gap among hundreds of cells, at about 1. |
+| Their sockets, in the kernel | 11 | No: it is the bytes. |
+| Touching fresh memory | 11 | Over half is the room for uploads, once in a process's life. The bench plays only a first round. |
+| TLS and sealing | 10 | Cells are ciphertext already, so the seal's 1.6 could go, but a copy would take its place. |
+| Folding and checking, and hashes | 4 and 4 | One of a stored cell's hashes repeats another, at under 1. It guards against a buffer that was reused. |
+| Storage nodes | 25 | Only with fewer bytes. |
+| Holders | 10 | Opening boxes has a third of their interpreters' samples. That is one call of the library. |
+
+All that could go comes to under 5%, and 2.0 needs 28%, so we changed none of it. The one large lever is to store the cells less often. With `commit_interval_s` and `busy_commit_interval_s` both at 6, in turns with the defaults and with every total verified:
+
+| Two runs each | Masked | Masked, a commit every 6 s | Plain |
+|---|---|---|---|
+| Core-s | 180, 146 | 131, 118 | 49, 46 |
+| Of storage nodes | 52, 38 | 26, 22 | 7, 6 |
+| Receipt p99, s | 8.5, 6.3 | 9.7, 9.4 | 5.1, 5.1 |
+
+The machine's other load fell during these runs, so the second pair is the fairer one. It saves a fifth, at half as long a wait again, and **still misses 2.0.** A paced round could not use it at all, so it would have helped only the benchmark. Not taken.
+
+**The wall is the phones' format.** A masked upload has 2.7 times the bytes, a byte costs the servers about what a plain one does, and sums of different makers may never be added before they are stored. The estimate of 1.7 needs every fixed cost to stay fixed and the stored bytes to halve. Only fewer bits a value, or fewer and larger cells, would do that.
 
 ## What I got wrong
 

@@ -31,7 +31,7 @@ For every multiple of 5,000 phones up to 200,000, both budgets, and three fleets
 | Room by `max_maker_share` | At the default of 0.5 the ratio is 1.2 at ε = 3.69. It is right only if the operator lowers a setting, and one maker then cannot fill a round whose other makers are silent. |
 | A draw for each 2,000 phones | The ratio is tiny, but only because the noise is 3.3 times as large. |
 | Room for phones that do not all agree | Real updates come nowhere near the bound. But a maker whose phones did agree would lose acknowledged updates. |
-| Further buckets until the ratio is met, whatever they cost | With one or three makers, or layers of 18,750 values, the ratio stops at up to 0.89, because one more draw would add more error than it removes. We left it there. |
+| Further buckets until the ratio is met, whatever they cost | With one or three makers, or layers of 18,750 values, the ratio stops at up to 0.77 with three, 0.94 with one and 0.76 with such layers, because one more draw would add more error than it removes. We left it there. |
 
 ## Training with it
 
