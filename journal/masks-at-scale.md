@@ -2,12 +2,15 @@
 
 ## The targets
 
-| | Release 0.6.0 | Target | Now |
-|---|---|---|---|
-| 200,000 phones with a budget and TLS, an aggregator killed and two holders dead | Never run. With no fault and no TLS a close took 13 s. At 60,000 phones, two dead holders made it 55 s. | p99 3 s, a close in 10 s, no process over 4 GB | **2.4 s, 6.0 s, 1.5 GB**, in one run |
-| Core-seconds over a plain round's, flat out | 3.4 | 2.0 | **2.6: missed** |
+| | Release 0.6.0 | Target | During the work | Release 0.7.0 |
+|---|---|---|---|---|
+| 200,000 phones with a budget and TLS, an aggregator killed and two holders dead | Never run. With no fault and no TLS a close took 13 s. At 60,000 phones, two dead holders made it 55 s. | p99 3 s, a close in 10 s, no process over 4 GB | 2.4 s, 6.0 s, 1.5 GB, in one run | **Not shown.** With 24,000 phones: 2.6 s, 1.8 s, 0.3 GB |
+| Core-seconds over a plain round's, flat out | 3.4 | 2.0 | 2.3 to 3.0 | **2.8: missed** |
+| Lost to a hostile phone that keeps coming | Its maker's part | 1% | 0.75% | **0.79%** |
+| [Rounding over the noise](room-by-share.md), computed | Up to 2.4 | 0.7 | | **0.65** with nine makers. **Missed** with three (0.77), with one (0.94), and with layers of 18,750 values (0.76) |
+| 32 masked models, and every server killed | Never run | p99 3 s, a close in 10 s | 1.7 s, 32 and 60 s | **Missed:** 14 s and 22 s, at under a third of the pace and with no restart |
 
-[The rounding](room-by-share.md) has its own entry.
+[The release's runs](#the-releases-runs) were all made on a crowded machine.
 
 ## The close
 
@@ -81,6 +84,26 @@ Watching disturbed the first: we listed the models throughout, and ran 21 `statu
 Meanwhile `status` [said that the holders did not answer](bugs/holders-that-caught-up-looked-down.md), which was wrong.
 
 Holders now [keep what they have checked](holders-keep-what-they-checked.md) through a restart, which removes the third wait. A profile after a restart also showed 15% of the interpreters' samples in planning memory, since each model's first round plans every model again. One plan fell from 3.2 to 3.6 ms to 1.0 to 2.5 ms in a bare loop, by not trying parts that are ample already. We did not time that in a cluster.
+
+### The release's runs
+
+All are of `7317e268`, one run each, on a machine of 32 vCPUs that other checks kept full. Its host withheld 5 to 30% of their time. [The manual](../docs/performance.md#masks) has the commands. Every run that ended was verified.
+
+**200,000 phones: stopped.** A later run showed that a phone cost 17 core-ms in the servers and 27 in the generators, so 400 a second need 18 cores, and we had 15. We had reckoned with half of that. The run counted about 240 a second until 155 s, and then 44 a second until we stopped it at 235 s. All four aggregators and all generators were busy throughout, and the logs had no fence and no error. We did not trace it. So [the door's fix](full-loops.md) **does not always keep an overfull cluster near its capacity.** Phones that are refused make new connections, which take cores from the servers when the two share a machine. That may be the cause, and would not apply to real phones.
+
+**32 models: missed.** At 100 phones a second, the eight aggregators waited for a core 37% of the time. A third of their core-seconds went to handshakes, of which there were four for each counted phone. The round never had nine tenths of its phones, so nothing was restarted. The closes took 6.9 s at the median and 21.5 at most. Of the slowest, 13 s came before the seal, and up to 24 overlapped. So the run says nothing of the holders' new copy, which only [one model's runs](holders-keep-what-they-checked.md#what-it-gains) show.
+
+**Was the full-size p99 of 36 s only too much load for four aggregators?** It seems so. We ran 4,000 phones at 60 a second with one seed. The first two runs shared nine cores with the whole test suite, and the third had 15 to itself, so the columns differ in cores too.
+
+| Aggregators | 2 | 4 | 8 |
+|---|---|---|---|
+| Phones a second for each | 30 | 15 | 7.5 |
+| Receipt p99, and the median, s | 58, 3.2 | 12.8, 1.4 | **1.7**, 0.8 |
+| Refused as `overloaded` | 19,274 | 22 | 0 |
+| Bytes that went through scratch files | 73% | 28% | 8% |
+| A commit, s | 1.13 | 0.42 | 0.11 |
+
+The run of 20,000 had 37 a second for each, and looks like the first column in every row. An aggregator's memory for uploads holds about 70 such bodies, and a typical one takes 6 s to arrive, which makes 12 a second. So **the shape that meets 3 s has about 8 phones a second for each aggregator,** and 150 a second would need 13 to 20 of them, or a larger `memory_mb`. We ran neither that pace nor 20,000 phones again.
 
 ## The cost
 
