@@ -327,6 +327,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The final fault runs of release 0.5.0](final-fault-runs.md)
 - [The last check of 0.5.0](final-check.md)
 - [The last check of 0.6.0](final-check-of-0.6.0.md)
+- [The last check of 0.7.0](final-check-of-0.7.0.md)
 - [Promises that had grown weaker](weaker-promises.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
 - [A quick run, and a quicker whole suite](quick-tests.md)

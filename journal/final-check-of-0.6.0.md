@@ -52,3 +52,5 @@ It is no proof, since nobody knows which promise that run broke. The limit was l
 
 **At the release of 0.7.0 we looked once more, and found no further evidence.** We did not run `tiny` again: a pass on other source would say nothing of that run. One observation fits the guess. With no bytecode, on three full cores, a storage node of `layerfold chaos` took 13 s to over 45 s to start, and that run too failed by a limit of progress alone.
 No test can show a failure of which nothing is known. So the line has left the README's list of open bugs, and [the guarantees' results](../docs/guarantees.md#results) state it instead.
+
+The last check of 0.7.0 did then run `tiny` with seed 41001, once, and [it had no violation](final-check-of-0.7.0.md).

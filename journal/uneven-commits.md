@@ -28,7 +28,7 @@ A standing line keeps the ration on, and the pace of invitations follows the rat
 | The last row above | 2 | 5 | 9.8 to 17 | 12 to 17 |
 | **Chosen, with the longer waits below** | 0 | 2 | 11 to 34 | 14 to 26 |
 
-The two that were left correlate by chance for their first 20 commits. That is half of a round of 100 s, and the next round is whole. [A later rule](#first-commits-that-correlate-by-chance) ended that.
+The two that were left correlate by chance for their first 20 commits. That is half of a round of 100 s, and the next round is whole. [A later rule](#first-commits-that-correlate-by-chance) mended those two, but [a new seed showed another](final-check-of-0.7.0.md#what-failed).
 
 **The price** is paid where many servers share too little storage. Each sees times that its own sizes do not explain, so all of them aim at 3 s, and the slowest receipts wait about half as long again.
 We prefer that to a model that starves on sound hardware.
