@@ -4,9 +4,9 @@ import random
 
 import pytest
 
+from tests.kit.account_history import History
 from tests.kit.several import private
 from tests.operator.conftest import cli
-from tests.operator.test_account_histories import History
 
 __all__ = ["cli"]
 
