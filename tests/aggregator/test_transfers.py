@@ -75,18 +75,31 @@ async def test_a_cut_upload_resumes(phones, cuts):
 async def test_an_upload_that_is_cut_before_the_server_wakes_resumes(phones, ending):
     upload, node = await phones.prepare("p", LARGE), phones.cluster.aggregators[0]
 
-    async def is_accepted():
+    def is_accepted():
         own = connection.writer.get_extra_info("sockname")
         return any(one.raddr == own for one in psutil.Process(node.pid).net_connections())
 
-    async with connect(phones) as connection:
-        await until(is_accepted)
-        node.pause()
-        await connection.head("PUT", upload.path, upload.ticket, {"Content-Length": len(upload.body)})
-        await connection.send(upload.body[:20_000])
-        getattr(connection.writer.transport, ending)()
-        await asyncio.sleep(0.1)
-        node.resume()
+    async def pause_once_accepted():
+        """A slow look can outlast `idle_s`, so only one at a paused server counts."""
+        nonlocal connection
+        if connection.writer.is_closing() or connection.reader.at_eof():
+            connection = await stack.enter_async_context(connect(phones))
+        if is_accepted():
+            node.pause()
+            if is_accepted():
+                return True
+            node.resume()
+
+    async with contextlib.AsyncExitStack() as stack:
+        connection = await stack.enter_async_context(connect(phones))
+        try:
+            await until(pause_once_accepted)
+            await connection.head("PUT", upload.path, upload.ticket, {"Content-Length": len(upload.body)})
+            await connection.send(upload.body[:20_000])
+            getattr(connection.writer.transport, ending)()
+            await asyncio.sleep(0.1)
+        finally:
+            node.resume()
     await phones.look_up(upload)
     await all_uploads_ended(phones)
     await finish(phones, upload, int((await phones.look_up(upload)).headers["Upload-Offset"]))
