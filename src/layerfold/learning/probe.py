@@ -64,6 +64,14 @@ def _recent_kind(seed: bytes) -> int:
     return sum(seed) % RECENT_KINDS
 
 
+def agreement(length: float, norm: float) -> int:
+    """An estimate of the cosine between an update's layer and the trace's signs, in parts of ONE.
+
+    `length` is its product with `Meter.direction`.
+    """
+    return round(ONE * max(-1.0, min(1.0, length / norm))) if norm else 0
+
+
 class Meter:
     def __init__(self, layer: Layer, probe: Probe) -> None:
         self._size, self._sample = layer.size, Sample.of(layer, probe.seed)
@@ -73,12 +81,11 @@ class Meter:
         self.runs_and_signs = self._sample.runs, *self._signs
 
     def agreement_of(self, product: float, norm: float) -> int:
-        """An estimate of the cosine between an update's layer and the trace's signs, in parts of ONE."""
-        cosine = product * self._gain / norm if norm else 0.0
-        return round(ONE * max(-1.0, min(1.0, cosine)))
+        """`agreement`, from an update's product with the bare signs of the sample."""
+        return agreement(product * self._gain, norm)
 
     def direction(self, is_recent: bool = False) -> Floats:
-        """What an update is multiplied by for its agreement. Simulations use it for many at once."""
+        """The sample's signs, scaled so that a product with it estimates a length along the layer's."""
         bits = np.unpackbits(np.frombuffer(self._signs[is_recent], np.uint8), bitorder="little").reshape(
             -1, RUN
         )

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from layerfold.aggregator.masking.cells import CellTotals
+from layerfold.learning import probe
 from layerfold.learning.policy import Policy
 from layerfold.masks import arithmetic, rounding
 from layerfold.masks.opening import SHUT, Judged, Opened, Opener, Shares, Shut
@@ -118,7 +119,7 @@ def in_steps(
         if (total := opened.total) is not None:
             if meter:
                 products = [float(total @ direction) / opened.weight for direction in directions]
-                agreement, recent = [meter.agreement_of(product, min(norm, clip)) for product in products]
+                agreement, recent = [probe.agreement(product, min(norm, clip)) for product in products]
             if (credit := policy.credit(maker, layer)) != 1:
                 total *= np.float32(credit)
             rotated += total
