@@ -59,6 +59,14 @@ async def test_abandoned_asks_keep_their_places_and_leave_other_models_theirs(li
     assert await asking.ask(LookUp("de", "", "")) == Reply()
 
 
+async def test_an_ask_that_cannot_be_sent_takes_no_place(line):
+    asking, _ = line(lambda ask: Reply())
+    for _ in range(MOST_ASKS):
+        with pytest.raises(UnicodeError):
+            await asking.ask(LookUp("de", "", "\ud800"))
+    assert await asking.ask(LookUp("de", "", "")) == Reply()
+
+
 async def test_silence_ends_a_line_and_a_long_task_does_not(line):
     asking, answering = line(lambda ask: asyncio.sleep(5, Reply()), silence_s=3)
     assert await asking.ask(HandOver("de")) == Reply()

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.admission.offers import Offered
 from layerfold.aggregator.http.passing_on import PassingOn
+from layerfold.aggregator.placement.messages import Rouse
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.messages import CheckIn, Profile
@@ -128,6 +129,41 @@ async def test_refusals_are_the_same_through_a_visitor_as_at_the_home(start):
     forged = phones.token("p")[:-4] + "AAAA"
     asked = {"json": {"profile": {"budget": 4}, "models": [{"model": "de"}]}}
     assert (await phones.insist("POST", "/v1/check-in", forged, de.visitor, **asked)).reason == "bad_token"
+
+
+async def test_odd_requests_get_the_homes_answers_at_a_visitor_and_a_strangers_are_not_passed_on(start):
+    de = await start()
+    phones, upload = de.phones, await de.phones.prepare("p", server=de.home)
+
+    async def require_alike(method, path, token, **more):
+        there, here = [await phones.ask(method, path, token, one, **more) for one in (de.home, de.visitor)]
+        assert (here.status, here.reason) == (there.status, there.reason), (path, token, more)
+        assert here.reason != "unavailable"
+
+    def check_in(offer=(), **fields):
+        return {"profile": {"budget": 4}, "models": [{"model": "de", **dict(offer)}], **fields}
+
+    passed_on = await de.metric(de.visitor, 'passed_on_total{kind="check_in"}')
+    for token in "none", "a.b.c", "", de.cluster.operator_token:
+        await require_alike("POST", "/v1/check-in", token, json=check_in())
+    assert await de.metric(de.visitor, 'passed_on_total{kind="check_in"}') == passed_on > 0
+    for at, number in enumerate([-(2**63) - 1, -1, 10**18, 2**63, 2**64, 10**400]):
+        for fields in check_in({"seen_version": number}), check_in(terms_format=number):
+            await require_alike("POST", "/v1/check-in", phones.token(f"q{at}"), json=fields)
+    for digest in "%ff", "%00", "%ed%a0%80", "g" * 64, "0" * 7000:
+        await require_alike("GET", f"/v1/updates/{digest}", upload.ticket)
+        await require_alike("PUT", f"/v1/updates/{digest}", upload.ticket, data=upload.body)
+    assert (await phones.deliver(upload, de.visitor)).receipt
+
+
+async def test_a_home_calls_its_visitors_once_as_a_complaint_begins():
+    host, home = mock.MagicMock(), mock.MagicMock(**{"me.id": "a", "tracker.is_visiting": False})
+    (passing := PassingOn(host, None)).lines["other"] = line = mock.AsyncMock()
+    for beat, calls in (records.Beat(), 0), *[(records.Beat(trouble="its disk"), 1)] * 2:
+        home.tracker.state.view.beats = {"a": beat}
+        passing.after_a_look("scope", home)
+        await asyncio.sleep(0)
+        assert line.ask.await_args_list == [mock.call(Rouse("scope", 0))] * calls
 
 
 async def test_an_upload_that_is_cut_at_a_visitor_is_resumed_through_it(start):
@@ -306,11 +342,12 @@ async def test_every_server_tells_a_phone_the_home_and_serves_one_that_was_told_
 @pytest.mark.parametrize(("told", "is_passed_on"), [(UNSET, False), (("b", "a"), False), (("a",), True)])
 def test_a_home_shares_out_the_phones_that_do_not_know_of_a_new_one(told, is_passed_on):
     host = mock.MagicMock(**{"steward.homes.return_value": ("a", "b")})
+    host.served["scope"].gives_way = None
     here = Offered("de", CheckIn(Profile(2), homes=told), None, None, None)
     assert bool(PassingOn(host, None).offered("scope", mock.Mock(), here).away) == is_passed_on
 
 
-async def test_the_only_home_tells_a_phone_to_stay_when_it_is_full_and_a_visitor_does_not(start):
+async def test_the_only_home_tells_a_phone_to_stay_when_it_is_full_and_a_visitor_passes_that_on(start):
     de = await start(aggregator={"max_open_uploads": 1})
     slow, other = await de.phones.cohort(*LAYERS[:2], server=de.home)
     async with connect_to(de.phones, de.home) as connection:
@@ -318,10 +355,7 @@ async def test_the_only_home_tells_a_phone_to_stay_when_it_is_full_and_a_visitor
         await connection.head("PUT", slow.path, slow.ticket, headers)
         assert (await connection.answer()).status == 100
         answers = [await de.phones.put(other, server) for server in (de.home, de.visitor)]
-    assert [(one.reason, one.json.get("stay")) for one in answers] == [
-        ("overloaded", True),
-        ("overloaded", None),
-    ]
+    assert [(one.reason, one.json.get("stay")) for one in answers] == [("overloaded", True)] * 2
 
 
 async def test_a_table_that_names_only_strangers_costs_time_and_nothing_else(start):

@@ -1,6 +1,9 @@
 """Short steps of a masked round in the simulated cluster."""
 
+import asyncio
+
 from layerfold.protocol.messages import CheckIn
+from tests.simulation.loop import PROCESS
 from tests.simulation.world import PROFILE, counted, token
 
 
@@ -14,6 +17,18 @@ async def check_in(server, phone, maker="acme", masks=True):
     await server.process.start(server.core.tracker.fresh())
     asked = server.core.desk.answer(token(phone, maker), CheckIn(PROFILE, masks=masks, terms_format=2))
     return await server.process.start(asked)
+
+
+def cut_off(world, server, *holders):
+    send = world.send
+
+    async def unless_cut(url, body):
+        if PROCESS.get() is server.process and url.split("/")[2] in (holders or world.holders):
+            await asyncio.sleep(30)
+            raise TimeoutError
+        return await send(url, body)
+
+    world.send = unless_cut
 
 
 def stop(world, *holders):

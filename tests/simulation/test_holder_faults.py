@@ -16,22 +16,9 @@ from layerfold.protocol import records
 from layerfold.protocol.messages import ComeBack, Receipt
 from layerfold.storage.interfaces import Transaction
 from tests.kit import noised_world
-from tests.kit.masked_scenes import check_in, fates, fill, stop
+from tests.kit.masked_scenes import check_in, cut_off, fates, fill, stop
 from tests.kit.masked_world import simulated
-from tests.simulation.loop import PROCESS
 from tests.simulation.world import KEY, KEY_ID, counted, why_late
-
-
-def cut_off(world, server, *holders):
-    send = world.send
-
-    async def unless_cut(url, body):
-        if PROCESS.get() is server.process and url.split("/")[2] in (holders or world.holders):
-            await asyncio.sleep(30)
-            raise TimeoutError
-        return await send(url, body)
-
-    world.send = unless_cut
 
 
 @simulated

@@ -13,14 +13,9 @@ from layerfold.storage import transactions
 from tests.kit.arrivals import PACED, Crowd
 from tests.kit.seeds import hunt
 from tests.simulation.loop import watched
+from tests.simulation.placed import beside_a_first_model
 from tests.simulation.storm import STORM_S, Storm
-from tests.simulation.world import World, counted, simulate, simulated
-
-
-async def beside_a_first_model(world):
-    """Only a model beside the first is ever left. The servers that `world` makes from now on are of one."""
-    firsts, make = await World(world.rng).start(servers=1, goal=1000), world.new_server
-    world.new_server = lambda index: make(index, beside=firsts[0].core)
+from tests.simulation.world import counted, simulate, simulated
 
 
 class MovingStorm(Storm):
@@ -50,7 +45,7 @@ def moving(seed):
 
 
 def leave_at_any_moment(monkeypatch):
-    monkeypatch.setattr(Residence, "may_leave", lambda self, view, my_id, now_s: not self.is_wanted(now_s))
+    monkeypatch.setattr(Residence, "may_leave", lambda self, view, my_id, now_s, _: not self.is_wanted(now_s))
 
 
 @pytest.mark.parametrize("is_hasty", [False, True])
@@ -74,7 +69,7 @@ def test_the_storm_catches_a_server_that_takes_its_commits_with_it(monkeypatch):
     leave_at_any_moment(monkeypatch)
     monkeypatch.setattr(Presence, "move_out", forgetful)
     with pytest.raises(AssertionError):
-        hunt(moving, 1, among=60)
+        hunt(moving, 0, among=60)
 
 
 @simulated

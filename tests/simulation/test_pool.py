@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from prometheus_client import generate_latest
 
+from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.reports.cluster_metrics import ClusterMetrics
 from layerfold.aggregator.reports.status import Reporter
@@ -86,6 +87,16 @@ async def test_nine_of_twelve_leave_at_once_and_every_model_has_a_serving_home_f
 
     Machine(world, pool[0].name, in_pool=True)
     await world.until(lambda: pool[0].name in homes(world), 30)
+
+
+@simulated
+async def test_a_server_whose_date_is_wrong_loses_its_models_and_the_others_keep_theirs(world):
+    (wrong, *sound), _ = await start(world, 3, 0)
+    wrong.process.date_error_s = 2 * 86_400
+    await world.until(lambda: homes(world) == {one.name for one in sound} and not unserved(sound), 30)
+    assert not any(one.host.first.fitness.of(Ailment.WRONG_DATE) for one in sound)
+    wrong.process.date_error_s = 0
+    await world.until(lambda: wrong.name in homes(world), 40)
 
 
 @simulated

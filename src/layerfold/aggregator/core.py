@@ -23,9 +23,11 @@ from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
 from layerfold.aggregator.fitness import Ailment, Fitness
+from layerfold.aggregator.masking import drawing
 from layerfold.aggregator.masking.relief import relieve_a_cut_off_leader
 from layerfold.aggregator.patience import Patience
 from layerfold.aggregator.peers.exchange import Exchange, Transport
+from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.placement.residence import Residence
 from layerfold.aggregator.presence import Presence
 from layerfold.aggregator.schemes.opening import Schemes
@@ -60,6 +62,7 @@ logger = logging.getLogger(__name__)
 _PRUNE_EVERY_POLLS = 10
 _UNSAVED_TOLD = 12
 _LEAVING_IN_POLLS = 10
+_POLLS_A_LOOK = 4
 _JOINING_IN_FENCINGS = 0.4
 """Less than the silence at which a server that passes a request on gives this one up."""
 
@@ -99,7 +102,9 @@ class Aggregator:
         )
         self.tracker.budget.foresee = self._foresee
         self.fitness, self._reported = Fitness(), "starting"
-        self._presence = Presence(settings, self.tracker, self.fitness, new_id, self._describe, self._traffic)
+        self._presence = Presence(
+            settings, self.tracker, self.fitness, new_id, self._describe, self._traffic, its
+        )
         self._due = expiry.Due(*(settings.tls, settings.cluster_tls) * settings.in_pool)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
@@ -124,7 +129,7 @@ class Aggregator:
         self.residence = Residence(settings.name, 2 * settings.fence_after_s)
         self.residence.on_wanted = self.tracker.fresh.hasten
         self.admission.inviters = self.residence.inviters
-        self.on_visit: Callable[[], None] = lambda: None
+        self.on_look: Callable[[], None] = lambda: None
         self._free_since_s = math.inf
         """Since when it could have moved out."""
         self._first: Aggregator = beside or self
@@ -138,7 +143,14 @@ class Aggregator:
     @property
     def is_serving(self) -> bool:
         """It is a member that could count an update now."""
-        return bool(self.me and not self.me.retired.is_set() and not self.why_unready)
+        return bool(self.me and not self.me.retired.is_set() and not (self.why_unready or self.gives_way))
+
+    @property
+    def gives_way(self) -> str | None:
+        """Why it leaves its phones to another member, though it would be better than none."""
+        why = self.fitness.of(Ailment.SCRATCH_FAILED, Ailment.WRONG_DATE)
+        is_another_well = why and (state := self.tracker.state) and self._is_another_well(state.view)
+        return why if is_another_well else self.fitness.of(Ailment.SLOW)
 
     @property
     def is_joining(self) -> bool:
@@ -198,6 +210,7 @@ class Aggregator:
         spacing_s = 0.0
         await self._presence.qualify(self._seal_key.fingerprint)
         await self._presence.move_out()
+        self.fitness.note(Ailment.CANNOT_STORE, None)  # Only a member would find that it can again.
         tracker.is_visiting = True
         self._dozing_deeply.add(tracker)
         try:
@@ -205,20 +218,45 @@ class Aggregator:
                 _keep_time(state := await tracker.fresh(spacing_s), was_absent=True)
                 self._report(None)
                 self.residence.note_visit(state.view, now_s())
-                self.on_visit()
+                self.on_look()
+                self.residence.note_need(is_needed := await self._would_do_better(state.view), now_s())
                 tracker.doze(doze_s := polling.doze_s(self.settings, is_deep=True))
                 for clock in state.book.clock, state.book.served:
                     clock.wind(doze_s, now_s())
                 spacing_s = 0.0 if tracker.is_catching_up(state.view) else until_tick_s(doze_s)
+                if is_needed:
+                    spacing_s = min(spacing_s, _POLLS_A_LOOK * self.settings.poll_s)
         finally:
             tracker.is_visiting = False
             self._dozing_deeply.discard(tracker)
             tracker.rouse(0.0)
 
+    async def _would_do_better(self, view: View) -> bool:
+        """Than the members of a model that this server visits."""
+        own, servers = self._first.fitness, self._first.tracker.state
+        if own.trouble or own.told or own.of(Ailment.STALLING, Ailment.DEPARTING, Ailment.DRAINING):
+            return False
+        if handing_over.all_ail(view.beats.values(), servers.view.beats.values() if servers else ()):
+            return True
+        missed = handing_over.missed_holders(view)
+        return bool(missed and (await self._greet_holders(view)).intersection(missed))
+
+    async def _greet_holders(self, view: View) -> set[str]:
+        return set(await self.tracker.holders.greetings(drawing.cluster_of(view)))
+
+    async def _listen_for_holders(self) -> None:
+        """A home that was relieved has no call to make, and would never find that they are back."""
+        while True:
+            await self.tracker.pause(_POLLS_A_LOOK * self.settings.poll_s)
+            if self.tracker.holders.silent and self.residence.is_relieved(
+                view := (await self.tracker.recent()).view
+            ):
+                await self._greet_holders(view)
+
     def _move_out_if_free(self, me: Incarnation, view: View) -> None:
         """Its beats say for a while that it holds no body, so that no close waits for its phones."""
         is_free = self is not self._first and not self.entrance.open
-        is_free = is_free and self.residence.may_leave(view, me.id, now_s())
+        is_free = is_free and self.residence.may_leave(view, me.id, now_s(), self.tracker.holders.silent)
         self._free_since_s = min(self._free_since_s, now_s()) if is_free else math.inf
         if now_s() - self._free_since_s >= _LEAVING_IN_POLLS * self.settings.poll_s:
             logs.event(logger, "moved_out", incarnation=me.id)
@@ -266,8 +304,8 @@ class Aggregator:
         self.fitness.require_none(Ailment.CANNOT_STORE, Ailment.SLOW)
         if why := self.tracker.state and self.tracker.state.book.failure:
             raise Refusal(Reason.UNAVAILABLE, why)
-        if self.fitness.of(Ailment.SCRATCH_FAILED) and self._is_another_well(view):
-            self.fitness.require_none(Ailment.SCRATCH_FAILED)
+        if why := self.gives_way:
+            raise Refusal(Reason.UNAVAILABLE, why)
 
     def _is_another_well(self, view: View) -> bool:
         return not all(beat.trouble for one, beat in view.beats.items() if not self.me or one != self.me.id)
@@ -320,6 +358,7 @@ class Aggregator:
                             self.tracker, me, self.settings.poll_s, self.fitness
                         ),
                     ),
+                    keep("listening for key holders", self._listen_for_holders),
                     keep(
                         "watching for stalls",
                         lambda: stalls.step_aside_if_slow(self.tracker, me, self.fitness),
@@ -384,6 +423,7 @@ class Aggregator:
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
                 self._move_out_if_free(me, state.view)
+                self.on_look()
                 is_any_well = not all(beat.trouble for beat in state.view.beats.values())
                 await self._presence.police(me, state.view, self.fitness.may_lead(is_any_well))
                 leads = state.view.leader == me.id
@@ -472,6 +512,7 @@ class Aggregator:
         with self.supervisor.containing("admission"):
             beat = replace(beat, invited=self.admission.own_invitations(*state, now_s()))
         awaits, scheme = self._impasses.of(state.book.number, Awaiting), state.book.scheme
+        tells_all = awaits or self.residence.is_relieved(state.view)
         return replace(
             self._with_flushing(beat, state),
             cut_off_from=tuple(self._cut_off_from(state.view)[:3]),
@@ -483,7 +524,7 @@ class Aggregator:
             refills_holders=bool(self._impasses.of(state.book.number, Refilling)),
             shut_keys=scheme.shut_keys if scheme.found_shut is None else scheme.found_shut,
             silent_holders=tuple(
-                name for name in self.tracker.holders.silent if awaits or scheme.awaits(name)
+                name for name in self.tracker.holders.silent if tells_all or scheme.awaits(name)
             ),
             open_uploads=self.entrance.open,
             is_leaving=self._free_since_s < math.inf and not self.entrance.open,

@@ -21,6 +21,8 @@ class Ailment(enum.IntEnum):
     SCRATCH_FAILED = enum.auto()
     """Only slow uploads need that disk, so a server without it is better than none."""
     SCRATCH_HANGS = enum.auto()
+    WRONG_DATE = enum.auto()
+    """It cannot judge tokens: `dates.py`."""
     DEPARTING = enum.auto()
     """The aggregator will drain as soon as its models have other homes."""
     DRAINING = enum.auto()
@@ -55,7 +57,7 @@ class Fitness:
     @property
     def told(self) -> str:
         """What its beat says. The others then spare it work, and do not count on it."""
-        return self.of(Ailment.CANNOT_STORE, Ailment.SCRATCH_FAILED, Ailment.SLOW) or ""
+        return self.of(Ailment.CANNOT_STORE, Ailment.SCRATCH_FAILED, Ailment.SLOW, Ailment.WRONG_DATE) or ""
 
     def why_unready(self, is_another_well: bool) -> str | None:
         """Why a balancer should send nothing here."""

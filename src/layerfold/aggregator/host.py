@@ -6,7 +6,7 @@ import logging
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
-from layerfold.aggregator import polling
+from layerfold.aggregator import dates, polling
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
@@ -49,7 +49,7 @@ class Host:
         self.steward = Steward(self.served, key)
         self.on_placed: Callable[[], None] = lambda: None
         """Is called when the table of placement or the list of servers may have changed."""
-        self.on_visit: Callable[[str, Aggregator], None] = lambda scope, aggregator: None
+        self.on_look: Callable[[str, Aggregator], None] = lambda scope, aggregator: None
         self.equip: Equip = lambda scope, aggregator: contextlib.nullcontext()
         """What the server gives each model beside the first, for as long as it is served."""
         self.listed, self._listed_revision = records.Models(), -1
@@ -124,10 +124,11 @@ class Host:
         keep = self.first.supervisor.keep_for_good
         watching = asyncio.create_task(keep("following the models", self._watch))
         placing = asyncio.create_task(keep("placing the models", self._place))
+        dating = asyncio.create_task(keep("watching the date", self._watch_the_date))
         try:
             await self.first.run()
         finally:
-            tasks = watching, placing, *self._running.values(), *self._ending
+            tasks = watching, placing, dating, *self._running.values(), *self._ending
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
@@ -144,7 +145,7 @@ class Host:
         aggregator: Aggregator = Aggregator(self.settings, ledger, blobs, peers, self._key, beside=beside)
         if beside:
             aggregator.fence_at_once(self.steward.has_just_lost)
-        aggregator.on_visit = lambda: self.on_visit(scope, aggregator)
+        aggregator.on_look = lambda: self.on_look(scope, aggregator)
         aggregator.desk.servers_for = lambda maker, subject: self.steward.urls(scope, maker, subject)
         aggregator.tracker.on_read = partial(self._notice, scope)
         aggregator.desk.desk_of = self._desk_of
@@ -169,6 +170,13 @@ class Host:
             self._news.clear()
             with contextlib.suppress(Unavailable):
                 await self.fresh()
+
+    async def _watch_the_date(self) -> None:
+        def note(words: str | None) -> None:
+            for one in self.served.values():
+                one.fitness.note(Ailment.WRONG_DATE, words)
+
+        await dates.watch(self.first.tracker, self.settings.poll_s, note)
 
     async def _place(self) -> None:
         while True:

@@ -75,7 +75,10 @@ class Presence:
         new_id: Callable[[], str],
         describe: Callable[[State], records.Beat],
         traffic: Callable[[State], records.Traffic],
+        first: Tracker | None,
     ) -> None:
+        """`first` is the first model's, unless this is that model."""
+        self._first = first
         self._settings, self._tracker, self._new_id, self._describe = settings, tracker, new_id, describe
         self.beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
         self.window_s = self.beat_s + 2 * settings.poll_s
@@ -108,9 +111,9 @@ class Presence:
             why = self._tracker.budget.shortage(state.book, self._tracker.kit_bytes())
             if not why:
                 self._tracker.budget.take(self._tracker.memory(state.book))
-        if view.seal not in (None, fingerprint):
+        if (seal := view.seal or await self._clusters_seal(fingerprint)) != fingerprint:
             why = (
-                f"its seal key ({fingerprint}) is not the cluster's ({view.seal}). Copy the file "
+                f"its seal key ({fingerprint}) is not the cluster's ({seal}). Copy the file "
                 "from another aggregator, or if no copy is left see `layerfold replace-seal-key --help`"
             )
         if why:
@@ -151,6 +154,16 @@ class Presence:
             Silences(settings.poll_s),
         )
         return self.me
+
+    async def _clusters_seal(self, fingerprint: str) -> str:
+        """For a model that has none. The first model's record decides, and the first server to ask sets that.
+
+        It takes no join, so a first model that is broken keeps no other out.
+        """
+        if self._first is None:
+            return fingerprint
+        seen = await self._first.ledger.read(records.SEAL, after=transactions.first_seal(fingerprint))
+        return seen.required(records.SEAL, str)
 
     async def _first_view(self) -> View:
         """Nodes that start before their disks are mounted form an empty cluster, which may then go again."""

@@ -18,6 +18,8 @@ MOST_SERVERS = 8
 """In an invitation."""
 
 Index = Annotated[int, Meta(ge=0, le=65_535)]
+Whole = Annotated[int, Meta(ge=0, le=10**18)]
+"""One that a server can pass on to another."""
 
 
 class Profile(Struct, frozen=True, gc=False):
@@ -50,14 +52,14 @@ class Offer(Struct, frozen=True, omit_defaults=True):
 
     model: str
     """Its name, or its id if the phone has seen a version. That of a deleted model stands for its name."""
-    seen_version: Annotated[int, Meta(ge=0)] = 0
+    seen_version: Whole = 0
     profile: Profile | None = None
     """If it is not the check-in's."""
 
 
 class CheckIn(Struct, frozen=True):
     profile: Profile
-    seen_version: Annotated[int, Meta(ge=0)] = 0
+    seen_version: Whole = 0
     """The highest that the phone has seen. A server that knows no such version answers `behind`."""
     masks: bool | UnsetType = UNSET
     """It can take part in a masked round, which invites no other phone. Send it even if it is false: an app
@@ -68,7 +70,7 @@ class CheckIn(Struct, frozen=True):
     """Up to 16, of which the one that is shortest of phones answers. Those that are unknown, or that the
     token leaves out, are passed over. If none is left, the answer is `not_found` or `forbidden`. Without this
     field, the phone offers the first model."""
-    terms_format: int | UnsetType = UNSET
+    terms_format: Whole | UnsetType = UNSET
     """With `masks`: the format of terms that it accepts, which is 2. Left out, it is 1. A masked round of a
     later format answers `forbidden`."""
     lacks_account: bool | UnsetType = UNSET

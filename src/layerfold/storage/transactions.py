@@ -5,6 +5,7 @@
 | upgrade | round | the round in a format that this release writes, and that format; fences every member |
 | finish | the format; roster; storage; the rescue's mark | the format that rounds take from now on |
 | join | no such member; seal | member, beat, seal; fences its former ids |
+| first seal | the first model has no seal | that seal, before a server joins any other model |
 | unseal | round; seal; roster; each member's sequence | replaces or deletes the seal; fences every member |
 | beat | me | beat, at times traffic, and the leader's clock and digest. It rides on other calls. |
 | fence | me; the other's beat | deletes its member and beat; notes its absence |
@@ -142,6 +143,10 @@ def join(
         puts[records.SEAL] = encode(fingerprint)
     guards = unchanged(seen, records.SEAL) | {records.MEMBER + new_id: 0}
     return Transaction("join", guards, puts | _NEW_ROSTER, _keys_of(former_ids))
+
+
+def first_seal(fingerprint: str) -> Transaction:
+    return Transaction("first seal", {records.SEAL: 0}, {records.SEAL: encode(fingerprint)})
 
 
 def unseal(live: Snapshot, fingerprint: str | None = None) -> Transaction:

@@ -11,6 +11,7 @@ import functools
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import NamedTuple
 
+import jwt
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -134,6 +135,19 @@ class Desk:
             if (state := self._tracker.state) and (caller := _verified(state, token)).role == "phone":
                 return caller
         return None
+
+    def is_signed(self, token: str) -> bool:
+        """By a maker's key, whatever it says. No date is looked at."""
+        with contextlib.suppress(jwt.PyJWTError, UnicodeError):
+            if state := self._tracker.state:
+                return bool(tokens.signed_claims(token, *state.view.config.makers.values()))
+        return False
+
+    async def require_signed(self, token: str) -> None:
+        """By a fresh read, and with the refusal that `invite` would give."""
+        state = await self._tracker.fresh_in_time()
+        if not self.is_signed(token):
+            authenticate(state, token, "phone")
 
     def is_beyond(self, request: CheckIn) -> bool:
         """The round has masks, and the app has none, or older ones. `check_in` would turn it away."""

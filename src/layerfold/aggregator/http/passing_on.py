@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
 from functools import partial
 from typing import cast
 
@@ -21,12 +21,13 @@ from layerfold.aggregator.http.answers import WithHeaders
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.aggregator.peers.exchange import OutOfReach
+from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.placement.bodies import Passage
 from layerfold.aggregator.placement.lines import Line
 from layerfold.aggregator.placement.messages import Admit, Ask, Hello, LookUp, Reply, Rouse, Upload, Weigh
 from layerfold.aggregator.placement.tunnels import Tunnels
 from layerfold.aggregator.uploads.attempt import Attempt
-from layerfold.aggregator.uploads.path import RECEIPT_WAIT_S
+from layerfold.aggregator.uploads.path import DIGEST, RECEIPT_WAIT_S
 from layerfold.protocol import tickets
 from layerfold.protocol.messages import ComeBack, Receipt
 from layerfold.protocol.reasons import Reason, Refusal
@@ -40,12 +41,14 @@ _PASSED_HEADERS = b"content-length", b"expect", b"upload-offset", b"prefer"
 _MOST_OF_A_PHONE = 4
 """Open at once. A phone whose link was cut silently leaves one behind for a moment."""
 _ROOMY_BODIES, _ROOMY_BYTES, _LEAST_ROOM_BYTES = 64, 1 << 20, 1 << 18
-_ROUSE_EVERY_S = 30.0
+_ROUSE_EVERY_S, _CALL_EVERY_S = 30.0, 5.0
 
 
 def _value(reply: Reply, kind: object) -> object:
     if problem := reply.problem:
-        raise WithHeaders(Reason(problem.reason), problem.message, reply.headers, problem.retry_after_s or 0)
+        refusal = WithHeaders(Reason(problem.reason), problem.message, reply.headers)
+        refusal.problem = problem
+        raise refusal
     return reply.as_a(cast(type[object], kind))
 
 
@@ -65,8 +68,11 @@ class PassingOn:
         """By scope."""
         self._of_phones = Counter[str]()
         self._roused_until_s: dict[str, float] = {}
-        self._rousing = set[asyncio.Task[None]]()
-        host.on_placed, host.on_visit = self._follow_servers, self._rouse_members
+        self._called_s: dict[str, float] = {}
+        """By scope: when the visitors were last called."""
+        self._complaining = set[str]()
+        self._rousing = set[asyncio.Task[object]]()
+        host.on_placed, host.on_look = self._follow_servers, self.after_a_look
 
     def _follow_servers(self) -> None:
         me = self._steward.name
@@ -122,18 +128,36 @@ class PassingOn:
                     return reply
         return None
 
+    def after_a_look(self, scope: str, aggregator: Aggregator) -> None:
+        if aggregator.tracker.is_visiting:
+            self._rouse_members(scope, aggregator)
+        else:
+            self._call_visitors(scope, aggregator)
+
+    def _tell(self, asking: Coroutine[None, None, object]) -> None:
+        """Nobody waits for the answer, and a failure costs only time."""
+        self._rousing.add(task := spawn(asking))
+        task.add_done_callback(self._rousing.discard)
+
+    def _call_visitors(self, scope: str, aggregator: Aggregator) -> None:
+        """As a complaint begins. By themselves they would read it only after a deep doze."""
+        me, state = aggregator.me, aggregator.tracker.state
+        if not (scope and me and state and handing_over.has_a_complaint(state.view, me.id)):
+            self._complaining.discard(scope)
+        elif (
+            scope not in self._complaining and now_s() - self._called_s.get(scope, -math.inf) >= _CALL_EVERY_S
+        ):
+            self._complaining.add(scope)
+            self._called_s[scope] = now_s()
+            for line in self.lines.values():
+                self._tell(line.ask(Rouse(scope, 0.0)))
+
     def _rouse_members(self, scope: str, aggregator: Aggregator) -> None:
         """An operator's command at a visitor writes to the ledger, which a dozing member would read late."""
-
-        async def rouse(ask: Rouse) -> None:
-            with contextlib.suppress(Refusal):
-                await self._ask(self._steward.for_check_in(scope, ""), ask)
-
         until_s = aggregator.tracker.awake_until_s
         if self.lines and until_s > max(now_s(), self._roused_until_s.get(scope, 0.0) + _ROUSE_EVERY_S):
             self._roused_until_s[scope] = until_s
-            self._rousing.add(task := spawn(rouse(Rouse(scope, until_s - now_s()))))
-            task.add_done_callback(self._rousing.discard)
+            self._tell(self._ask(self._steward.for_check_in(scope, ""), Rouse(scope, until_s - now_s())))
 
     # Check-ins
 
@@ -143,11 +167,12 @@ class PassingOn:
         self._steward.glance(scope)
         # Phones that go by older homes would leave a new one without its share of them.
         is_misled = here.request.homes and {*here.request.homes} != {*self._steward.homes(scope)}
-        if self._host.served[scope].residence.is_home and not is_misled:
+        aggregator = self._host.served[scope]
+        if aggregator.residence.is_home and not (is_misled or aggregator.gives_way):
             return here
         away = Away(
             lambda caller: routes.promptly(self._need, scope, here, caller),
-            lambda token, caller: routes.promptly(self._admit, scope, here, token, caller),
+            partial(self._admit_if_genuine, routes, scope, here),
         )
         return here._replace(away=away)
 
@@ -157,6 +182,18 @@ class PassingOn:
         return (
             cast(Need | None, _value(reply, Need | None)) if reply else here.desk.need(caller, here.request)
         )
+
+    async def _admit_if_genuine(
+        self, routes: PhoneRoutes, scope: str, here: Offered, token: str, caller: Caller | None
+    ) -> Answer:
+        """A stranger takes no place that a phone needs. The home judges the rest of the token."""
+        if not (caller or here.desk.is_signed(token)):
+            try:
+                await routes.among_strangers(here.desk.require_signed, token)
+            except Refusal as refusal:
+                routes.refusals[refusal.problem.reason] += 1
+                raise
+        return await routes.promptly(self._admit, scope, here, token, caller)
 
     async def _admit(self, scope: str, here: Offered, token: str, caller: Caller | None) -> Answer:
         names = self._steward.for_check_in(scope, tickets.phone_key(*lots.claimed(token) or ("", "")))
@@ -179,16 +216,18 @@ class PassingOn:
         stays_for_the_round = bool(me and state and me.id in state.view.sequences)
         return (aggregator.residence.is_home or stays_for_the_round) and aggregator.is_serving
 
-    async def _ticket(self, routes: PhoneRoutes, scope: str, text: str) -> tickets.Ticket | None:
-        """None if it is bad, so that this server refuses it as any other would."""
+    async def _ticket(self, routes: PhoneRoutes, scope: str, text: str, digest: str) -> tickets.Ticket | None:
+        """None if it or the digest is bad, so that this server refuses it as any other would."""
+        if not DIGEST.fullmatch(digest):
+            return None
         notary = self._steward.aggregator(scope).notary
         with contextlib.suppress(Refusal):
-            return notary.signed_ticket(text) or await routes.promptly(notary.ticket, text)
+            return notary.signed_ticket(text) or await routes.among_strangers(notary.ticket, text)
         return None
 
     async def look_up(self, routes: PhoneRoutes, scope: str, text: str, digest: str) -> Receipt:
         """Any server could answer, but only the home can say how much it holds of a cut upload."""
-        if ticket := await self._ticket(routes, scope, text):
+        if ticket := await self._ticket(routes, scope, text, digest):
             names = self._steward.for_turn(scope, ticket.maker, ticket.phone)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(2 * self._host.settings.answer_s):
@@ -207,7 +246,7 @@ class PassingOn:
         self, routes: PhoneRoutes, scope: str, call: Call, digest: str, passage: Passage
     ) -> object:
         try:
-            if ticket := await self._ticket(routes, scope, call.token):
+            if ticket := await self._ticket(routes, scope, call.token, digest):
                 headers = {name: call.headers[name] for name in _PASSED_HEADERS if name in call.headers}
                 head = Upload(scope, call.method, call.token, digest, headers)
                 if reply := await self._pass_or_give_up(routes, head, ticket, passage):

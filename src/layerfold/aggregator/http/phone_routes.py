@@ -41,6 +41,8 @@ class PhoneRoutes:
     def __init__(self, aggregator: Aggregator, bodies: Bodies, downloads: Downloads) -> None:
         self._aggregator, self.bodies, self.downloads = aggregator, bodies, downloads
         self.promptly, self.refusals = aggregator.patience().run, aggregator.refusals
+        self.among_strangers = aggregator.patience().run
+        """As `promptly`, with places of its own, for a caller whom a visitor has yet to check."""
 
     def offered(self, name: str, request: CheckIn) -> Offered:
         desk = self._aggregator.desk

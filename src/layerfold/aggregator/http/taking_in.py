@@ -21,6 +21,7 @@ from layerfold.aggregator.placement.lines import Answering
 from layerfold.aggregator.placement.messages import Ask, Hello, Reply, Upload, giving
 from layerfold.aggregator.placement.tunnels import Tunnels
 from layerfold.aggregator.uploads.awaited import GivenUp
+from layerfold.aggregator.uploads.path import DIGEST
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason
 from layerfold.support.clock import now_s
@@ -105,6 +106,10 @@ class TakingIn:
             return self._reply(ask.scope, lambda: self._hand_over(ask.scope))
         if isinstance(ask, messages.Turn):
             return self.answer_turn(ask)
+        if isinstance(ask, messages.Rouse) and not ask.awake_s:
+            if (visited := self._host.served.get(ask.scope)) and visited.tracker.is_visiting:
+                visited.tracker.fresh.hasten()
+            return Reply()
         if not self._is_fit(ask.scope):
             return self._answer_once_fit(ask)
         routes = self._models[ask.scope]
@@ -140,7 +145,8 @@ class TakingIn:
     async def _hand_over(self, scope: str) -> list[GivenUp]:
         await self._catch_up(scope)
         aggregator = self._host.served.get(scope)
-        return aggregator.uploads.given_up()[-_MOST_TOLD:] if aggregator else []
+        given_up = aggregator.uploads.given_up() if aggregator else []
+        return [one for one in given_up if DIGEST.fullmatch(one.digest)][-_MOST_TOLD:]
 
     async def _catch_up(self, scope: str) -> None:
         """With every body that has reached this machine, whether it stays here or is being passed on."""

@@ -48,11 +48,12 @@ class _End:
         self.loop.add_reader(self._fd, self.read)
 
     def send(self, message: object) -> None:
+        """One that cannot be encoded raises, and changes nothing."""
         if self.has_ended.is_set():
             return
-        if not (self._outbox or self._unsent):
-            self.loop.call_soon(self._write)
         self._outbox.append(framed(message))
+        if len(self._outbox) == 1 and not self._unsent:
+            self.loop.call_soon(self._write)
 
     def _write(self) -> None:
         if self.has_ended.is_set():
@@ -136,13 +137,13 @@ class Asking(_End):
     async def ask(self, ask: Ask) -> Reply:
         if self._by_scope[ask.scope] >= MOST_ASKS and not isinstance(ask, HandOver):
             raise Refusal(Reason.OVERLOADED, "the server of this model has too many requests", 2)
+        self.send((number := next(self._numbers), ask))
         if not self._waiting:
             self._heard_s = now_s()
         reply: asyncio.Future[Reply] = self.loop.create_future()
-        self._waiting[number := next(self._numbers)] = ask.scope, reply
+        self._waiting[number] = ask.scope, reply
         self._by_scope[ask.scope] += 1
         self._watch = self._watch or self.loop.call_later(self._silence_s, self._look)
-        self.send((number, ask))
         return await reply
 
     def take(self, frame: bytes) -> None:

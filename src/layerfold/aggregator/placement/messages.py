@@ -47,7 +47,10 @@ class HandOver(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Rouse(Struct, frozen=True, tag=True, array_like=True):
-    """The asker has had a request for a model that it only visits, so the members should not doze."""
+    """The asker has had a request for a model that it only visits, so the members should not doze.
+
+    With no `awake_s`, the asker is a member with a complaint, and a visitor is to read the model now.
+    """
 
     scope: str
     awake_s: float

@@ -5,8 +5,9 @@ beats nor counts. Nothing here guards an update: a server that is wrong about it
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
+from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.state.view import View
 from layerfold.protocol import records
 
@@ -25,6 +26,7 @@ class Residence:
         self.on_wanted: Callable[[], None] = lambda: None
         self._stands_in_until_s = -math.inf
         self._unserved_since_s = self._last_unserved_s = -math.inf
+        self._needed_since_s = math.inf
         self._last_beat = -1, 0.0
         """The newest revision of any member's beat, and when it was first seen."""
 
@@ -35,6 +37,12 @@ class Residence:
     @property
     def is_the_only_home(self) -> bool:
         return self.place is not None and self.place.homes == (self._name,)
+
+    def is_relieved(self, view: View) -> bool:
+        """This server is a home, and one that is none leads."""
+        if not (self.place and view.leader and self.is_home):
+            return False
+        return view.members[view.leader].name not in self.place.homes
 
     def inviters(self, view: View) -> int:
         """The members that get check-ins, and this server. A former home stays a member, and gets none."""
@@ -69,6 +77,14 @@ class Residence:
         if now_s - since_s >= self._patience_s:
             self._stand_in(now_s)
 
+    def note_need(self, is_needed: bool, now_s: float) -> None:
+        """Of this server, by `handing_over.py`. The standby has time to take over before the rest do."""
+        self._needed_since_s = min(self._needed_since_s, now_s) if is_needed else math.inf
+        if is_needed:
+            self.note_homes_failed(now_s)
+        if now_s - self._needed_since_s >= 2 * self._patience_s:
+            self._stand_in(now_s)
+
     def note_served(self) -> None:
         self._last_unserved_s = -math.inf
 
@@ -81,12 +97,12 @@ class Residence:
             self._stand_in(now_s)
 
     def _stand_in(self, now_s: float) -> None:
-        was_wanted = self.is_wanted(now_s)
+        was_wanted, self._needed_since_s = self.is_wanted(now_s), math.inf
         self._stands_in_until_s = now_s + STANDING_IN_S
         if not was_wanted:
             self.on_wanted()
 
-    def may_leave(self, view: View, my_id: str, now_s: float) -> bool:
+    def may_leave(self, view: View, my_id: str, now_s: float, silent_holders: Iterable[str] = ()) -> bool:
         """A server that has committed stays to the round's end, or its sums would have to be replayed."""
         if (
             self.place is None
@@ -95,5 +111,4 @@ class Residence:
             or my_id in view.sequences
         ):
             return False
-        heirs = (one for one, member in view.members.items() if member.name in self.place.homes)
-        return any(not view.beats.get(one, records.Beat()).trouble for one in heirs)
+        return handing_over.can_do_without(view, my_id, self.place.homes, silent_holders)

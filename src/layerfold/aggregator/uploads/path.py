@@ -38,7 +38,7 @@ _ANSWER_EARLY_S = 0.5
 """Before a phone's patience ends, since its body may have waited to be heard."""
 _LEAST_FOR_A_CLAIM_S = 4.0
 """A sound ledger gives or refuses a seat and a claim sooner."""
-_DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
+DIGEST = re.compile(r"[0-9a-f]{32}|[0-9a-f]{64}")
 _WITHOUT_LOOKING = (Reason.MAKER_FULL, Reason.ROUND_CLOSING, Reason.KEY_REVOKED)
 """Seats, the body's reader and its voucher give these, and know nothing of the phone's other attempts."""
 _SETBACKS = (Reason.UNAVAILABLE, Reason.BEHIND, Reason.DRAINING, Reason.IN_PROGRESS, Reason.RATE_LIMITED)
@@ -146,7 +146,7 @@ class Uploads:
 
     async def _identify(self, credential: str | Ticket, digest: str) -> Ticket:
         ticket = await self._notary.ticket(credential) if isinstance(credential, str) else credential
-        if not _DIGEST.fullmatch(digest):
+        if not DIGEST.fullmatch(digest):
             raise Refusal(Reason.BAD_REQUEST, "the digest must be 32 or 64 lower-case hex digits")
         return ticket
 
