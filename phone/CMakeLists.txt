@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.18)
-project(layerfold VERSION 0.7.0 LANGUAGES C CXX)
+project(layerfold VERSION 0.8.0 LANGUAGES C CXX)
 
 option(LAYERFOLD_TOOLS "Build the programs that tests and the demo run. They need libcurl" OFF)
 option(LAYERFOLD_SANITIZE "Build with ASan and UBSan, and with Clang the fuzzer too" OFF)

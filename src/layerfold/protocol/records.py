@@ -21,7 +21,7 @@ from layerfold.protocol.privacy import Loss, Runs
 from layerfold.protocol.scores import Comparison
 from layerfold.protocol.settings import Retention, RoundSettings
 
-LEDGER_FORMAT = 7
+LEDGER_FORMAT = 8
 """The newest that this release reads, and writes once an operator has finished the upgrade."""
 OLDEST_WRITTEN_FORMAT = 7
 """This release can write that one too, and so run beside its servers. The next release keeps this at 7."""
