@@ -22,7 +22,7 @@ from tests.simulation.world import simulated
 async def test_no_config_is_written_that_its_aggregators_could_not_read(world):
     await world.start(servers=0)
     world.ledger.watchers, link, before = [], Link(world.storage, Weather()), world.config
-    world.ledger.set(records.ROUND, replace(world.history.round, format=records.LEDGER_FORMAT - 1))
+    world.ledger.set(records.ROUND, replace(world.history.round, format=records.OLDEST_WRITTEN_FORMAT - 1))
     for command in partial(catalogue.set_operators, link, {}), partial(kits.publish, link, link, b"kit", 8):
         with pytest.raises(LayerfoldError, match="no aggregator of this release"):
             await command()

@@ -21,6 +21,7 @@ from tests.kit.rescues import forgotten
 from tests.kit.several import play
 from tests.storage.rig import until
 
+OURS = records.LEDGER_FORMAT
 TOO_OLD = "An upgrade has been finished, so use the newer release"
 FINISH = "upgrade", "finish", "--yes"
 RESUME = "resume", "--without-privacy", "--last-version=9"
@@ -49,7 +50,7 @@ async def test_an_upgrade_can_be_undone_until_it_is_finished_and_then_shuts_the_
     cli.use(cluster := await start_cluster(holders=3))
     await cluster.add_model("de", tiny_checkpoint, tiny_settings)
     servers = cluster.storage + cluster.aggregators
-    assert "format 7" in await cli.text(*FINISH) and not (await cluster.status()).upgrade
+    assert f"format {OURS}" in await cli.text(*FINISH) and not (await cluster.status()).upgrade
 
     await take(cluster, cluster.aggregators)
     await status_says(cli, "can still be undone. Not upgraded yet: node storage-0, key holder maker-0")
@@ -73,16 +74,18 @@ async def test_an_upgrade_can_be_undone_until_it_is_finished_and_then_shuts_the_
     receipt = await upload(cluster, "before-the-finish", 0)
     with running():
         assert "stays out: key holder maker-2." in await cli.error(*FINISH[:2])
-        assert await stored(cluster, records.FORMAT) == 7
+        assert await stored(cluster, records.FORMAT) == OURS
         assert "with their next round: default, de, fr." in await cli.text(*FINISH)
-        await status_says(cli, "takes format 8 with its next round")
+        await status_says(cli, f"takes format {FORMAT} with its next round")
         await cli.text("end-round", "--name=default", "--yes")
         await play(cluster, "default")
         await cli.text("init", "--from=de:0", "--name=it")
-        assert (await cli.json("upgrade", "check"))["rounds"] == {"default": 8, "de": 7, "fr": 7, "it": 8}
+        formats = {"default": FORMAT, "de": OURS, "fr": OURS, "it": FORMAT}
+        assert (await cli.json("upgrade", "check"))["rounds"] == formats
         assert not (await cluster.status()).upgrade
     last, first = await manifest_of(cluster, 2), await manifest_of(cluster, 3)
-    assert receipt and last.round.phones == 1 and not last.ledger_format and first.ledger_format == FORMAT
+    assert receipt and last.round.phones == 1
+    assert (last.ledger_format, first.ledger_format) == (OURS, FORMAT)
 
     await until(lambda: any(cluster.storage[0].data_dir.glob("blobs/v3/*-published*")))
     for command in (
@@ -211,7 +214,7 @@ async def test_a_restore_keeps_the_format_of_its_backup(cli, start_cluster, is_f
         await cli.text(*RESUME)
     await play(new, "default")
     opened = await stored(new, records.ROUND)
-    assert (opened["format"], QUORUM_FIELD in opened) == ((FORMAT, True) if is_finished else (7, False))
+    assert (opened["format"], QUORUM_FIELD in opened) == ((FORMAT, True) if is_finished else (OURS, False))
 
 
 async def test_a_rescue_in_the_middle_of_an_upgrade_leaves_the_way_back_open(cli, start_cluster):
