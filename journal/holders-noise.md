@@ -90,7 +90,7 @@ A round that is ended thin keeps its place in the period, but its draw has alrea
 | **Have the holders certify a plan with no bucket** | Chosen. |
 
 With one plan for each set of terms, no honest holder then ever gives a share of that draw. It is *void*, and the one that it took back is free again. The next draw is fresh.
-That holds only if shares are needed. So the holder also checks that the terms seat exactly the holders that it pins, each with an offer of its own.
+That holds only if shares are needed. So the holder also checks that the terms seat exactly the holders that it pins, each with an offer of its own, and [that no offer's key may have been discarded](bugs/void-draws-under-old-offers-gave-away-noise.md).
 The leader asks for those votes after it has published, for at most 2 s, so `revert` still needs no holder. Without them the draw stays, and the log says `noise_left`.
 
 ## Options

@@ -26,8 +26,10 @@ def draw_of(draws, round, maker="h0"):
     return draws.of(round, [PARTIES.identities[maker]])
 
 
-def close(draws, round, plan=bytes(32), voters=("h0", "h1", "h2")):
-    votes = [Vote(name, True).signed(round.digest, plan, [PARTIES.identities[name]]) for name in voters]
+def close(draws, round, plan=bytes(32), voters=("h0", "h1", "h2"), is_unbroken=True):
+    votes = [
+        Vote(name, is_unbroken).signed(round.digest, plan, [PARTIES.identities[name]]) for name in voters
+    ]
     draws.close(Certificate(round.digest, plan, votes), PARTIES.pins)
 
 

@@ -19,7 +19,7 @@ from layerfold.masks import account, arithmetic, body, envelope, noise, plan, te
 from layerfold.privacy import accounting, noised_scores
 from layerfold.protocol.privacy import Bound, Budget
 from layerfold.protocol.reasons import Refusal
-from tests.kit.masked import LAYOUT, Operator
+from tests.kit.masked import LAYOUT, Operator, Parties
 from tests.kit.noised import EIGHT, PARTIES, TALLOW, Noised, close, draw_of, round_at
 
 
@@ -83,6 +83,36 @@ def test_a_draw_is_free_again_only_if_nobody_can_open_the_one_that_took_it_back(
         close(draws, round, bytes(32) if flaw == "another plan" else NOTHING, voters)
         assert draw_of(draws, round_at(1)).parents.get(0) == (None if flaw else first.source)
         flaw = flaw or "it has been used"
+
+
+@pytest.mark.parametrize("between", [0, 1], ids=["at once", "after a round under those offers"])
+@pytest.mark.parametrize("older_by_s", [1, 400 * 86_400])
+def test_a_void_draw_under_an_earlier_box_key_frees_nothing(older_by_s, between):
+    """That key may have leaked, and whoever has enough of them reads the draw with no plan."""
+    draws, today = Draws("h0"), round_at(0)
+    *others, last = today.terms.holders
+    old = replace(last, box_key=Parties(1).offers()[0].box_key, date_s=last.date_s - older_by_s)
+    offers = [*others, old.signed([PARTIES.identities[last.holder]])]
+    for round in today, *[round_at(1, offers=offers)] * between:
+        draw_of(draws, round)
+        close(draws, round)
+    void = round_at(2, offers=offers)
+    assert draw_of(draws, void).parents
+    close(draws, void, NOTHING)
+    assert not draw_of(draws, round_at(2)).parents
+
+
+@pytest.mark.parametrize("have_restarted", [False, True])
+def test_a_void_draw_under_later_box_keys_frees_the_last_unless_their_disks_may_be_gone(have_restarted):
+    draws, round = Draws("h0"), round_at(0)
+    first = Noised(round, draws).draw
+    offers = [
+        replace(one, box_key=new.box_key, date_s=one.date_s + 60).signed([PARTIES.identities[one.holder]])
+        for one, new in zip(round.terms.holders, Parties(3).offers(), strict=True)
+    ]
+    draw_of(draws, void := round_at(1, offers=offers))
+    close(draws, void, NOTHING, is_unbroken=not have_restarted)
+    assert draw_of(draws, round_at(1)).parents.get(0) == (None if have_restarted else first.source)
 
 
 def test_a_holder_repeats_its_bytes_and_one_that_restarted_cannot_go_on_with_them():

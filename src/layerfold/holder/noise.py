@@ -63,6 +63,12 @@ def _are_the_holders_own(offers: Sequence[committee.Offer], pins: committee.Pins
     return sorted(one.holder for one in offers) == sorted(pins) and all(one.is_sound(pins) for one in offers)
 
 
+def _goes_back(offers: Sequence[committee.Offer], newest: Mapping[str, committee.Offer]) -> bool:
+    """To a box key that its holder had replaced by then, and that may have leaked since."""
+    pairs = ((one, newest.get(one.holder, one)) for one in offers)
+    return any(one.box_key != last.box_key and one.date_s < last.date_s for one, last in pairs)
+
+
 class Source(NamedTuple):
     """All that is needed to take a draw back."""
 
@@ -96,6 +102,8 @@ class Draw:
         self.parents = parents
         self.followed: Draw | None = None
         """Kept until this draw's round has a plan, since a plan that opens nothing frees it."""
+        self.newest_offers: Mapping[str, committee.Offer] = {}
+        """By holder, of all the rounds on its chain that have a plan."""
         self.has_plan = False
         self.is_void = False
         self._bits = terms.bits
@@ -183,6 +191,7 @@ class Draws:
         if followed:
             del self._draws[followed.key]
             followed.followed = None
+            draw.newest_offers = followed.newest_offers
         draw.followed = followed
         self._draws[draw.key] = draw
         self._forget_the_oldest(draw)
@@ -200,18 +209,28 @@ class Draws:
             del self._draws[next(iter(self._draws))]
 
     def close(self, closed: Certificate, pins: committee.Pins) -> None:
-        """A draw that nobody can ever open frees the one that it followed."""
+        """A draw that nobody can ever open frees the one that it followed.
+
+        Enough box keys open it with no plan. So those must be of holders that still run on the disks that
+        have them, and none may be older than a key that the earlier draws were sealed to.
+        """
         own = [one for one in self._draws.values() if one.digest == closed.terms_digest and not one.has_plan]
         if not own or not committee.is_certified(
             offers := own[0].offers, closed.terms_digest, closed.plan, closed.votes, pins
         ):
             return
+        unbroken = [vote for vote in closed.votes if vote.is_unbroken]
         is_void = closed.plan == NOTHING and _are_the_holders_own(offers, pins)
+        is_void &= committee.is_certified(offers, closed.terms_digest, closed.plan, unbroken, pins)
+        sound = [one for one in offers if one.is_sound(pins)]
         for draw in own:
             followed = draw.followed
             draw.followed = None
             draw.has_plan = closed.plan != NOTHING and not draw.is_void
-            if is_void and followed:
+            if draw.has_plan:
+                by_date = sorted([*draw.newest_offers.values(), *sound], key=lambda one: one.date_s)
+                draw.newest_offers = {one.holder: one for one in by_date}
+            if is_void and followed and not _goes_back(offers, draw.newest_offers):
                 draw.is_void = True
                 self._draws[followed.key] = followed
 
