@@ -13,7 +13,7 @@ from layerfold.aggregator.reports.status import Reporter
 from layerfold.masks import rooms
 from layerfold.privacy import noised_scores
 from layerfold.protocol import records, tokens
-from layerfold.protocol.messages import CheckIn, ComeBack, Compare
+from layerfold.protocol.messages import CheckIn, ComeBack, Compare, Receipt
 from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
 from layerfold.storage import garbage
 from tests.kit.masked_world import MASKS
@@ -400,6 +400,25 @@ async def test_one_maker_may_fill_a_round_that_several_were_expected_in_and_its_
     await asyncio.gather(*(counted(world.servers[0], one) for one in updates))
     assert world.servers[0].core.tracker.state.book.scheme.most_phones("acme") == 150
     assert (await world.published(2)).round.layers[2].opened == 120
+
+
+@simulated
+async def test_a_rush_after_the_deadline_gets_no_more_receipts_than_its_sum_has_room_for(world):
+    servers = await world.start(servers=2, goal=40, deadline_s=5)
+    await world.until(lambda: len(world.noises()) == 2)
+    await asyncio.sleep(10)
+    updates = [world.update(f"p{at}", deltas={2: np.ones(4, "f4")}) for at in range(100)]
+    answers = await asyncio.gather(*(servers[at % 2].deliver(one) for at, one in enumerate(updates)))
+    receipts = sum(isinstance(one, Receipt) for one in answers)
+    assert 3 <= receipts <= 50 and fates(await world.published(1)) == (True, receipts, [])
+
+
+@simulated
+async def test_a_maker_has_room_for_a_quorum_however_its_phones_spread_over_the_layers(world):
+    await world.start(servers=1, goal=8, quorum=8, deadline_s=5)
+    await fill(world, 7, layers=[1], name="low")
+    await fill(world, 8, layers=[2], name="high")
+    assert fates(await world.published(1)) == (True, 8, [])
 
 
 @mock.patch.multiple(rooms, LEAST_ROOM=4, LEAST_SAMPLE=20)

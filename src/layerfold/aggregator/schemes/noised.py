@@ -102,7 +102,8 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
         answering = {one.offer.holder for one in greetings}
         stood_in = [maker for maker in planned if maker not in answering or self._was_stood_in_for(maker)]
         bucket_phones = {
-            maker: one.phones if maker in stood_in else one.bucket_phones for maker, one in planned.items()
+            maker: one.phones if maker in stood_in else max(one.bucket_phones, self._enough_phones)
+            for maker, one in planned.items()
         }
         return replace(
             drawn,
@@ -113,11 +114,17 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             stood_in=stood_in,
         )
 
+    @property
+    def _enough_phones(self) -> int:
+        """So many of one maker let the round close, however they spread over the layers."""
+        a_layer = max(self.quorum(self.least_phones), self._masks.least_phones)
+        return min(max(self.least_phones, a_layer * len(self.layers)), rooms.whole(terms.MOST_PHONES))
+
     def _rooms(self, makers: Collection[str], most_draws: int) -> dict[str, rooms.Room]:
         assert self.round.period
-        alone = max(worth.least_phones(self.round.period, True), self.settings.quorum * len(self.layers))
+        alone = max(worth.least_phones(self.round.period, True), self._enough_phones)
         last = self.learning.maker_phones
-        found = rooms.by_share(self.settings.goal, alone, sorted(makers), last)
+        found = rooms.by_share(max(self.settings.goal, self._enough_phones), alone, sorted(makers), last)
         for maker in found.keys() & self._splits.keys():
             found[maker] = found[maker]._replace(draws=min(self._splits[maker].buckets, most_draws))
         # Further draws for a first round alone would stay in the weights for good.

@@ -194,16 +194,17 @@ class Book:
         return for_layers + sum(sum(own.values()) for own in self.counts.unfilled.values())
 
     def maker_limit(self, maker: str, now_s: float) -> int | None:
-        """The most phones of that maker. None also while a limit could keep the round open for ever."""
+        """The most phones of that maker. Its share is lifted while that could keep the round open."""
         elapsed_s = self.elapsed_s(now_s)
         if self.counted:
             self._first_update_s = min(self._first_update_s, elapsed_s)
+        room = self.scheme.most_phones(maker)
         if self.is_informed and self.is_due(now_s) and not self.is_enough:
-            return None
+            return room
         share = maker_caps.maker_limit(
             self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s
         )
-        return min(filter(None, (share, self.scheme.most_phones(maker))), default=None)
+        return min(filter(None, (share, room)), default=None)
 
     def maker_is_full(self, maker: str, now_s: float) -> bool:
         limit = self.maker_limit(maker, now_s)
