@@ -10,4 +10,4 @@
 
 **Test.** `test_a_bucket_waits_for_silent_holders_that_could_open_it` in `tests/simulation/test_holder_faults.py`.
 
-**Cost.** A hostile phone that seals junk to some holders can make a round wait for one that is down.
+**Cost.** A hostile phone that seals junk to some holders could make a round wait for one that is down, [until holders said why they withheld](one-phones-junk-shares-stalled-a-round.md).

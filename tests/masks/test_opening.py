@@ -145,6 +145,26 @@ def test_a_hostile_phone_spoils_only_its_own_bucket(how, fate, monkeypatch):
     assert sorted(fates(opened["acme"])) == sorted([fate, "opened"]) and fates(opened["bolt"]) == ["opened"]
 
 
+@pytest.mark.parametrize("junk", [slice(None), slice(0, 1), slice(-1, None)], ids=["all", "first", "last"])
+def test_junk_shares_do_not_cost_a_commitment_for_each_set_of_holders(junk, monkeypatch):
+    operator = Operator(parties := Parties(11), parties.round()).play("acme", 10, score=(2, 0.5, 1))
+    made, of, rng = [], commitments.of, np.random.default_rng(0)
+    monkeypatch.setattr(commitments, "of", lambda *given: made.append(given) or of(*given))
+
+    def spoiled(slot):
+        def spoil(share):
+            row = np.frombuffer(share, np.uint64).copy()
+            words = row[: operator.round.share_words(slot)][junk]
+            words[:] = rng.integers(sharing.FIELD, size=len(words))
+            return row.tobytes()
+
+        return altered(operator.shares(slot), lambda own: {at: spoil(one) for at, one in own.items()})
+
+    assert fates(operator.open(0, spoiled(0))["acme"]) == ["no_key"]
+    [bucket] = operator.plan().buckets[-TOKENS]
+    assert not opening.open_scores(operator.round, -TOKENS, bucket, spoiled(-TOKENS)) and len(made) <= 2
+
+
 def count_altered(operator, phone, change):
     content = body.of_delta(operator.round, "acme", 1, operator.frames[1], np.ones(LAYOUT.layers[1].size))
     contents = {1: content._replace(plain=change(content.plain).astype("i4"))}

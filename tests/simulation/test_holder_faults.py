@@ -15,7 +15,7 @@ from layerfold.holder.client import Holders, first_asked
 from layerfold.protocol import records
 from layerfold.protocol.messages import ComeBack, Receipt
 from layerfold.storage.interfaces import Transaction
-from tests.kit import noised_world
+from tests.kit import noised_world, seeded_boxes
 from tests.kit.masked_scenes import check_in, cut_off, fates, fill, stop
 from tests.kit.masked_world import simulated
 from tests.simulation.world import KEY, KEY_ID, counted, why_late
@@ -289,6 +289,33 @@ async def test_a_bucket_waits_for_silent_holders_that_could_open_it(world):
     await asyncio.sleep(60)
     world.holders["h8"].is_up = True
     assert fates(await world.published(1)) == (True, 4, [])
+
+
+@pytest.mark.parametrize("eighth", ["down", "lacks the key", "needs larger buckets", "up"])
+@simulated
+async def test_a_phone_that_seals_junk_to_some_holders_makes_no_round_wait_for_one_that_is_down(
+    world, eighth
+):
+    await world.start(holders=9, makers=("acme", "bolt"), goal=7, max_maker_share=1)
+    world.may_drop.add("no_key")
+    await fill(world, 2)
+    encrypt = seeded_boxes.encrypt
+
+    def for_four(share, key, context):
+        return encrypt(share, key, context if context[-1] < 4 else b"junk")
+
+    with mock.patch.object(seeded_boxes, "encrypt", for_four):
+        hostile = world.update("hostile", (0, 1))
+    await counted(world.servers[0], hostile)
+    await fill(world, 3, "b", maker="bolt")
+    stop(world, "h8", *["h7"] * (eighth == "down"))
+    holder = world.holders["h7"].core
+    if eighth == "lacks the key":
+        holder.trust = holder.trust._replace(makers={"bolt": holder.trust.makers["bolt"]})
+    if eighth == "needs larger buckets":
+        holder.trust = holder.trust._replace(settings=replace(holder.trust.settings, least_phones=4))
+    await fill(world, 1, "last", maker="bolt")
+    assert fates(await world.published(1)) == (True, 4, [("acme", "no_key", 3)])
 
 
 @simulated

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from typing import TypeVar
 
@@ -434,20 +435,26 @@ class Holders:
         rows = _by_bucket(round, slot, [rolls[at] for at in wanted], answers)
         rows = {mark: earlier.rows.get(mark, {}) | own for mark, own in rows.items()}
         silent = needed.holders - len(answers)
+        spoiled = Counter(at for answer in answers.values() for at in answer.spoiled)
+
+        def may_yet_open(at: int, given: int, more: int) -> bool:
+            """With so many more shares. A bucket that only its own phone has left short is not waited for."""
+            return given + spoiled[at] < needed.shares <= given + more
+
         for at, own in enumerate(rows.values()) if (shut or is_final) and not is_ended else ():
             strict = sorted(name for name, answer in answers.items() if at in answer.too_small)
-            if strict and len(own) < needed.shares <= len(own) + len(strict) + silent:
+            if strict and may_yet_open(at, len(own), len(strict) + silent):
                 raise Unavailable(
                     f"{', '.join(strict)} raised `least_phones` above a bucket of this round. Have them put "
                     "that back, or give up the smaller buckets with `layerfold end-round`"
                 )
 
-        def is_settled(given: int) -> bool:
-            """Not while the silent holders could bring a bucket up to enough shares."""
-            may_yet_open = given < needed.shares <= given + silent
-            return is_final or (shut is not None and keyed >= needed.votes and not may_yet_open)
+        def is_settled(at: int, given: int) -> bool:
+            return is_final or (
+                shut is not None and keyed >= needed.votes and not may_yet_open(at, given, silent)
+            )
 
-        settled = (mark for mark, own in rows.items() if is_settled(len(own)))
+        settled = (mark for at, (mark, own) in enumerate(rows.items()) if is_settled(at, len(own)))
         return Shares(earlier.rows | rows, earlier.settled.union(settled))
 
     def void(self, round: Round) -> None:

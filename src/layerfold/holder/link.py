@@ -271,15 +271,20 @@ class Link:
         asked = request
         given: dict[int, bytes | None] = {}
         too_small: set[int] = set()
+        spoiled: set[int] = set()
         for attempt in range(_MOST_ATTEMPTS):
             since, answer = self._batches, await self.ask(round, "release", asked, messages.Released)
             given.update(zip(asked.wanted, answer.shares, strict=False))
-            withheld = set(answer.too_small)
-            too_small.update(at for place, at in enumerate(asked.wanted) if place in withheld)
+            too_small |= _at_places(asked.wanted, answer.too_small)
+            spoiled |= _at_places(asked.wanted, answer.spoiled)
             lacking = _lacking(asked, set(split_marks(answer.unheard)) - hopeless)
             if not lacking:
-                places = [place for place, at in enumerate(request.wanted) if at in too_small]
-                return messages.Released(answer.has_key, list(map(given.get, request.wanted)), b"", places)
+                return messages.Released(
+                    answer.has_key,
+                    list(map(given.get, request.wanted)),
+                    too_small=[place for place, at in enumerate(request.wanted) if at in too_small],
+                    spoiled=[place for place, at in enumerate(request.wanted) if at in spoiled],
+                )
             # A large round's sums take a holder seconds, so it is asked again only for those that it lacked.
             asked = msgspec.structs.replace(request, wanted=list(lacking))
             if attempt:
@@ -302,6 +307,10 @@ class Link:
             await self._deliver(round, parts, since)
             hopeless |= {mark for mark in wanted if mark not in parts or mark in self._refused}
         return hopeless
+
+
+def _at_places(wanted: Sequence[int], places: Sequence[int]) -> set[int]:
+    return {wanted[place] for place in places if 0 <= place < len(wanted)}
 
 
 def _lacking(request: messages.Release, unheard: set[bytes]) -> dict[int, set[bytes]]:

@@ -111,3 +111,5 @@ class Released(Struct, frozen=True):
     """The marks of the envelopes that it lacks, joined."""
     too_small: list[int] = []
     """The places among `shares` that it withheld by its own `least_phones`, which its maker can lower."""
+    spoiled: list[int] = []
+    """The places that it withheld because a phone's box did not open. Release 0.7.0 does not say."""

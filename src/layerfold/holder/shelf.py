@@ -5,6 +5,7 @@ It is only a cache: aggregators keep every envelope until its round is published
 
 import contextlib
 import itertools
+import operator
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -29,6 +30,8 @@ _UNUSED_S = 60.0
 
 _Entry = tuple[tuple[str, str | None], str, bool, int, int, bytes, bytes]
 """The maker and key's id, the phone, its kind, its weight, and the row's place, share and commitments."""
+_SHARE = operator.itemgetter(5)
+"""Of an entry. Empty if its box did not open."""
 _PAGE_FORMAT = 1
 """Raise it if `Checked` changes, or what `hear` requires. Earlier pages then fail to open."""
 
@@ -122,6 +125,7 @@ class Shelf:
         if self._key is None:
             return Released(has_key=False)
         shares, unheard, too_small = list[bytes | None](), list[bytes](), list[int]()
+        spoiled = list[int]()
         for roll in rolls:
             marks = split_marks(roll.marks)
             entries = list(filter(None, map(self._slots[slot].get, marks)))
@@ -129,19 +133,22 @@ class Shelf:
             if 0 < len(set(roll.phones) - noises) < least_phones:  # Its own rule, whatever the terms say.
                 too_small.append(len(shares))
                 shares.append(None)
+            elif not all(map(_SHARE, entries)):
+                spoiled.append(len(shares))
+                shares.append(None)
             elif entries and len(entries) == len(marks):
                 shares.append(self._share(slot, roll, entries, makers))
             else:
                 shares.append(None)
                 unheard += (mark for mark in marks if mark not in self._heard)
-        return Released(True, shares, b"".join(unheard), too_small)
+        return Released(True, shares, b"".join(unheard), too_small, spoiled)
 
     def _share(
         self, slot: int, roll: plan.Roll, entries: list[_Entry], makers: vouchers.MakerKeys
     ) -> bytes | None:
         signers, phones, kinds, weights, places, rows, signed = zip(*entries, strict=True)
         pinned = {(roll.maker, key_id) for key_id in (None, *makers.get(roll.maker, ()))}  # None signs noise.
-        if not pinned.issuperset(signers) or phones != roll.phones or not all(rows):
+        if not pinned.issuperset(signers) or phones != roll.phones:
             return None
         if len(set(kinds)) > 1 or plan.flaw_of(self.round.terms, slot, phones, weights):
             return None

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple, TypeVar
 
 import numpy as np
@@ -21,6 +21,8 @@ _SPOILED = 1.25
 """Over the deviation that a budget's grain allows for. Garbage has 2.9, as has all that a wrong key opens."""
 _SPOILED_WITH_STAND_INS = 2.3
 """Terms may not have allowed for them. Their draws then take nothing back, and fifteen holders' have 2.0."""
+_LARGEST_WORD = 2**40
+"""Of an honest phone's figures and blinds, and of a holder's noise."""
 
 Fate = Literal["opened", "too_long", "no_key", "lost"] | Flaw
 SHUT: tuple[Fate, ...] = ("no_key", "too_long")
@@ -71,22 +73,35 @@ class Opened(NamedTuple):
     """The variance that it adds to each value of the total."""
 
 
-def _ranked(shares: Mapping[int, bytes], needed: int) -> Iterator[sharing.Candidate]:
+def _ranked(
+    shares: Mapping[int, bytes], needed: int, is_plausible: Callable[[sharing.Words], bool]
+) -> Iterator[sharing.Candidate]:
     """The best backed first. One that no other could match comes at once, and as a rule is the only one."""
     others = []
     for candidate in sharing.candidates(shares, needed):
         if 2 * len(candidate.backers) >= len(shares) + needed:
             yield candidate
-        else:
+        elif is_plausible(candidate.row):
             others.append(candidate)
     yield from sorted(others, key=lambda candidate: -len(candidate.backers))
 
 
-def _fitting(round: Round, slot: int, shares: Mapping[int, bytes]) -> Iterator[sharing.Candidate]:
-    """Those whose figures fit the commitments that enough holders gave."""
+def _fitting(
+    round: Round, slot: int, phones: int, shares: Mapping[int, bytes]
+) -> Iterator[sharing.Candidate]:
+    """Those whose figures fit the commitments that enough holders gave.
+
+    A phone's junk gives a row for every set of holders, and a commitment costs far more than a look at one.
+    """
+    committed = [at for group in round.groups(slot) for at in group]
+
+    def is_plausible(row: sharing.Words) -> bool:
+        is_small = bool((np.abs(sharing.signed(row[committed])) <= phones * _LARGEST_WORD).all())
+        return is_small and (slot < 0 or round.packing.unpack(row, phones) is not None)
+
     end, needed = sharing.WORD_BYTES * round.share_words(slot), round.thresholds.shares
     given = Counter(share[end:] for share in shares.values())
-    for candidate in _ranked({at: share[:end] for at, share in shares.items()}, needed):
+    for candidate in _ranked({at: share[:end] for at, share in shares.items()}, needed, is_plausible):
         if given[commitments.of(candidate.row, round.groups(slot))] >= needed:
             yield candidate
 
@@ -102,12 +117,12 @@ def _require_settled(shares: Shares, buckets: Iterable[Bucket]) -> None:
         raise Shut(shares, marks)
 
 
-def each_of(items: Iterable[T], work: Callable[[T], U]) -> list[U]:
+async def each_of(items: Iterable[T], work: Callable[[T], Awaitable[U]]) -> list[U]:
     """Raises one `Shut` for all that stay shut, since the holders are asked again only once."""
     found, shut = [], list[Shut]()
     for item in items:
         try:
-            found.append(work(item))
+            found.append(await work(item))
         except Shut as error:
             shut.append(error)
     if shut:
@@ -116,7 +131,7 @@ def each_of(items: Iterable[T], work: Callable[[T], U]) -> list[U]:
 
 
 def open_figures(round: Round, slot: int, bucket: Bucket, shares: Shares) -> list[int] | None:
-    best = None if bucket.flaw else next(_fitting(round, slot, shares.of(bucket)), None)
+    best = None if bucket.flaw else next(_fitting(round, slot, bucket.size, shares.of(bucket)), None)
     if best and _is_borne_out(round, best, shares.of(bucket)):
         return list(map(int, sharing.signed(best.row[: round.row_words(slot)])))
     _require_settled(shares, [] if bucket.flaw else [bucket])
@@ -219,7 +234,7 @@ class Opener:
             return Judged(bucket, bucket.flaw or "lost")
         round, phones, shares = self._round, bucket.size, self._shares.of(bucket)
         shut, tried = Judged(bucket, "no_key"), set[bytes]()
-        for candidate in _fitting(round, self._index, shares):
+        for candidate in _fitting(round, self._index, phones, shares):
             if (key := round.packing.unpack(candidate.row, phones)) is None or key.tobytes() in tried:
                 continue
             shut, dissenters = Judged(bucket, "too_long"), frozenset(shares) - candidate.backers

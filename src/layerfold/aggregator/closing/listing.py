@@ -125,7 +125,7 @@ class Lister:
         blobs = self._blobs
         size_bytes = 2 * BYTES_A_RECEIPT * book.counted
         before = await summarise.stored(blobs, book.base.round)
-        await book.scheme.gather_figures()
+        await book.scheme.gather_figures(partial(compute, self._me, size_bytes))
         head_start, self._head_start = self._head_start, None
         noted = await head_start[1] if head_start and head_start[0] is book else Noted()
         shards, noted = await compute(self._me, size_bytes, in_shards, state, noted)

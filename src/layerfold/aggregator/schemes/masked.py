@@ -4,6 +4,7 @@ import contextlib
 import time
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -466,7 +467,7 @@ class MaskedScheme(Scheme[CellTotals]):
 
     # Record
 
-    async def gather_figures(self) -> None:
+    async def gather_figures(self, compute: Compute) -> None:
         if not (keys := self._keys_to_open()):
             return
 
@@ -474,9 +475,10 @@ class MaskedScheme(Scheme[CellTotals]):
             async def read(shares: opening.Shares) -> list[tuple[str, dict[int, Scores]]]:
                 round, buckets = self._terms.round, keys.plan.buckets[slot]
                 sound = [one for one in buckets if one.flaw != "too_small"]
-                return opening.each_of(
-                    sound, lambda one: (one.maker, opening.open_scores(round, slot, one, shares))
+                found = await opening.each_of(
+                    sound, lambda one: compute(partial(opening.open_scores, round, slot, one, shares))
                 )
+                return [(one.maker, parts) for one, parts in zip(sound, found, strict=True)]
 
             self._scores[slot] = await keys.open(slot, self._view.is_ended, read)
             self._has_shut_reports |= not all(found for _, found in self._scores[slot])

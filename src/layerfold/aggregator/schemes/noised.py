@@ -291,12 +291,11 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
 
     # Record
 
-    async def gather_figures(self) -> None:
+    async def gather_figures(self, compute: Compute) -> None:
         async def read(shares: opening.Shares) -> dict[str, tuple[list[int], Bucket]]:
             enough = [one for one in buckets if len(one.weights) >= self.settings.quorum]
-            found = opening.each_of(
-                enough, lambda one: opening.open_figures(self._terms.round, terms.SCORES, one, shares)
-            )
+            of_bucket = partial(opening.open_figures, self._terms.round, terms.SCORES, shares=shares)
+            found = await opening.each_of(enough, lambda one: compute(partial(of_bucket, one)))
             self._has_shut_reports = not all(found)
             return {one.maker: (sums, one) for one, sums in zip(enough, found, strict=True) if sums}
 

@@ -349,7 +349,7 @@ class Scheme(ABC, Generic[TotalT]):
 
     # Record
 
-    async def gather_figures(self) -> None:
+    async def gather_figures(self, compute: Compute) -> None:
         """The leader awaits this before `figures`."""
 
     @abstractmethod
