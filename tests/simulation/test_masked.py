@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+from contextlib import nullcontext
 from unittest import mock
 
 import msgspec
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.learning import probe
+from layerfold.learning.policy import Policy
 from layerfold.learning.state import decode_state
 from layerfold.masks import arithmetic, envelope, figures
 from layerfold.protocol import names, records, scored
@@ -238,6 +240,68 @@ async def test_faint_phones_do_not_pull_the_clip_under_the_others_norms(world):
     await world.published(1)
     await world.terms()
     assert world.rounds[2].terms.layers[0].clip == pytest.approx(3 * 0.008, rel=0.05)
+
+
+async def play_with_a_liar(world, phones, octaves, scale=1):
+    """One phone of acme gives its bucket that norm, and the other mean's extreme to go with it."""
+    number, size = world.history.round.number, 3
+    await world.terms()
+    for maker, count in phones.items():
+        for at in range(count):
+            is_liar = octaves and (maker, at) == ("acme", 0)
+            lie = [
+                1,
+                size * octaves * 256,
+                (size - 1) * 2**40 * (octaves > 0) - int(2**40 * 0.66) * (octaves < 0),
+            ]
+            delta = np.full(4, 0.005 * (scale if maker == "acme" else 1), "f4")
+            with (
+                mock.patch.object(figures, "of_layer", lambda *_, lie=lie: lie) if is_liar else nullcontext()
+            ):
+                update = world.update(f"{maker}{at}", maker=maker, deltas={0: delta})
+            await counted(world.servers[0], update)
+    manifest = await world.published(number)
+    assert fates(manifest)[2] == []
+    state = decode_state(world.storage.find(manifest.learning.name))
+    return state, Policy(state, world.layout, world.history.round.settings)
+
+
+@pytest.mark.parametrize("octaves", [70, -70])
+@pytest.mark.parametrize(("rivals", "own"), [(2, 3), (2, 12), (1, 3), (1, 12), (0, 12)])
+@pytest.mark.parametrize("honest_rounds", [0, 1])
+@simulated
+async def test_one_phones_false_norm_cuts_no_maker_and_moves_no_clip(
+    world, octaves, rivals, own, honest_rounds
+):
+    phones = {"acme": own} | dict.fromkeys(["bolt", "core"][:rivals], 3)
+    learning = LearningSettings(optimiser="mean", first_clip=0.03)
+    given = {"goal": sum(phones.values()), "max_maker_share": 1, "learning": learning}
+    await world.start(servers=1, makers=tuple(phones), **given)
+    world.check_version = lambda *_, **__: None  # The phone sets its own bucket's length.
+    for number in range(5):
+        state, policy = await play_with_a_liar(world, phones, octaves * (number >= honest_rounds))
+        assert 0.009 < state.median_norms[0] < 0.033
+        assert [policy.credit(maker, 0) for maker in phones] == [1] * len(phones) and not policy.concerns()
+
+
+@simulated
+async def test_the_norm_of_a_lone_makers_only_bucket_falls_no_faster_than_it_can_rise(world):
+    await world.start(servers=1, goal=3, learning=LearningSettings(optimiser="mean"))
+    world.check_version = lambda *_, **__: None
+    for octaves in 0, -70, -70, -70, 0, 0, 0, 0:
+        state, _ = await play_with_a_liar(world, {"acme": 3}, octaves)
+    assert state.median_norms[0] == pytest.approx(0.01, rel=0.05)
+
+
+@simulated
+async def test_a_maker_whose_norms_are_all_outsized_is_split_and_then_cut(world):
+    phones = {"acme": 6, "bolt": 3, "core": 3}
+    given = {"goal": 12, "max_maker_share": 1, "learning": LearningSettings(optimiser="mean")}
+    await world.start(servers=1, makers=tuple(phones), **given)
+    credits = [
+        (await play_with_a_liar(world, phones, 0, scale))[1].credit("acme", 0) for scale in (1, 1e4, 1e4)
+    ]
+    assert credits == pytest.approx([1, 1, 1e-4], rel=0.1)
 
 
 @simulated

@@ -98,6 +98,9 @@ class Policy:
         """What a phone measures its gradients' importance against. Empty to go by prices alone."""
         return self._usual_norms.get(maker, ())
 
+    def usual_norm(self, layer: int) -> float:
+        return self._state.median_norms[layer]
+
     def weight(self, maker: str, profile: Profile, layer: int, examples: int) -> int:
         if self._learning.weights == "examples":
             return max(1, min(examples, self._learning.max_examples))

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from layerfold.aggregator.masking import norms
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.learning import probe
 from layerfold.learning.policy import Policy
@@ -59,17 +60,6 @@ def _spoiled(judged: Iterable[Judged]) -> tuple[str, ...]:
     return tuple(sorted({bucket.maker for bucket in failed if bucket.weights and not bucket.flaw}))
 
 
-def _norm(opened: Opened, clip: float) -> float:
-    """In place of its phones' median, or 0. Faint ones pull one mean down, and a low clip the other."""
-    if not (
-        stated := [(one.bucket.size, one.norms) for one in opened.buckets if one.norms and one.norms.norm]
-    ):
-        return 0.0
-    phones = sum(size for size, _ in stated)
-    geometric = math.exp(sum(size * math.log(norms.norm) for size, norms in stated) / phones)
-    return max(geometric, clip * sum(size * norms.clipped for size, norms in stated) / phones)
-
-
 def unmask(
     round: Round,
     layer: int,
@@ -115,7 +105,7 @@ def in_steps(
             except Shut as error:  # All makers' together, so that the holders are asked again only once.
                 shut |= error.marks
         judged += opened.buckets
-        norm, agreement, recent = _norm(opened, clip), 0, 0
+        norm, agreement, recent = norms.of_maker(opened.buckets, clip, policy.usual_norm(layer)), 0, 0
         if (total := opened.total) is not None:
             if meter:
                 products = [float(total @ direction) / opened.weight for direction in directions]

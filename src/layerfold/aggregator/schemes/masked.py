@@ -18,6 +18,7 @@ from layerfold.aggregator.masking import (
     comparers,
     drawing,
     lessons,
+    norms,
     restarts,
     roster,
     unmasking,
@@ -233,7 +234,9 @@ class MaskedScheme(Scheme[CellTotals]):
                 )
             if maker in self._splits:
                 remedy = self._remedy(maker)
-                told.append(f"A bucket of {maker} was spoiled, perhaps by a hostile phone. {remedy}")
+                told.append(
+                    f"A bucket of {maker} was spoiled or far from usual, perhaps by a hostile phone. {remedy}"
+                )
         if self._drawn and self._view.round.phase != "sealed":
             margin = restarts.margin(self._drawn.round, self._services.holders.last_greetings)
             told += restarts.warning(margin, self.number)
@@ -506,16 +509,29 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
         openings = {layer: result.opening for layer, result in results.items() if result.opening}
+        doubted = set[str]()
 
         def learn() -> LearningState:
-            return self.policy.advance(lessons.pooled(self._cohort, self.policy, openings), {})
+            found = norms.Believed(openings, doubted)
+            if self._keys:
+                found = norms.believed(
+                    openings, self._keys.plan.buckets, self._terms.round.terms, self.learning
+                )
+            doubted.update(found.doubted)
+            return self.policy.advance(lessons.pooled(self._cohort, self.policy, found.openings), {})
 
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
-        return super().learnt(self._with_splits(self._with_rests(state), results, splits.PARTS), results)
+        return super().learnt(
+            self._with_splits(self._with_rests(state), results, splits.PARTS, doubted), results
+        )
 
-    def _with_splits(self, state: LearningState, results: Mapping[int, Reduced], parts: int) -> LearningState:
+    def _with_splits(
+        self, state: LearningState, results: Mapping[int, Reduced], parts: int, doubted: Collection[str] = ()
+    ) -> LearningState:
         seen = splits.Seen(
-            {maker for result in results.values() if result.opening for maker in result.opening.spoiled},
+            {
+                maker for result in results.values() if result.opening for maker in result.opening.spoiled
+            }.union(doubted),
             dict(
                 zip(self._cohort.makers, self._cohort.by_maker_and_layer().astype(int).tolist(), strict=True)
             ),
