@@ -242,6 +242,17 @@ async def test_faint_phones_do_not_pull_the_clip_under_the_others_norms(world):
     assert world.rounds[2].terms.layers[0].clip == pytest.approx(3 * 0.008, rel=0.05)
 
 
+@mock.patch.object(Policy, "closed_layers", lambda *_: [0, 1, 2])
+@simulated
+async def test_a_short_bucket_is_waited_for_on_a_closed_layer_that_has_its_quorum_all_the_same(world):
+    await world.start(servers=1, makers=("acme", "bolt"), goal=5, max_maker_share=1, quorum_wait_s=60)
+    await fill(world, 3, layers=[0])
+    await fill(world, 2, "b", [0], maker="bolt")
+    await asyncio.sleep(20)
+    await fill(world, 1, "last", [0], maker="bolt")
+    assert fates(await world.published(1)) == (True, 6, [])
+
+
 async def play_with_a_liar(world, phones, octaves, scale=1):
     """One phone of acme gives its bucket that norm, and the other mean's extreme to go with it."""
     number, size = world.history.round.number, 3

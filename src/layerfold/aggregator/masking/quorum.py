@@ -23,7 +23,7 @@ class Quorums:
         return found
 
     def unfilled(self, hopeless: Collection[int]) -> dict[str, dict[int, int]]:
-        """But for those layers, which are closed to every maker and so will not reach Q."""
+        """But for those layers, which are below Q and closed to every maker."""
         found = dict[str, dict[int, int]]()
         for (layer, maker, _), phones in self._phones.items():
             if (lacking := self._round.terms.least_phones - phones) > 0 and layer not in hopeless:

@@ -390,8 +390,9 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def count(self, commit: Table, counts: Counts) -> None:
         drawn = self._terms
-        hopeless = set(self.layers).intersection(*map(self.closed_layers, counts.by_maker))
         counts.toward_quorum = drawn.quorums.add(drawn.register.add(commit))
+        short = {layer for layer in self.layers if counts.toward_quorum[layer] < self.settings.quorum}
+        hopeless = short.intersection(*map(self.closed_layers, counts.by_maker))
         counts.unfilled = drawn.quorums.unfilled(hopeless)
 
     # Release
