@@ -26,6 +26,10 @@ def public_words(error: Exception) -> str:
     return error.public if isinstance(error, Unanswered) else str(error)
 
 
+class NoRoom(Unavailable):
+    """Storage nodes refused a write for lack of room. They are sound, and may take another."""
+
+
 class Missing(Unavailable):
     """A blob could not be read, although a majority of nodes, all caught up, gave what they have of it."""
 

@@ -14,6 +14,7 @@ from layerfold.storage import messages, salvage
 from layerfold.storage.client import spread, transfer
 from layerfold.storage.client.peer import Peer
 from layerfold.storage.node import disk
+from layerfold.storage.node.earmarks import BLOCK_BYTES
 from layerfold.trust.authority import Authority
 from tests.storage.rig import Rig, a_sum, until
 
@@ -61,7 +62,7 @@ async def test_blobs_outlive_a_minority_and_never_come_back_wrong(tmp_path, monk
     monkeypatch.setattr(spread, "PATIENCE_S", 20)
     async with Rig(tmp_path, 3) as rig:
         storage = await rig.storage()
-        blobs = sums(0, 1, disk.BLOCK_BYTES, disk.CHUNK_BYTES, 2 * disk.CHUNK_BYTES + 1)
+        blobs = sums(0, 1, BLOCK_BYTES, disk.CHUNK_BYTES, 2 * disk.CHUNK_BYTES + 1)
         await rig.blobs.put(blobs, storage)
         for name, data in blobs.items():
             assert await rig.blobs.get(name) == data

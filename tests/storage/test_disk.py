@@ -12,6 +12,7 @@ import pytest
 from layerfold.protocol import names
 from layerfold.storage.node import disk
 from layerfold.storage.node.datadir import DataDir
+from layerfold.storage.node.earmarks import BLOCK_BYTES
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.files import write
 from tests.kit.node_faults import put
@@ -35,7 +36,7 @@ def files(store):
 
 
 @pytest.mark.parametrize("ratio", [0.6, 1, 1.9])
-@pytest.mark.parametrize("size", [10, 3 * disk.BLOCK_BYTES + 1])
+@pytest.mark.parametrize("size", [10, 3 * BLOCK_BYTES + 1])
 def test_a_deleted_sums_file_takes_the_next_of_about_its_size(store, size, ratio):
     old, new, longer = os.urandom(size), os.urandom(int(ratio * size)), os.urandom(3 * size)
     store.delete([put(store, old)])
@@ -132,7 +133,7 @@ def test_a_fork_does_not_copy_the_memory_of_direct_io(store):
 
 
 def test_writes_that_begin_together_leave_the_reserve(store, monkeypatch):
-    monkeypatch.setattr(store, "free_bytes", lambda: disk.RESERVE_BYTES + 5)
+    monkeypatch.setattr(store, "free_bytes", lambda: disk.RESERVE_BYTES + BLOCK_BYTES)
 
     def meanwhile(view, hashing):
         with pytest.raises(OSError, match="full"):

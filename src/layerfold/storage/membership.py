@@ -366,7 +366,7 @@ class _Change:
             set(a.values()) & set(b.values()) for a, b in ((old.nodes, new.nodes), (old.voters, new.voters))
         )
         # A majority would do if no piece were rotten. Each that can still find and mend one is waited for.
-        able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending}
+        able = {url for url in storing & at.keys() if at[url].ready or at[url].is_mending} - full
         awaited = able.union(url for _, url in self.newcomers.items() & old.everyone.items())
         done = whole | full - awaited
         if renamed := {url for name, url in old.voters.items() if new.voters.get(roles.leaving(name)) == url}:

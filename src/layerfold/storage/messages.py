@@ -45,7 +45,7 @@ STRANGER = "that node belongs to another cluster: stop it, or if it is the right
 BATCH_HEADER = "Layerfold-Blobs"
 """NAME:SIZE,NAME:SIZE,... in the order of the body."""
 DELETE_HEADER = "Layerfold-Delete"
-"""NAME,NAME,... with a write: blobs to delete after it, which saves each commit a request a node."""
+"""NAME,NAME,... with a write: blobs to delete even if it is refused. That saves each commit a request."""
 TURN_HEADER = "Layerfold-Turn"
 """With a write whose body waits for GO_ON. It says how the sender's last write found the link."""
 LINK_WAS_FULL, LINK_WAS_CLEAR, LINK_IS_UNKNOWN = "full", "clear", "unknown"
@@ -58,6 +58,9 @@ CAUGHT_UP_HEADER = "Layerfold-Caught-Up"
 FULL = "the disk is full"
 KEPT_FOR_VERSIONS = f"{FULL}, but for the room that it keeps for the versions of the open rounds"
 NO_INODES = f"{FULL}: it has no inodes left for more files, as `df -i` shows"
+INODES_KEPT = f"{FULL}: its last inodes are kept for the versions of the open rounds"
+CANNOT_WRITE = 507
+"""With `FULL` in its words, if the disk lacks nothing but room."""
 HAS_WHOLE = 409
 OTHER_HASH = 422
 """The bytes that were sent are not those that the blob's name promises."""

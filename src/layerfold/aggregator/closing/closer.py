@@ -30,7 +30,7 @@ from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View, round_in
 from layerfold.aggregator.state.workers import compute
-from layerfold.errors import Unavailable
+from layerfold.errors import NoRoom, Unavailable
 from layerfold.protocol import records
 from layerfold.storage import transactions
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
@@ -117,6 +117,8 @@ class Closer:
         self._shares: Shares | None = None
         self._opening_shares = asyncio.Lock()
         self._is_storing_replays = False
+        self._full_in = -1
+        """The round in which the disks had no room for a replay."""
         self._reducer: Reducer | None = None
         self._bases: Bases | None = None
         self._leftovers = Leftovers(tracker.ledger, tracker.blobs, me, key)
@@ -274,7 +276,7 @@ class Closer:
     async def _to_replay(self, view: View, owners: Collection[str]) -> list[str]:
         """Those whose logs must become stored sums first, because they are too many to share."""
         doubtful = rules.out_of_reach(view, owners)
-        if len(doubtful) <= rules.MOST_SHARED_REPLAYS:
+        if len(doubtful) <= rules.MOST_SHARED_REPLAYS or self._full_in == view.round.number:
             return []
         found = await holdings.with_logs(self._tracker.ledger, doubtful)
         self._is_storing_replays |= len(found) > rules.MOST_SHARED_REPLAYS
@@ -304,8 +306,11 @@ class Closer:
         quiet_s = self._progress.unchanged_s(book.number, "sealed", len(owners), len(results))
         to_do = actions.next_work(state, me.id, owners, results, quiet_s, self._flush_s)
         if isinstance(to_do, actions.Replay):
-            for owner in to_do.owners:
-                await self.replayer.store(state, owner)
+            try:
+                for owner in to_do.owners:
+                    await self.replayer.store(state, owner)
+            except NoRoom:
+                self._full_in = book.number
         if owners:
             return bool(to_do)
         if self._reducer is None or self._reducer.book is not book:

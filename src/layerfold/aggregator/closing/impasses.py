@@ -1,4 +1,4 @@
-"""A lost blob, a step that cannot be computed, or a silent party is no reason for an aggregator to leave.
+"""An aggregator does not leave for a lost blob, a step that cannot be computed, a silent party or full disks.
 
 It stays, and tells the operator. Another that does hear that party takes the lead: `masking/relief.py`.
 """
@@ -8,12 +8,12 @@ import logging
 from collections.abc import Awaitable
 
 from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputable
-from layerfold.errors import Lost
+from layerfold.errors import Lost, NoRoom
 from layerfold.protocol import wording
 
 logger = logging.getLogger(__name__)
 
-_KINDS = Lost, Uncomputable, Awaiting, Refilling
+_KINDS = Lost, Uncomputable, Awaiting, Refilling, NoRoom
 _MOST_CHARACTERS = 800
 """Every beat carries the words while the impasse lasts."""
 

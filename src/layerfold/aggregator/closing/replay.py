@@ -25,7 +25,7 @@ from layerfold.aggregator.state.reads import State
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.state.view import View
 from layerfold.aggregator.state.workers import compute
-from layerfold.errors import Lost, Unavailable
+from layerfold.errors import Lost, NoRoom, Unavailable
 from layerfold.protocol import names, records
 from layerfold.storage import transactions
 from layerfold.support import logs
@@ -73,7 +73,14 @@ class Replayer:
                     if not owners:
                         impasses.forget()  # Before the seal only a log can be missed, and none is.
                     for owner in rules.logs_to_replay(view, owners, self._me.id):
-                        await impasses.noting(book.number, self.store(state, owner))
+                        await impasses.noting(book.number, self._store_or_leave(state, owner, done))
+
+    async def _store_or_leave(self, state: State, owner: str, done: set[str]) -> None:
+        """What the disks have no room for is left to the close, which can fold it in memory."""
+        try:
+            await self.store(state, owner)
+        except NoRoom:
+            done.add(owner)
 
     async def fold(
         self,

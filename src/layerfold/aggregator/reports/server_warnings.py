@@ -46,6 +46,11 @@ def warnings(
             found.append(
                 f"The disk of {role.lower()} {node.name} is nearly full. Make room, or its etcd will stop."
             )
+        elif node.cause == "full":
+            found.append(
+                f"{role} {node.name} is {node.detail}. If most nodes refuse, phones get no receipts. Make "
+                "room, or keep fewer versions with `layerfold retention --versions N --thin`."
+            )
     if sum(node.holds == "both" for node in storage) > roles.MOST_WITH_LEDGER:
         found.append(
             "So many storage nodes slow the ledger down. Give it machines of its own: "

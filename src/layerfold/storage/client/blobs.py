@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from layerfold.errors import Missing, Unavailable
+from layerfold.errors import Missing, NoRoom, Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.records import StorageMap
@@ -79,6 +79,10 @@ class BlobClient:
         waiting.callers += 1
         try:
             await shielded(waiting.stored)
+        except NoRoom:
+            if len(waiting.batch) == len(batch):
+                raise
+            await self._put_on_each(batch, peers)  # The nodes may have refused only another's.
         finally:
             waiting.callers -= 1
             if not waiting.callers:

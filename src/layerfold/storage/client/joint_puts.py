@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from layerfold.errors import NoRoom
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import StorageMap
 from layerfold.storage.interfaces import Blobs
@@ -34,7 +35,12 @@ class JointPuts:
             gathered: dict[str, Bytes] = {}
             joint = self._next = _Joint(storage, gathered, spawn(self._store(gathered, storage)))
         joint.blobs.update(blobs)
-        await shielded(joint.stored)
+        try:
+            await shielded(joint.stored)
+        except NoRoom:
+            if len(joint.blobs) == len(blobs):
+                raise
+            await self._blobs.put(blobs, storage)  # The nodes may have refused only another's.
 
     async def _store(self, gathered: dict[str, Bytes], storage: StorageMap) -> None:
         await asyncio.sleep(_WAIT_S)

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from layerfold.errors import Unavailable
+from layerfold.errors import NoRoom, Unavailable
 from layerfold.protocol import names
 from layerfold.storage import messages
 from layerfold.storage.client.peer import REQUEST_BYTES, Peer, Transfer, best_first
@@ -113,6 +113,8 @@ class _Spread:
         self._writes: list[_Write] = []
         """Those under way."""
         self._failures: dict[Peer, str] = {}
+        self._full: set[Peer] = set()
+        """Those of them that have no room for this batch, which says nothing of the next."""
         self._took_s: list[float] = []
         """For one piece, by each write that has finished."""
         self._sound_rank = 1
@@ -156,7 +158,8 @@ class _Spread:
         needed = messages.majority(len(self._peers))
         if len(able) < needed:
             reasons = "; ".join(f"{peer.url}: {why}" for peer, why in self._failures.items())
-            raise Unavailable(f"a write needs {needed} of {len(self._peers)} nodes ({reasons})")
+            kind = NoRoom if len(self._full.union(able)) >= needed else Unavailable
+            raise kind(f"a write needs {needed} of {len(self._peers)} nodes ({reasons})")
         coming = Counter(planned)
         for write in self._writes:
             coming[write.transfer.peer] += write.pieces
@@ -175,7 +178,7 @@ class _Spread:
         has_too_few = 0 < sum(map(bool, self._held.values())) < messages.majority(len(self._peers))
         if not (has_too_few and self._writes and all(self._time_left_s(write) < 0 for write in self._writes)):
             return []
-        return [peer for peer in self._failures if not peer.avoided]
+        return [peer for peer in self._failures if not (peer.avoided or peer in self._full)]
 
     async def _send(self, plan: Sequence[Peer]) -> None:
         if not plan:
@@ -220,7 +223,9 @@ class _Spread:
             self._took_s.append((time.monotonic() - transfer.began_s) / write.pieces)
         elif error:
             self._failures[peer] = str(error)
-            if not (self._is_over and isinstance(error, OtherHash)):
+            if isinstance(error, NoRoom):
+                self._full.add(peer)
+            elif not (self._is_over and isinstance(error, OtherHash)):
                 peer.failed(str(error))
         if error or rule.is_durable(self._held.values(), self._k):
             self._news.set()
@@ -247,7 +252,12 @@ class _Spread:
 
 
 async def _put(peer: Peer, files: Mapping[str, memoryview]) -> None:
-    await peer.link.put(files, peer.take_doomed(DOOMED_A_WRITE))
+    doomed = peer.take_doomed(DOOMED_A_WRITE)
+    try:
+        await peer.link.put(files, doomed)
+    except Unavailable:
+        peer.doomed.extend(doomed)
+        raise
 
 
 def _give_up(write: _Write) -> None:

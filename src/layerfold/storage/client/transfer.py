@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, NamedTuple, TypeVar
 
-from layerfold.errors import Unavailable
+from layerfold.errors import NoRoom, Unavailable
 from layerfold.protocol import names
 from layerfold.storage import messages, pacing
 from layerfold.storage.channel import Channel, Head
@@ -252,5 +252,7 @@ def _words(channel: Channel, head: Head) -> str:
 
 def _accepted(channel: Channel, head: Head) -> Head:
     if head.status != 200:
-        raise _REFUSALS.get(head.status, Unavailable)(_words(channel, head))
+        words = _words(channel, head)
+        is_full = head.status == messages.CANNOT_WRITE and messages.FULL in words
+        raise (NoRoom if is_full else _REFUSALS.get(head.status, Unavailable))(words)
     return head

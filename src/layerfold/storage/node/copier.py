@@ -59,7 +59,6 @@ class Copier:
     def _store(self, batch: Mapping[str, Bytes]) -> None:
         state = self._state
         with state.metrics.write_seconds.time():
-            write_whole(state.disk, batch)
+            write_whole(state, batch)
         state.metrics.stored_bytes.inc(sum(map(len, batch.values())))
-        state.earmarks.note_stored((name, len(data)) for name, data in batch.items())
         state.stored(batch)

@@ -10,10 +10,11 @@ import os
 import re
 import secrets
 import shutil
+import sys
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
 
@@ -21,6 +22,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import names
 from layerfold.storage import messages
 from layerfold.storage.coding import pieces
+from layerfold.storage.node.earmarks import Room, Sizes, require, whole_blocks
 from layerfold.support import xxh3
 from layerfold.support.files import sync_directory
 from layerfold.support.pages import huge_buffer
@@ -28,13 +30,14 @@ from layerfold.support.pages import huge_buffer
 T = TypeVar("T")
 Fill = Callable[[memoryview, xxh3.Hashing | None], None]
 """Writes the next bytes, and gives them to the hash while they are in the processor's cache."""
+Admit = Callable[[Sizes, Room], None]
+"""Raises `Refused` unless those files may take their part of that room."""
 
 CHUNK_BYTES = 4 << 20
-BLOCK_BYTES = 4096
 RESERVE_BYTES = 256 << 20
 """Left free for the ledger, which would die on a full disk."""
 RESERVE_FILES = 256
-"""The same in inodes. It also covers the batches that are being written."""
+"""The same in inodes."""
 MOVED = "data_dir is no longer the folder that this node started on"
 IDLE_BUFFERS = 8
 MAX_SPARES = 32
@@ -78,6 +81,10 @@ def folder_of(stored: str) -> Folder | None:
     return Folder(parsed[0], names.unscoped(stored)[1]) if parsed and is_of_version else None
 
 
+def _if_they_fit(files: Sizes, free: Room) -> None:
+    require(free, Room.of([size_bytes for _, size_bytes in files]))
+
+
 class Disk:
     """Sums lie in `sums/`, and version N's files in `vN/` or `vN_SCOPE/`, so each can be listed cheaply.
 
@@ -90,7 +97,7 @@ class Disk:
         self._buffers: deque[memoryview] = deque(maxlen=IDLE_BUFFERS)
         self._spares: list[_Spare] = []
         self._spares_lock = threading.Lock()
-        self._promised_bytes = 0
+        self._promised = Room()
         """What the writes that are under way may take."""
         self._room_lock = threading.Lock()
         self._pinned: dict[str, int] = {}
@@ -98,6 +105,8 @@ class Disk:
         self._files_of_sums, self._index_lock = dict[str, frozenset[str]](), threading.Lock()
         """With many models, listing the folder for each read or deletion would take the whole node."""
         self._listed_s = -math.inf
+        self._sum_sizes: dict[str, int] = {}
+        self._room_of_sums: dict[tuple[str, int], Room] = {}
         self.set_aside: set[str] = set()
         """Blobs that failed their last check. Each stays until a sound copy replaces it, or it is garbage.
 
@@ -138,17 +147,12 @@ class Disk:
         finally:
             os.close(descriptor)
 
-    def write(
-        self, sizes: Sequence[tuple[str, int]], fill: Fill, are_checked: bool = False, kept_bytes: int = 0
-    ) -> None:
-        """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked.
-
-        They must leave `kept_bytes` free, beside the reserve.
-        """
+    def write(self, sizes: Sizes, fill: Fill, are_checked: bool = False, admit: Admit = _if_they_fit) -> None:
+        """Store these blobs durably. `fill` supplies their bytes in order, hashed here unless checked."""
         folders = [self._folder_of(name) for name, _ in sizes]
         temporaries, descriptors = list[str](), list[int]()
         try:
-            with self._room_for(sum(size for _, size in sizes), kept_bytes), self._buffer() as buffer:
+            with self._room_for(sizes, admit), self._buffer() as buffer:
                 for name, size in sizes:
                     temporaries.append(self._take_spare(size) or self._temporary())
                     descriptors.append(_open_direct(temporaries[-1], os.O_WRONLY | os.O_CREAT))
@@ -182,7 +186,7 @@ class Disk:
         """Unchecked chunks. Each is valid until the next is asked for."""
         with self._buffer() as buffer, io.FileIO(_open_direct(self.path_of(name), os.O_RDONLY)) as file:
             left = os.fstat(file.fileno()).st_size
-            while left > 0 and (count := _directly(os.readv, file.fileno(), [buffer[: _whole_blocks(left)]])):
+            while left > 0 and (count := _directly(os.readv, file.fileno(), [buffer[: whole_blocks(left)]])):
                 left -= count
                 yield buffer[:count]
 
@@ -191,15 +195,23 @@ class Disk:
         wanted = set(blobs)
         sums = {blob for blob in wanted if self._folder_of(blob) == self._sums}
         if (now_s := time.monotonic()) >= self._listed_s + RELIST_S and sums and self._may_lack(sums):
-            for name in _listing(self._sums):
-                if name not in self._files_of_sums.get(pieces.blob_of(name), ()):
-                    self._index(name)
+            self.index_sums()
             self._listed_s = now_s
         indexed = (name for blob in sums for name in self._files_of_sums.get(blob, ()))
         found = [name for name in indexed if _is_listed(f"{self._sums}/{name}")]
         for folder in set(map(self._folder_of, wanted - sums)):
             found += [name for name in _listing(folder) if pieces.blob_of(name) in wanted]
         return found
+
+    def index_sums(self) -> list[str]:
+        for name in (listed := _listing(self._sums)):
+            if name not in self._files_of_sums.get(pieces.blob_of(name), ()):
+                self._index(name)
+        return listed
+
+    def room_of_sums(self, scope: str, round_number: int) -> Room:
+        """What the sweep will free once that round is published."""
+        return self._room_of_sums.get((scope, round_number), Room())
 
     def _may_lack(self, sums: Iterable[str]) -> bool:
         return self._listed_s == -math.inf or not all(map(self._files_of_sums.__contains__, sums))
@@ -278,8 +290,10 @@ class Disk:
         self.drop_old_spares()
 
     def drop_old_spares(self) -> None:
+        self.drop_spares(time.monotonic() - SPARE_S)
+
+    def drop_spares(self, oldest_s: float = math.inf) -> None:
         with self._spares_lock:
-            oldest_s = time.monotonic() - SPARE_S
             count = max(len(self._spares) - MAX_SPARES, sum(s.since_s < oldest_s for s in self._spares))
             dropped, self._spares = self._spares[:count], self._spares[count:]
         for spare in dropped:
@@ -317,19 +331,17 @@ class Disk:
         return found.f_favail if found.f_files else None
 
     @contextlib.contextmanager
-    def _room_for(self, size_bytes: int, kept_bytes: int) -> Iterator[None]:
+    def _room_for(self, sizes: Sizes, admit: Admit) -> Iterator[None]:
+        wanted = Room.of([size_bytes for _, size_bytes in sizes])
         with self._room_lock:
-            left_bytes = self.free_bytes() - self._promised_bytes - size_bytes - RESERVE_BYTES
-            if left_bytes < kept_bytes:
-                raise OSError(errno.ENOSPC, messages.FULL if left_bytes < 0 else messages.KEPT_FOR_VERSIONS)
-            if (files := self.free_files()) is not None and files <= RESERVE_FILES:
-                raise OSError(errno.ENOSPC, messages.NO_INODES)
-            self._promised_bytes += size_bytes
+            free = Room(self.free_bytes(), sys.maxsize if (files := self.free_files()) is None else files)
+            admit(sizes, free.minus(Room(RESERVE_BYTES, RESERVE_FILES)).minus(self._promised))
+            self._promised = self._promised.plus(wanted)
         try:
             yield
         finally:
             with self._room_lock:
-                self._promised_bytes -= size_bytes
+                self._promised = self._promised.minus(wanted)
 
     def _index(self, name: str) -> None:
         """After any change to that file. A write and a deletion may call in either order."""
@@ -340,6 +352,21 @@ class Disk:
                 self._files_of_sums[blob] = files
             else:
                 self._files_of_sums.pop(blob, None)
+            self._count_sum(name)
+
+    def _count_sum(self, name: str) -> None:
+        if not isinstance(commit := pieces.parse_blob(name), names.SumName):
+            return
+        room = self._room_of_sums.get(key := (names.unscoped(name)[1], commit.round), Room())
+        if name in self._sum_sizes:
+            room = room.minus(Room.of([self._sum_sizes.pop(name)]))
+        with contextlib.suppress(OSError):
+            if (status := os.lstat(f"{self._sums}/{name}")).st_nlink == 1:  # A snapshot's link keeps it.
+                self._sum_sizes[name] = status.st_size
+                room = room.plus(Room.of([status.st_size]))
+        self._room_of_sums[key] = room
+        if not room.files:
+            del self._room_of_sums[key]
 
     def _temporary(self) -> str:
         return f"{self._incoming}/{secrets.token_hex(8)}"
@@ -399,7 +426,7 @@ def _receive(descriptor: int, must_match: str | None, size: int, fill: Fill, buf
             fill(chunk, hashing)
             if hasher:
                 hasher.update(chunk)
-            padded = buffer[: _whole_blocks(len(chunk))]
+            padded = buffer[: whole_blocks(len(chunk))]
             if _directly(os.write, descriptor, padded) < len(padded):
                 raise OSError(errno.ENOSPC, messages.FULL)
         if must_match and (used := hashing or hasher) and not must_match.endswith(used.hexdigest()):
@@ -429,10 +456,6 @@ def _listing(folder: str) -> list[str]:
 def _remove(path: str) -> None:
     with contextlib.suppress(FileNotFoundError):
         os.unlink(path)
-
-
-def _whole_blocks(size: int) -> int:
-    return -(-size // BLOCK_BYTES) * BLOCK_BYTES
 
 
 def _directly(move: Callable[[int, T], int], descriptor: int, memory: T) -> int:

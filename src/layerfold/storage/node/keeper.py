@@ -1,6 +1,8 @@
 """Makes a node's disk match the ledger: it fetches what is needed, and sweeps what never will be."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import sqlite3
 import time
 
@@ -15,6 +17,7 @@ from layerfold.storage.interfaces import Snapshot
 from layerfold.storage.messages import majority
 from layerfold.storage.node.disk import Folder
 from layerfold.storage.node.enrolment import Enrolment
+from layerfold.storage.node.room import Rounds
 from layerfold.storage.node.shelf import NEWS, SWEEP_S, Shelf, sweep
 from layerfold.storage.node.state import NodeState
 
@@ -27,6 +30,7 @@ _LULL_POLL_S = 9.0
 """As with pauses of `IDLE_POLL_S`. A read may fail after 2.5 s more, and `/readyz` is promised within 12."""
 BUSY_S = 8.0
 """After one change another is likely: a close follows its beginning."""
+_READ_ROUNDS_S = 3.0
 STUCK_S = 5.0
 """A node that has copied nothing of what it lacks for this long looks whom it can call."""
 
@@ -58,11 +62,14 @@ class Keeper:
         self._news, self._busy_until, self._read_at, self._litter_at = 0, 0.0, 0.0, 0.0
         self._reach_due_s = time.monotonic() + STUCK_S
         self._rescue_revisions: set[int] = set()
+        self._rounds, self._loop = Rounds(state.disk), asyncio.get_running_loop()
         state.doubts_folders, state.whole_through = True, {}
 
     async def run(self) -> None:
         """Return if the ledger goes back, since the catalogues would then be ahead of it."""
         state = self._state
+        await asyncio.to_thread(self._rounds.recall)
+        state.earmarks, state.read_rounds = self._rounds.earmarks, self._read_rounds
         while self._enrolment.is_current:
             pause_s = 0.1
             try:
@@ -102,7 +109,16 @@ class Keeper:
     async def _read_news(self) -> Snapshot:
         """Of every model in one call, so that an idle one costs next to nothing."""
         keys = {scopes.key_in(scope, key) for scope in self._models.every_scope for key in NEWS}
-        return await self._ledger.read(*sorted(keys), records.MODELS)
+        news = await self._ledger.read(*sorted(keys), records.MODELS)
+        for scope in self._models.every_scope:
+            self._rounds.note_round(scope, news.entries.get(scopes.key_in(scope, records.ROUND)))
+        return news
+
+    def _read_rounds(self) -> None:
+        reading = asyncio.run_coroutine_threadsafe(self._read_news(), self._loop)
+        with contextlib.suppress(LayerfoldError, TimeoutError, concurrent.futures.CancelledError):
+            reading.result(_READ_ROUNDS_S)
+        reading.cancel()
 
     def _follow(self, snapshot: Snapshot) -> None:
         """Before anything is fetched or swept on its word."""
@@ -158,10 +174,10 @@ class Keeper:
         self._models, self._models_revision = scopes.models(news), news.revision_of(records.MODELS)
         self._shelves = {
             scope: self._shelves.get(scope)
-            or Shelf(scope, self._state, self._ledger, self._blobs, scope in self._models.lost)
+            or Shelf(scope, self._state, self._ledger, self._blobs, self._rounds, scope in self._models.lost)
             for scope in (*self._models.every_scope, *self._models.relisted)
         }
-        self._state.earmarks.keep_only(self._shelves)
+        self._rounds.keep_only(set(self._shelves))
         self._state.doubts_folders = True
 
     async def _give_turn(self, shelf: Shelf, snapshot: Snapshot, is_fresh: bool) -> bool:

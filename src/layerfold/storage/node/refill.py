@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from itertools import islice, starmap
 
 from layerfold.errors import Lost, Unavailable
@@ -12,7 +12,9 @@ from layerfold.storage import messages
 from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.client.gather import Stranded
 from layerfold.storage.coding import pieces
-from layerfold.storage.node.disk import Disk
+from layerfold.storage.node import room
+from layerfold.storage.node.disk import folder_of
+from layerfold.storage.node.earmarks import Refused
 from layerfold.storage.node.state import NodeState
 from layerfold.support.tasks import each
 
@@ -46,7 +48,7 @@ def in_turns(wanted: Iterable[str], nodes: Sequence[str], me: str) -> dict[str, 
     }
 
 
-def write_whole(disk: Disk, batch: Mapping[str, Bytes]) -> None:
+def write_whole(state: NodeState, batch: Mapping[str, Bytes], is_repair: bool = False) -> None:
     """Blobs that have been checked against their names. They take the place of their pieces."""
     sources = [memoryview(data) for data in batch.values() if data][::-1]
 
@@ -56,8 +58,8 @@ def write_whole(disk: Disk, batch: Mapping[str, Bytes]) -> None:
         if rest := source[len(view) :]:
             sources.append(rest)
 
-    disk.write([(name, len(data)) for name, data in batch.items()], fill, are_checked=True)
-    disk.delete_files(filter(pieces.parse, disk.stored(batch)))
+    room.write(state, [(name, len(data)) for name, data in batch.items()], fill, True, is_repair)
+    state.disk.delete_files(filter(pieces.parse, state.disk.stored(batch)))
 
 
 class Refill:
@@ -82,10 +84,12 @@ class Refill:
         known: Mapping[str, bytes],
         hurries: bool,
         look: Callable[[str, Bytes], None] | None = None,
+        repairs: Container[str] = (),
     ) -> set[str]:
         """Work for one turn, and return what was stored. `known` need no fetching.
 
         `look` is given each blob that comes, in a thread, whether or not the disk then takes it.
+        `repairs` are the sums and logs that may use the room that is kept for versions.
         """
         began, stored, looking = time.monotonic(), set[str](), asyncio.Lock()
         nodes = [] if hurries else sorted(self._state.nodes.values())  # In a hurry, the nearest is best.
@@ -97,7 +101,7 @@ class Refill:
                 if look:
                     async with looking:
                         await asyncio.to_thread(list, starmap(look, batch.items()))
-                stored.update(await asyncio.to_thread(self._store, batch))
+                stored.update(await asyncio.to_thread(self._store, batch, repairs))
                 batch.clear()
 
         async def work(_: int) -> None:
@@ -137,13 +141,17 @@ class Refill:
             self._retry_at[name] = time.monotonic() + RETRY_S
         return None
 
-    def _store(self, batch: Mapping[str, Bytes]) -> Iterable[str]:
+    def _store(self, batch: Mapping[str, Bytes], repairs: Container[str]) -> Iterable[str]:
         try:
-            write_whole(self._state.disk, batch)
+            write_whole(self._state, batch, all(name in repairs for name in batch))
         except OSError as error:
             if len(batch) > 1:  # One name with a damaged inode must not keep the others out.
-                return [name for one in batch.items() for name in self._store(dict([one]))]
-            self._state.disk_failed(error)
+                return [name for one in batch.items() for name in self._store(dict([one]), repairs)]
+            # A node that cannot hold a version's file is not ready. Whole sums only add to their pieces.
+            is_spare = isinstance(error, Refused) and not any(
+                name in repairs or folder_of(name) for name in batch
+            )
+            (self._state.refused if is_spare else self._state.disk_failed)(error)
             self._retry_at.update(dict.fromkeys(batch, time.monotonic() + RETRY_UNWRITTEN_S))
             return ()
         self._state.vouch_for(batch)

@@ -18,7 +18,9 @@ from layerfold.storage import gateway, messages, pacing
 from layerfold.storage.channel import Channel, Head
 from layerfold.storage.coding import pieces
 from layerfold.storage.listing import Listing
+from layerfold.storage.node import room
 from layerfold.storage.node.disk import BadBlob, WrongBytes
+from layerfold.storage.node.earmarks import Refused
 from layerfold.storage.node.etcd import copying
 from layerfold.storage.node.etcd.folder import cluster_id, read_roll
 from layerfold.storage.node.listener import Listener
@@ -91,8 +93,11 @@ class _Handler:
             status, reason = 503, str(error)
         except (LayerfoldError, ValueError, RecursionError) as error:
             status, reason = messages.OTHER_HASH if isinstance(error, WrongBytes) else 400, str(error)
+        except Refused as error:
+            status, reason = messages.CANNOT_WRITE, str(error.strerror)
+            self._state.refused(error)
         except (OSError, sqlite3.Error) as error:
-            status, reason = 507, str(error)
+            status, reason = messages.CANNOT_WRITE, str(error)
             self._state.disk_failed(error)
         self.close_connection = True  # The rest of the body may be unread.
         self._reply(status, reason.encode())
@@ -205,15 +210,23 @@ class _Handler:
         ):
             raise LayerfoldError(f"{messages.BATCH_HEADER} does not describe the body")
         with self._turn(state), state.metrics.write_seconds.time():
-            kept_bytes = state.earmarks.kept_from(name for name, _ in sizes)
-            state.disk.write(sizes, self._receive, kept_bytes=kept_bytes)
-        state.earmarks.note_stored(sizes)
+            try:
+                room.write(state, sizes, self._receive)
+            except Refused:
+                if not self._delete_doomed(state):
+                    raise
+                room.write(state, sizes, self._receive)
         state.metrics.stored_bytes.inc(total)
         state.stored([name for name, _ in sizes])
         self._reply_json(True)
+        self._delete_doomed(state)
+
+    def _delete_doomed(self, state: NodeState) -> bool:
+        """Return whether the write named any. The sweep finds whatever this leaves."""
         if doomed := self.headers.get(messages.DELETE_HEADER):
-            with contextlib.suppress(OSError, BadBlob):  # The answer has gone.
+            with contextlib.suppress(OSError, BadBlob):
                 state.disk.delete(doomed.split(","))
+        return bool(doomed)
 
     @contextlib.contextmanager
     def _turn(self, state: NodeState) -> Iterator[None]:

@@ -16,10 +16,10 @@ from layerfold.storage.client.blobs import BlobClient
 from layerfold.storage.coding import pieces
 from layerfold.storage.interfaces import Ledger, Snapshot
 from layerfold.storage.node.disk import BadBlob, Folder
-from layerfold.storage.node.earmarks import next_version_bytes
 from layerfold.storage.node.index import Catalogue
 from layerfold.storage.node.refill import Refill
 from layerfold.storage.node.renewal import Renewal
+from layerfold.storage.node.room import Rounds
 from layerfold.storage.node.state import NodeState
 
 NEWS = (records.STORAGE, records.RESHAPED, records.ROUND, records.PRUNED, records.RESCUE)
@@ -46,8 +46,9 @@ class Shelf:
     """Its snapshots are by the model's own keys, and its files by the names that nodes know."""
 
     def __init__(
-        self, scope: str, state: NodeState, ledger: Ledger, blobs: BlobClient, is_lost: bool = False
+        self, scope: str, state: NodeState, ledger: Ledger, blobs: BlobClient, rounds: Rounds, is_lost: bool
     ) -> None:
+        self._rounds = rounds
         self._is_lost = is_lost
         """Such a model has versions to mend, no round, and nothing to sweep."""
         self.scope, self._state, self._disk, self._blobs = scope, state, state.disk, blobs
@@ -171,7 +172,8 @@ class Shelf:
             renewal.count(await self._blobs.census(renewal.doubted, state.map, CENSUS_S), time.monotonic())
         writers = snapshot.decoded_under(records.MEMBER, msgspec.Raw)
         wanted = renewal.to_copy(writers, bool(state.synced_epoch), time.monotonic())
-        renewal.copied(stored := await self.refill.copy(wanted, {}, hurries=False))
+        repairs = renewal.owed if state.data.memory.is_refilling else renewal.damaged
+        renewal.copied(stored := await self.refill.copy(wanted, {}, hurries=False, repairs=repairs))
         return stored
 
     async def _read_entries(self, round_revision: int, pruned_revision: int) -> None:
@@ -216,7 +218,7 @@ class Shelf:
         manifest = decode_manifest(bytes(data))
         self.catalogue.read(version, manifest)
         if version == self.catalogue.latest:
-            self._state.earmarks.note_latest(self.scope, version, next_version_bytes(manifest))
+            self._rounds.note_latest(self.scope, manifest)
 
     def _read_manifests(self) -> list[str]:
         """Return the names of those that are not on this disk, newest first."""

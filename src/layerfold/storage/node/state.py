@@ -35,6 +35,8 @@ from layerfold.trust import expiry
 log = logging.getLogger(__name__)
 
 DISK_FAILURE_SHOWN_S = 10.0
+REFUSAL_SHOWN_S = 30.0
+"""Longer than an aggregator or a refill waits before it tries again."""
 CALLER_SHOWN_S = 15.0
 REMEMBERED_CALLERS = 64
 HUNG_S = 20.0
@@ -95,6 +97,8 @@ class NodeState:
         """For HTTP threads. It makes this call, and returns the answer."""
         self.copy: Callable[[messages.Copying], None] | None = None
         """For HTTP threads. It fetches those blobs and stores them."""
+        self.read_rounds: Callable[[], None] = lambda: None
+        """For threads. It brings `earmarks` up to date with the ledger, if that answers soon."""
         self.frozen_members: Callable[[], list[str]] = list
         """For HTTP threads. It calls every etcd member."""
         self.etcd_version = ""
@@ -135,10 +139,10 @@ class NodeState:
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
         self._obstacles = dict.fromkeys(("member", "space", "ledger", "reach", "blobs", "loops"), Obstacle())
         self._obstacles["member"] = self._obstacles["blobs"] = Obstacle("starting")
-        self._disk_failure = (Obstacle(), 0.0)
+        self._disk_failure = self._refusal = (Obstacle(), 0.0)
         self._elsewhere: dict[str, tuple[str, float]] = {}
         self.turns, self.read_turns = Turns(), ReadTurns()
-        self.earmarks = Earmarks()
+        self.earmarks = Earmarks(disk.room_of_sums)
         self.lull = Lull()
         self.metrics = Metrics()
         self.metrics.ready.set_function(lambda: self.info().ready)
@@ -296,6 +300,12 @@ class NodeState:
         self._disk_failure = (failure, time.monotonic() + DISK_FAILURE_SHOWN_S)
         self.metrics.disk_errors.inc()
 
+    def refused(self, error: OSError) -> None:
+        """For lack of room. It stays ready, since it may have room for any other write."""
+        if time.monotonic() > self._refusal[1]:
+            logs.event(log, "write_refused", logging.WARNING, node=self.settings.name, reason=error.strerror)
+        self._refusal = Obstacle(str(error.strerror), "full"), time.monotonic() + REFUSAL_SHOWN_S
+
     def stored(self, files: Collection[str]) -> None:
         self._disk_failure = (Obstacle(), 0.0)
         self.written_s = time.monotonic()
@@ -410,11 +420,14 @@ class NodeState:
             mending,
         ]
         obstacle, cause = next((one for one in in_order if one.words), Obstacle())
+        detail, (refusal, shown_until_s) = obstacle or self._ready_detail(), self._refusal
+        if time.monotonic() < shown_until_s and obstacle in ("", self._obstacles["blobs"].words):
+            detail, cause = f"{obstacle or 'ready'}, but it refuses writes: {refusal.words}", refusal.cause
         return messages.NodeInfo(
             name=settings.name,
             url=settings.url,
             ready=not obstacle,
-            detail=obstacle or self._ready_detail(),
+            detail=detail,
             ledger=settings.ledger,
             ledger_url=settings.etcd_client_url if settings.ledger == "etcd" else settings.url,
             serving=self.serving,
