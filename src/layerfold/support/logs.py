@@ -40,7 +40,7 @@ class _Writer(logging.Handler):
 
     def __init__(self, descriptor: int) -> None:
         super().__init__()
-        self._descriptor, self._dropped = descriptor, 0
+        self._descriptor, self._dropped, self._counting = descriptor, 0, threading.Lock()
         self._lines = queue.SimpleQueue[tuple[str, threading.Event]]()
         self._last_written = threading.Event()
         self._last_written.set()
@@ -48,8 +48,7 @@ class _Writer(logging.Handler):
 
     def emit(self, record: logging.LogRecord) -> None:
         if self._lines.qsize() >= _MOST_LINES:
-            self._dropped += 1
-            return
+            return self._count_a_drop()
         try:
             text = self._what_was_dropped() + self.format(record) + "\n"
         except Exception:
@@ -62,8 +61,13 @@ class _Writer(logging.Handler):
     def flush(self) -> None:
         self._last_written.wait(_LAST_PATIENCE_S)
 
+    def _count_a_drop(self) -> None:
+        with self._counting:
+            self._dropped += 1
+
     def _what_was_dropped(self) -> str:
-        lines, self._dropped = self._dropped, 0
+        with self._counting:
+            lines, self._dropped = self._dropped, 0
         if not lines:
             return ""
         note = {"name": __name__, "levelname": "WARNING", "msg": "logs_dropped", "fields": {"lines": lines}}
@@ -72,15 +76,22 @@ class _Writer(logging.Handler):
     def _write_forever(self) -> None:
         while True:
             text, written = self._lines.get()
-            left = text.encode()
-            while left:
-                try:
-                    left = left[os.write(self._descriptor, left) :]
-                except BlockingIOError:
-                    select.select([], [self._descriptor], [])
-                except OSError:
-                    self._dropped, left = self._dropped + 1, b""
+            if not self._write(text):
+                self._count_a_drop()
+            elif self._lines.empty():  # No later line may come to carry the count.
+                self._write(self._what_was_dropped())
             written.set()
+
+    def _write(self, text: str) -> bool:
+        left = text.encode()
+        while left:
+            try:
+                left = left[os.write(self._descriptor, left) :]
+            except BlockingIOError:
+                select.select([], [self._descriptor], [])
+            except OSError:
+                return False
+        return True
 
 
 def configure(level: int = logging.INFO) -> None:
