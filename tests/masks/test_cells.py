@@ -7,11 +7,13 @@ from collections import Counter, defaultdict
 import psutil
 import pytest
 
-from layerfold.aggregator.masking.cells import CellSums, CellTotals, merged
+from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer, merged
 from layerfold.learning.fixed_point import Scaled
 from layerfold.masks import arithmetic
-from layerfold.protocol.messages import CountedLayer
+from layerfold.protocol import receipt_table
+from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.support import spill
+from tests.kit.masked import Parties
 
 MEGABYTE = 1 << 20
 
@@ -30,6 +32,18 @@ def total_of(parts, values):
     for part in parts:
         total.add(part)
     return total
+
+
+@pytest.mark.parametrize(("ledger_format", "dealers", "bits"), [(7, 1, 32), (8, 1000, 53)])
+def test_no_two_cells_have_one_number_and_receipts_keep_it(ledger_format, dealers, bits):
+    terms = Parties(3, makers=[f"m{at}" for at in range(400)]).round(least_phones=3, most_phones=4).terms
+    each = [Dealer(terms, ledger_format) for _ in range(dealers)]
+    cells = [each[at % dealers].cell("m0", 0, 0, uses_kit=at % 3 == 0) for at in range(10_000)]
+    assert len(set(cells)) == len(cells) and 0 < min(cells) <= max(cells) <= 2**bits
+    layers = [(CountedLayer(0, 0, 1, 0, 0, cell=cell),) for cell in cells[:9]]
+    receipts = [Receipt(1, "m0", f"p{at}", "00", 1, Profile(1), own) for at, own in enumerate(layers)]
+    stored = receipt_table.Table.of(receipts).encode()
+    assert list(receipt_table.decode(stored)) == receipts and (b"high_sums" in stored) == (ledger_format > 7)
 
 
 def test_thousands_of_cells_are_stored_in_few_parts():

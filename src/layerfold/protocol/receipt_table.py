@@ -47,6 +47,8 @@ class _Stored(msgspec.Struct, omit_defaults=True):
     marks: bytes = b""
     checks: bytes = b""
     recent_agreements: bytes = b""
+    high_sums: bytes = b""
+    """The upper 32 bits of each of `sums`, unless all are 0. Only rounds of ledger format 8 have any."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,7 +67,7 @@ class Table:
     """Only in a commit: each maker's reports, sealed together."""
     single_scores: Sequence[tuple[str, bytes]] = ()
     """Format 1 sealed each report alone. With its maker."""
-    sums: NDArray[np.uint32] = field(default_factory=lambda: np.empty(0, "<u4"))
+    sums: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, "<u8"))
     """Only of a masked round: `CountedLayer.cell`, beside each of `cells`."""
     marks: bytes = b""
     """Only in a masked commit: each phone's `Receipt.mark`."""
@@ -86,7 +88,7 @@ class Table:
             np.frombuffer(b"".join(rows), _ROWS),
             np.frombuffer(b"".join(cells), _CELLS),
             scores,
-            sums=np.array([each.cell for one in receipts for each in one.layers if each.cell], "<u4"),
+            sums=np.array([each.cell for one in receipts for each in one.layers if each.cell], "<u8"),
             marks=b"".join(one.mark for one in receipts),
             checks=b"".join(each.check for one in receipts if one.mark for each in one.layers),
         )
@@ -99,7 +101,7 @@ class Table:
             list(itertools.chain.from_iterable(table.digests for table in tables)),
             np.frombuffer(b"".join([table.rows.tobytes() for table in tables]), _ROWS),
             np.frombuffer(b"".join([table.cells.tobytes() for table in tables]), _CELLS),
-            sums=np.frombuffer(b"".join([table.sums.tobytes() for table in tables]), "<u4"),
+            sums=np.frombuffer(b"".join([table.sums.tobytes() for table in tables]), "<u8"),
         )
 
     def __len__(self) -> int:
@@ -164,6 +166,7 @@ class Table:
         cells = np.frombuffer(self.cells.tobytes(), np.uint8).reshape(-1, _CELL.size)[:, :-_APART_BYTES]
         digests, numbers = list(map(bytes.fromhex, self.digests)), (self.rows.tobytes(), cells.tobytes())
         recent = self.cells["recent_agreement"]
+        low, high = self.sums.view("<u4").reshape(-1, 2).T
         return msgspec.msgpack.encode(
             _Stored(
                 FORMAT,
@@ -172,10 +175,11 @@ class Table:
                 digests,
                 *numbers,
                 self.scores,
-                self.sums.tobytes(),
+                low.tobytes(),
                 self.marks,
                 self.checks,
                 recent.tobytes() if recent.any() else b"",
+                high.tobytes() if high.any() else b"",
             )
         )
 
@@ -183,7 +187,7 @@ class Table:
 def most_bytes(receipt: Receipt) -> int:
     """What it adds to a commit."""
     texts = 2 * len(receipt.maker) + len(receipt.phone) + len(receipt.digest) // 2 + len(receipt.scores)
-    masked = len(receipt.mark) + sum(4 + len(one.check) for one in receipt.layers) if receipt.mark else 0
+    masked = len(receipt.mark) + sum(8 + len(one.check) for one in receipt.layers) if receipt.mark else 0
     return 16 + texts + masked + _ROW.size + _CELL.size * len(receipt.layers)
 
 
@@ -192,7 +196,9 @@ def decode(data: Bytes) -> Table:
         return _from_format_1(msgspec.json.decode(data, type=list[Receipt]))
     stored = formats.decode(data, _Stored, FORMAT, "a list of receipts", msgspec.msgpack.decode)
     rows, cells = np.frombuffer(stored.rows, _ROWS), _cells(stored)
-    digests, sums = [one.hex() for one in stored.digests], np.frombuffer(stored.sums, "<u4")
+    digests, sums = [one.hex() for one in stored.digests], np.frombuffer(stored.sums, "<u4").astype("<u8")
+    if stored.high_sums:
+        sums.view("<u4")[1::2] = np.frombuffer(stored.high_sums, "<u4")
     masked = sums, stored.marks, stored.checks
     return Table(stored.round, stored.phones, digests, rows, cells, stored.scores, (), *masked)
 

@@ -30,26 +30,38 @@ from layerfold.protocol.names import Bytes
 from layerfold.support import pages, spill
 
 _LABEL_BYTES = 64
+_WIDE_FORMAT = 8
+"""From this one on, a cell's number has all the bits that JSON's readers keep."""
 _GROWTH = 16
 """A new part has room for a sixteenth of the cells before it, so that a ledger's record can list them all."""
 
 
 class Dealer:
-    """Gives each checked update its cells. One that is never counted only leaves them short."""
+    """Gives each checked update its cells. One that is never counted only leaves them short.
 
-    def __init__(self, terms: Terms) -> None:
+    Two cells with one number would be opened as one. So it counts them, from a start of its own.
+    """
+
+    def __init__(self, terms: Terms, ledger_format: int) -> None:
         self._terms, self._lock = terms, threading.Lock()
+        self._stride = len(terms.makers) * MOST_KEYS
+        """So that a number is no other maker's, and no other key's."""
+        self._numbers = (1 << (53 if ledger_format >= _WIDE_FORMAT else 31)) // max(1, self._stride)
+        self._start = int.from_bytes(os.urandom(8))
+        self._begun = Counter[tuple[str, int]]()
+        """By maker and layer."""
         self._open: dict[tuple[str, int, int, bool], tuple[int, int]] = {}
         """By maker, layer, the place of the key that vouched, and use of a kit: the cell, and its room."""
 
     def cell(self, maker: str, layer: int, key: int, uses_kit: bool = False) -> int:
         with self._lock:
             cell, room = self._open.get((maker, layer, key, uses_kit), (0, 0))
-            if not room:  # Two that drew one number would be opened as one cell.
-                cell, room = int.from_bytes(os.urandom(4)), plan.cell_phones(self._terms, maker, layer)
+            if not room:
+                self._begun[maker, layer] += 1
+                number = (self._start + self._begun[maker, layer]) % self._numbers
                 makers = list(self._terms.makers)
-                stride = len(makers) * MOST_KEYS  # so that it is no other maker's, and no other key's
-                cell = cell // 2 // stride * stride + key * len(makers) + makers.index(maker) + 1
+                cell = number * self._stride + key * len(makers) + makers.index(maker) + 1
+                room = plan.cell_phones(self._terms, maker, layer)
             self._open[maker, layer, key, uses_kit] = cell, room - 1
         return cell
 

@@ -67,10 +67,10 @@ _LEAST_UNLOGGED_BYTES = 1 << 20
 class _Terms:
     """A round's terms, and what follows from them."""
 
-    def __init__(self, drawn: drawing.Drawn) -> None:
+    def __init__(self, drawn: drawing.Drawn, ledger_format: int) -> None:
         self.round, self.maker_keys, self.kit = terms.Round(drawn.terms), drawn.maker_keys, drawn.kit
         self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
-        self.dealer, self.signers = Dealer(self.round.terms), Signers(drawn.maker_keys)
+        self.dealer, self.signers = Dealer(self.round.terms, ledger_format), Signers(drawn.maker_keys)
         self.used_keys = drawn.used_keys + [
             (maker, key) for maker, own in self.maker_keys.items() for key in own
         ]
@@ -146,7 +146,7 @@ class MaskedScheme(Scheme[CellTotals]):
         keys = drawing.usable_keys(view.config, greetings, used)
         drawn = self._draw_up(view, offers, keys, greetings.values())
         drawn = replace(drawn, seats=view.config.holders, used_keys=used)
-        made = _Terms(drawn)
+        made = _Terms(drawn, view.round.format)
         await self._require_kept(made.round, greetings.keys())
         await self._services.ledger.write(transactions.terms(view, made.name, msgspec.msgpack.encode(drawn)))
         return True
@@ -187,7 +187,8 @@ class MaskedScheme(Scheme[CellTotals]):
 
     async def _last_terms(self) -> _Terms | None:
         entry = (await self._services.ledger.read(records.TERMS)).entries.get(records.TERMS)
-        return _Terms(msgspec.msgpack.decode(entry.value, type=drawing.Drawn)) if entry else None
+        drawn = entry and msgspec.msgpack.decode(entry.value, type=drawing.Drawn)
+        return _Terms(drawn, self._view.round.format) if drawn else None
 
     def follow(self, view: View) -> None:
         if view.round.phase != self._view.round.phase:
