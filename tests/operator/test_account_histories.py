@@ -25,3 +25,19 @@ async def test_it_does_so_through_restores_and_rescues(cli, start_cluster, tiny_
         await history.play(5)
         await history.take((history.restore, history.rescue)[kind], start_cluster)
     await history.play(5)
+
+
+@pytest.mark.parametrize("between", ["nothing", "restore", "rescue"])
+async def test_a_name_keeps_the_cost_of_the_weights_that_it_once_had(
+    cli, start_cluster, tiny_settings, between
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    history = History(cli, cluster, random.Random(0))
+    await history.copy("default")  # to "de"
+    await history.train("de")
+    await history.copy("de")  # to "fr"
+    await history.delete("fr")
+    if between != "nothing":
+        await getattr(history, between)("default", start_cluster)
+    await history.copy("default")  # to "fr" again
+    await history.check()

@@ -129,7 +129,7 @@ async def test_shared_rounds_count_once_and_no_budget_comes_back(
     await cli.text("models", "delete", "trial", "--yes")
     assert await has_spent(whole) and not (await cli.json("status"))["unprotected"]
     await cluster.add_model("trial", tiny_checkpoint, private(tiny_settings))
-    assert await rho("trial", plays=False) == pytest.approx(theirs) and await has_spent(whole)
+    assert await rho("trial", plays=False) == pytest.approx(shared + theirs) and await has_spent(whole)
 
     await cluster.add_model("bare", tiny_checkpoint, tiny_settings)
     await play(cluster, "bare")

@@ -77,7 +77,8 @@ async def load(
             except Missing:
                 why = "Its parent's is no longer stored"
             notes += [advice.about(name, f"It has no kit until `layerfold kit`. {why}.")] if why else []
-        notes += _privacy_notes(await models.accounts(ledger, blobs), ref.model, config.settings.budget)
+        known, (_, listed) = await models.accounts(ledger, blobs), await models.read(ledger)
+        notes += _privacy_notes(known, listed, ref.model, config.settings.budget)
         notes += [advice.about(name, note) for note in _unlike_the_first(config, first)]
     else:
         assert isinstance(source, Checkpoint)
@@ -112,7 +113,9 @@ def _unlike_the_first(own: records.Config, first: records.Config) -> Iterator[st
         yield "Unlike the first model, it keeps every version: see `layerfold retention --versions N`."
 
 
-def _privacy_notes(known: records.Models, model: str, budget: Budget | None) -> list[str]:
+def _privacy_notes(
+    known: records.Models, listed: records.Models, model: str, budget: Budget | None
+) -> list[str]:
     if budget is None or not known.spent:
         return []
     spent, name = across_models.overall(known, budget.delta).epsilon_in_all, model_ids.name_of(model)
@@ -120,7 +123,7 @@ def _privacy_notes(known: records.Models, model: str, budget: Budget | None) -> 
         f"This is no fresh budget for a phone that also takes part in other models, which together have "
         f"spent epsilon {shown(spent)}. `layerfold status` adds them up."
     ]
-    if rho := sum(rho for its, rho in across_models.of_namesakes(known, name).items() if its != model):
+    if rho := sum(across_models.of_namesakes(listed, name).values()):
         earlier = shown(accounting.epsilon_of(rho, budget.delta))
         notes.append(
             f"Earlier models called {name} spent epsilon {earlier}, which counts against this one's budget."

@@ -102,6 +102,10 @@ def merged(listed: Models, *others: Models) -> Models:
     return replace(
         listed,
         spent={model: rho for model, rho in largest(*(one.spent for one in every)).items() if rho},
+        inherited={
+            name: largest(*(one.inherited.get(name, {}) for one in every))
+            for name in sorted({name for one in every for name in one.inherited})
+        },
         unprotected=tuple(sorted({name for one in every for name in one.unprotected})),
         holds={name: makers for one in every for name, makers in one.holds.items()},
         tokenizers={name: its for one in every for name, its in one.tokenizers.items()},
@@ -110,8 +114,13 @@ def merged(listed: Models, *others: Models) -> Models:
 
 
 def account(manifest: Manifest, at_least: float = 0.0) -> Models:
-    names = (model_ids.name_of(manifest.model or ""),) if record.unprotected(manifest) else ()
-    return Models(spent=parts_of(manifest, at_least), unprotected=names)
+    name = model_ids.name_of(manifest.model or "")
+    inherited = {model: rho for model, rho in (manifest.inherited or {}).items() if rho}
+    return Models(
+        spent=parts_of(manifest, at_least),
+        inherited={name: inherited} if inherited else {},
+        unprotected=(name,) if record.unprotected(manifest) else (),
+    )
 
 
 def unknown(model: str, at_most: float) -> Models:
@@ -126,8 +135,9 @@ def known_here(listed: Models, parts: Mapping[str, float]) -> Parts:
 
 
 def of_namesakes(listed: Models, name: str) -> Parts:
-    """A token that allowed those allows a new model of their name, so that begins with what they spent."""
-    return {model: rho for model, rho in listed.spent.items() if model_ids.name_of(model) == name}
+    """A token that allowed those allows a new model of their name, so that begins with all their costs."""
+    own = {model: rho for model, rho in listed.spent.items() if model_ids.name_of(model) == name}
+    return largest(own, listed.inherited.get(name, {}))
 
 
 def with_namesakes(

@@ -217,6 +217,8 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """By scope: the public keys that signed such a model's receipts, each with its last round."""
     tokenizers: dict[str, str] = {}
     """By name: a hash of the tokenizer of the last such model that had one."""
+    inherited: dict[str, dict[str, float]] = {}
+    """By name, as `spent`: how much of other models' rounds went into the weights of such a model."""
 
     @property
     def every_scope(self) -> list[str]:
