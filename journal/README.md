@@ -103,6 +103,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Serving several models](several-models.md)
 - [Placing each model on a few aggregators](placement.md)
 - [One rule for getting a model off a sick home](handing-over.md)
+- [One object for what a server's models share](one-object-for-the-server.md)
 - [Operating several models: shared keys, experiments and one privacy account](operating-several-models.md)
 - [Four splits of the aggregator, with no change of behaviour](four-splits.md)
 

@@ -4,13 +4,13 @@ from unittest import mock
 
 import pytest
 
-from layerfold.aggregator.bodies.spool import Spools
+from layerfold.aggregator.bodies.spool import SpoolRoom, Spools
 from layerfold.protocol.reasons import Refusal
 
 
 def two_models():
-    first = Spools(disk := mock.Mock(), 100, 120, 100, None)
-    return first, Spools(disk, 100, 120, 100, first)
+    room = SpoolRoom(mock.Mock(), 100, 100)
+    return Spools(room, 120), Spools(room, 120)
 
 
 def cut(spools, phone, size_bytes):

@@ -13,6 +13,7 @@ import pytest
 from layerfold.aggregator.bodies import receiving, scratch
 from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.receiving import Bodies
+from layerfold.aggregator.bodies.spool import SpoolRoom
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.scheme import Scheme
 from layerfold.protocol import names
@@ -113,10 +114,9 @@ async def trickle(bodies, number, reader):
             pass
 
 
-def with_settings(tmp_path, *more, **settings):
-    return Bodies(
-        AggregatorSettings(storage=["unused"], **settings), scratch.ScratchDisk(tmp_path), bool, *more
-    )
+def with_settings(tmp_path, most_files=1000, **changes):
+    settings, disk = AggregatorSettings(storage=["unused"], **changes), scratch.ScratchDisk(tmp_path)
+    return Bodies(settings, disk, bool, SpoolRoom(disk, settings.spool_mb << 20, most_files))
 
 
 async def test_the_chunks_of_slow_uploads_stay_within_memory_mb(tmp_path):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator import memory
 from layerfold.aggregator.admission.link import Link
-from layerfold.aggregator.rhythm import Rhythm
+from layerfold.aggregator.rhythm import Rhythm, Tempo
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.local import Placement
 from layerfold.operator import models
@@ -28,7 +28,7 @@ from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.sim import shapes
 from layerfold.storage import connect
-from layerfold.support.fair_room import FairRoom
+from layerfold.support.fair_room import FairRoom, Stock
 from tests.aggregator.connection import begun
 from tests.aggregator.fleet import Fleet
 from tests.aggregator.phones import Phones, Upload, until
@@ -125,9 +125,9 @@ async def test_a_model_that_is_too_large_or_has_lost_its_files_holds_up_no_other
 
 
 def test_a_flooded_model_leaves_the_others_room_and_a_lone_one_has_it_all():
-    flooded = FairRoom(1000)
+    flooded = FairRoom(stock := Stock(1000))
     assert flooded.has(1000)
-    others = [FairRoom(1000, flooded) for _ in range(9)]
+    others = [FairRoom(stock) for _ in range(9)]
     taken = Counter()
     for room in (flooded, *others):
         while room.has(1):
@@ -160,10 +160,10 @@ def test_a_full_link_has_room_for_a_modest_model_however_hard_another_pushes():
 
 
 def test_models_commit_at_the_same_moments_unless_one_is_in_a_hurry():
-    first, rng = Rhythm(1.5, 0.5), random.Random(0)
+    first, rng = Rhythm(tempo := Tempo(1.5, 0.5)), random.Random(0)
     first.play(True)
     assert first.commit_at_s(10.0, 1.5, 20.0, 9) == pytest.approx(11.31) and first.poll_in_s(1.5, 10.0) == 1.5
-    (other := Rhythm(1.5, 0.5, first)).play(True)
+    (other := Rhythm(tempo)).play(True)
     moments = set()
     for rhythm in [first, other] * 500:
         since_s = (last_s := rng.uniform(0, 100)) + rng.uniform(-0.5, 3)
@@ -176,7 +176,7 @@ def test_models_commit_at_the_same_moments_unless_one_is_in_a_hurry():
 
 
 def test_a_paced_model_commits_just_after_the_ends_of_uploads_are_heard_and_never_later_for_it():
-    rhythm, rng = Rhythm(1.5, 0.5), random.Random(0)
+    rhythm, rng = Rhythm(Tempo(1.5, 0.5)), random.Random(0)
     assert rhythm.commit_at_s(10.0, 1.5, 10.0, 9) == 11.5
     rhythm.play(True)
     for last_s in (rng.uniform(0, 1e6) for _ in range(1000)):
@@ -201,16 +201,16 @@ async def test_a_bench_of_paced_models_verifies_every_total_though_an_aggregator
 
 
 async def test_older_models_get_their_memory_first_and_a_broken_one_is_passed():
-    first, order = memory.Budget(settings := AggregatorSettings(storage=["unused"], fence_after_s=3600)), []
-    budgets = [first, *(memory.Budget(settings, first) for _ in range(3))]
+    settings, pot, order = AggregatorSettings(storage=["unused"], fence_after_s=3600), memory.Pot(), []
+    budgets = [memory.Budget(settings, pot) for _ in range(4)]
 
     async def ask(at):
         await budgets[at].wait_for_turn()
         order.append(at)
 
     await asyncio.gather(*map(ask, (3, 1, 2, 0)))
-    memory.Budget(settings, first)
-    budgets.append(memory.Budget(replace(settings, fence_after_s=0.01), first))
+    memory.Budget(settings, pot)
+    budgets.append(memory.Budget(replace(settings, fence_after_s=0.01), pot))
     await ask(4)
     assert order == [0, 1, 2, 3, 4]
 

@@ -12,8 +12,8 @@ FULL, SMALL = 45_000_000, 450_000
 
 def play(sizes, takes_s):
     """All are due at once, and look twice a second. Return when each began to close."""
-    first = Turns()
-    models, began_s = [first, *(Turns(first) for _ in sizes[1:])], {}
+    queue = {}
+    models, began_s = [Turns(queue) for _ in sizes], {}
     for now_s in (tick / 2 for tick in range(2000)):
         for index, (turns, values) in enumerate(zip(models, sizes, strict=True)):
             if index not in began_s and turns.may_close(values, now_s):
@@ -41,13 +41,13 @@ def test_a_close_that_is_stuck_or_crawls_holds_another_for_a_bounded_time():
 
 
 def test_a_reducer_that_is_too_busy_to_look_keeps_its_room():
-    (busy := Turns()).note(1, "closing", FULL, 0)
-    assert not Turns(busy).may_close(FULL, 9)
+    Turns(queue := {}).note(1, "closing", FULL, 0)
+    assert not Turns(queue).may_close(FULL, 9)
 
 
 def test_closes_that_other_servers_lead_cannot_keep_the_first_in_line_out():
-    mine = Turns()
-    other = Turns(mine)
+    mine = Turns(queue := {})
+    other = Turns(queue)
     for now_s in range(11):
         other.note(now_s, "closing", FULL, now_s)
         assert mine.may_close(FULL, now_s) == (now_s == 10)
@@ -55,14 +55,13 @@ def test_closes_that_other_servers_lead_cannot_keep_the_first_in_line_out():
 
 
 def test_a_model_that_has_fallen_silent_leaves_the_line():
-    mine = Turns()
-    Turns(mine).note(1, "ready", FULL, 0)
+    mine = Turns(queue := {})
+    Turns(queue).note(1, "ready", FULL, 0)
     assert [mine.may_close(FULL, now_s) for now_s in (1, 6)] == [False, True]
 
 
 def test_only_the_next_to_close_fetches_its_old_weights():
-    first = Turns()
-    models = [first, Turns(first), Turns(first)]
+    models = [Turns(queue := {}), Turns(queue), Turns(queue)]
     for turns in models:
         turns.note(1, "near", FULL, 0)
     assert [turns.may_fetch_ahead(FULL, 1) for turns in models] == [True, False, False]

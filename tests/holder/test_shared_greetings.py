@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 
 from layerfold.aggregator.masking import drawing
-from layerfold.holder.client import Holders
+from layerfold.holder.client import Acquaintance, Holders
 from layerfold.support.clock import now_s
 from tests.kit.masked_scenes import stop
 from tests.kit.masked_world import simulated
@@ -16,7 +16,8 @@ async def test_a_recent_greeting_serves_other_models_and_hides_no_silence(world)
     cluster, calls, send = drawing.cluster_of(server.core.tracker.state.view), Counter(), world.send
     server.pause()
     world.send = lambda url, body: calls.update([url]) or send(url, body)
-    models = [first := Holders(None), *(Holders(None, first) for _ in range(7))]
+    known = Acquaintance()
+    models = [Holders(None, known) for _ in range(8)]
     for holders in models:
         holders.seat(world.config.holders)
 

@@ -334,7 +334,7 @@ async def test_a_removed_holder_is_asked_until_its_round_is_published(world):
 @simulated
 async def test_first_terms_take_a_silent_holders_offer_from_what_the_server_has_heard(world):
     [server] = await world.start(servers=1)
-    assert Holders(None, beside=server.core.tracker.holders).last_offers.keys() == world.holders.keys()
+    assert Holders(None, server.core.server.holders).last_offers.keys() == world.holders.keys()
     stop(world, "h0")
     world.configure(ended_round=1, paused=True)
     await world.published(1)

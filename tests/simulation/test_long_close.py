@@ -47,7 +47,7 @@ async def test_a_reducer_that_finishes_some_layers_in_each_try_does_not_give_up(
 @simulated
 async def test_a_due_round_stays_open_for_its_turn_and_says_so(world):
     leader, other = await world.start(goal=1)
-    beside = [Turns(leader.core.turns) for _ in range(2)]
+    beside = [Turns(leader.core.server.closes) for _ in range(2)]
     for turns in beside:
         turns.note(1, "closing", 10**8, now_s())
     for server, phone in (leader, "reaches the goal"), (other, "comes meanwhile"):

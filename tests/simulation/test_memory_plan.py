@@ -79,7 +79,7 @@ def two_budgets(monkeypatch, settings):
     monkeypatch.setattr(memory, "plan", plan)
     monkeypatch.setattr(memory.pages, "_pool", memory.pages._Pool())
     monkeypatch.setattr(memory.spill, "after", lambda *_: None)
-    budgets = [first := memory.Budget(settings), memory.Budget(settings, first)]
+    budgets = [memory.Budget(settings, pot := memory.Pot()), memory.Budget(settings, pot)]
     for budget, open_gb in zip(budgets, (3, 1), strict=True):
         budget.open_round = lambda open_gb=open_gb: (open_gb, 0)
         budget.foresee = lambda changes: changes.get("gb", 1)

@@ -81,7 +81,12 @@ class Server:
         self._crashed = False
         self.process = Process()
         self.link = link = PeerLink(world, self.process, SEAL_KEY)
-        self.core = Aggregator(settings, link, link, link, SEAL_KEY, lambda: f"{next(world.ids):04x}", beside)
+        sharing = ()
+        if beside:
+            beside.server.served[names.FIRST_SCOPE], sharing = beside, (beside.server, "other")
+        self.core = Aggregator(
+            settings, link, link, link, SEAL_KEY, lambda: f"{next(world.ids):04x}", *sharing
+        )
         self._running = self.process.start(self.core.run())
 
     @property

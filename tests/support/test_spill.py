@@ -51,8 +51,7 @@ def test_a_sum_that_outgrows_the_plan_is_exact_in_a_sealed_file_and_damage_shows
 async def test_a_disk_that_fails_only_sums_is_reported_so_that_closes_go_to_other_servers(tmp_path):
     (tmp_path / "file").touch()
     disk, noted = ScratchDisk(tmp_path / "file" / "scratch"), {}
-    fitness = SimpleNamespace(note=noted.__setitem__)
-    host = SimpleNamespace(tick_s=0.01, served={"": SimpleNamespace(fitness=fitness)})
+    host = SimpleNamespace(tick_s=0.01, note=noted.__setitem__)
     spill.after(0, str(disk.folder))
     spill.buffer(MEGABYTE)
     watching = asyncio.create_task(server._watch_scratch(disk, host))

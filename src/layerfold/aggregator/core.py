@@ -7,10 +7,11 @@ import math
 import secrets
 import time
 from collections.abc import Callable, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import polling, reach, stalls
+from layerfold.aggregator import memory, polling, reach, stalls
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
@@ -19,6 +20,7 @@ from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputa
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.closing.turns import Turns
+from layerfold.aggregator.commons import Commons
 from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
@@ -30,6 +32,7 @@ from layerfold.aggregator.peers.exchange import Exchange, Transport
 from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.placement.residence import Residence
 from layerfold.aggregator.presence import Presence
+from layerfold.aggregator.rhythm import Rhythm
 from layerfold.aggregator.schemes.opening import Schemes
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.archive import Archive
@@ -46,7 +49,7 @@ from layerfold.errors import Fatal, Unavailable, public_words
 from layerfold.holder.client import Holders
 from layerfold.migrations import old_verdicts
 from layerfold.protocol import records
-from layerfold.protocol.names import Bytes
+from layerfold.protocol.names import FIRST_SCOPE, Bytes
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage.client.monotonic import GONE_BACK, MonotonicLedger
 from layerfold.storage.interfaces import Blobs, Ledger
@@ -87,54 +90,67 @@ class Aggregator:
         peers: Transport,
         seal_key: SealKey,
         new_id: Callable[[], str] = lambda: secrets.token_hex(8),
-        beside: "Aggregator | None" = None,
+        server: Commons | None = None,
+        scope: str = FIRST_SCOPE,
     ) -> None:
-        """It shares the server's links and memory with the one that it is `beside`."""
-        self.settings, self._seal_key = settings, seal_key
+        self.settings, self._seal_key, self._scope = settings, seal_key, scope
+        self.server = server = server or Commons(settings)
+        self._first: Aggregator = server.served[FIRST_SCOPE] if scope else self
         self._ledger = MonotonicLedger(ledger)
         self.supervisor = Supervisor(fatal=(Fatal,))
         process = secrets.token_hex(4)
-        its = beside.tracker if beside else None
-        holders = Holders(settings.cluster_tls, its.holders if its else None)
+        holders = Holders(settings.cluster_tls, server.holders)
         self.schemes = Schemes(blobs, seal_key, self._ledger, holders)
+        budget = memory.Budget(
+            settings,
+            server.memory,
+            self._open_round,
+            self._foresee,
+            lambda plan: server.front.note_plan(scope, plan),
+        )
+        sharing = budget, Rhythm(server.tempo), partial(server.note_read, scope)
         self.tracker: Tracker = Tracker(
-            self._ledger, blobs, settings, process, seal_key, holders, self.schemes.open, its
+            self._ledger, blobs, settings, process, seal_key, holders, self.schemes.open, *sharing
         )
-        self.tracker.budget.foresee = self._foresee
+        self.residence = Residence(settings.name, 2 * settings.fence_after_s, self.tracker.fresh.hasten)
         self.fitness, self._reported = Fitness(), "starting"
-        self._presence = Presence(
-            settings, self.tracker, self.fitness, new_id, self._describe, self._traffic, its
-        )
+        telling = new_id, self._describe, self._traffic
+        first = self._first.tracker if scope else None
+        self._presence = Presence(settings, self.tracker, self.fitness, *telling, first, server.has_just_lost)
         self._due = expiry.Due(*(settings.tls, settings.cluster_tls) * settings.in_pool)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
-        self.load: Load = Load(settings, beside.load if beside else None)
-        self.admission = Admission(process, self._presence.window_s, self.load, self.supervisor)
+        self.load = Load(settings, server.links)
+        self.admission = Admission(
+            process, self._presence.window_s, self.load, self.supervisor, self.residence.inviters
+        )
         judging = self.tracker, self.fitness, self.load, self.admission
-        self.entrance: Entrance = Entrance(settings, *judging, beside.entrance if beside else None)
+        self.entrance = Entrance(*judging, server.open_uploads, lambda: server.front.threads_are_behind())
         taking = self.archive, self.notary, self.entrance, self._tally_for, self.patience
-        self.uploads = Uploads(self.tracker, *taking, seal_key, settings.flush_s)
-        self.uploads.on_all_heard = self._tell_the_leader
+        self.uploads = Uploads(
+            self.tracker,
+            *taking,
+            seal_key,
+            settings.flush_s,
+            hear_all=lambda: server.front.hear_all(scope),
+            on_all_heard=self._tell_the_leader,
+            is_short_of_memory=lambda: server.front.is_short_of_memory(scope),
+        )
         serving = self._require_fit, self.uploads.verdicts.is_counted, self._presence.beat_at_once
-        self.desk = Desk(settings, self.tracker, self.notary, self.admission, *serving)
+        self.desk = Desk(
+            settings, self.tracker, self.notary, self.admission, *serving, server, partial(server.urls, scope)
+        )
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
         self.orphans = Orphans(settings.flush_s, self._invited)
-        self.turns: Turns = Turns(beside.turns if beside else None)
+        self.turns = Turns(server.closes)
         self._quiet = quiet_stopwatch(settings.poll_s)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
         self._news = asyncio.Event()
-        self.residence = Residence(settings.name, 2 * settings.fence_after_s)
-        self.residence.on_wanted = self.tracker.fresh.hasten
-        self.admission.inviters = self.residence.inviters
-        self.on_look: Callable[[], None] = lambda: None
         self._free_since_s = math.inf
         """Since when it could have moved out."""
-        self._first: Aggregator = beside or self
-        self._dozing_deeply: set[Tracker] = beside._dozing_deeply if beside else set()
-        """The server's models that leave it to the first to notice an outage."""
 
     @property
     def me(self) -> Incarnation | None:
@@ -166,9 +182,8 @@ class Aggregator:
             await asyncio.sleep(self.settings.poll_s / 10)
         return self.is_serving
 
-    def fence_at_once(self, is_known_lost: Callable[[str], bool]) -> None:
-        """Any member whose name that is true of."""
-        self._presence.is_known_lost = is_known_lost
+    def _open_round(self) -> tuple[Book, int] | None:
+        return (state.book, self.tracker.kit_bytes()) if (state := self.tracker.state) else None
 
     def _foresee(self, changes: Mapping[str, object]) -> Book | None:
         if not (state := self.tracker.state):
@@ -212,13 +227,13 @@ class Aggregator:
         await self._presence.move_out()
         self.fitness.note(Ailment.CANNOT_STORE, None)  # Only a member would find that it can again.
         tracker.is_visiting = True
-        self._dozing_deeply.add(tracker)
+        self.server.dozing_deeply.add(tracker)
         try:
             while not (self.residence.is_wanted(now_s()) or self._ledger.has_gone_back):
                 _keep_time(state := await tracker.fresh(spacing_s), was_absent=True)
                 self._report(None)
                 self.residence.note_visit(state.view, now_s())
-                self.on_look()
+                self.server.front.note_look(self._scope, self)
                 self.residence.note_need(is_needed := await self._would_do_better(state.view), now_s())
                 tracker.doze(doze_s := polling.doze_s(self.settings, is_deep=True))
                 for clock in state.book.clock, state.book.served:
@@ -228,7 +243,7 @@ class Aggregator:
                     spacing_s = min(spacing_s, _POLLS_A_LOOK * self.settings.poll_s)
         finally:
             tracker.is_visiting = False
-            self._dozing_deeply.discard(tracker)
+            self.server.dozing_deeply.discard(tracker)
             tracker.rouse(0.0)
 
     async def _would_do_better(self, view: View) -> bool:
@@ -291,7 +306,7 @@ class Aggregator:
         """To the server's other models, once this one is served no more."""
         self.tracker.budget.give_back()
         self.tracker.rhythm.play(False)
-        self._dozing_deeply.discard(self.tracker)
+        self.server.dozing_deeply.discard(self.tracker)
         self.entrance.room.leave()
         self.load.of_every_model.remove(self.load)
 
@@ -314,13 +329,13 @@ class Aggregator:
     def why_unready(self) -> str | None:
         state = self.tracker.state
         own = self.fitness.why_unready(not state or self._is_another_well(state.view))
-        return own or (self._first.why_unready if self.tracker in self._dozing_deeply else None)
+        return own or (self._first.why_unready if self.tracker in self.server.dozing_deeply else None)
 
     def _report(self, error: Unavailable | None) -> None:
         """Anyone can read of a trouble, so only a server that has yet to find its cluster names the nodes."""
         words = error and (public_words(error) if self.tracker.state else str(error))
         self.fitness.note(Ailment.OUT_OF_TOUCH, words or None)
-        for tracker in self._dozing_deeply if error and self is self._first else ():
+        for tracker in self.server.dozing_deeply if error and self is self._first else ():
             tracker.rouse(0.0)
         if (trouble := self.fitness.trouble or "") != self._reported:
             logs.event(
@@ -423,7 +438,7 @@ class Aggregator:
                 state = await self.tracker.fresh(spacing_s)
                 self._react(me, state)
                 self._move_out_if_free(me, state.view)
-                self.on_look()
+                self.server.front.note_look(self._scope, self)
                 is_any_well = not all(beat.trouble for beat in state.view.beats.values())
                 await self._presence.police(me, state.view, self.fitness.may_lead(is_any_well))
                 leads = state.view.leader == me.id
@@ -454,7 +469,7 @@ class Aggregator:
         return tracker.rhythm.poll_in_s(tracker.spacing_s, now_s())
 
     def _doze_if_idle(self, state: State) -> None:
-        self._dozing_deeply.discard(self.tracker)
+        self.server.dozing_deeply.discard(self.tracker)
         if self.entrance.open or not polling.may_doze(state, polling.doze_s(self.settings), now_s()):
             self.tracker.rouse()
         elif self._cut_off_from(state.view):  # They could not wake it.
@@ -462,8 +477,8 @@ class Aggregator:
         elif now_s() > self.tracker.awake_until_s:
             is_watched = self is not self._first and not self._first.fitness.of(Ailment.OUT_OF_TOUCH)
             if is_watched and polling.may_doze(state, polling.doze_s(self.settings, is_deep=True), now_s()):
-                self._dozing_deeply.add(self.tracker)
-            self.tracker.doze(polling.doze_s(self.settings, self.tracker in self._dozing_deeply))
+                self.server.dozing_deeply.add(self.tracker)
+            self.tracker.doze(polling.doze_s(self.settings, self.tracker in self.server.dozing_deeply))
 
     def _react(self, me: Incarnation, state: State) -> None:
         view = state.view

@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Mapping
 from functools import partial
 
 from layerfold.aggregator import dates, polling
-from layerfold.aggregator.admission.checkin import Desk
+from layerfold.aggregator.commons import Commons, Front
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.peers.exchange import Transport
@@ -30,28 +30,23 @@ from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
 
-Equip = Callable[[str, Aggregator], contextlib.AbstractContextManager[object]]
 _AN_HOUR_S = 3600
 _HANDING_OVER_IN_POLLS, _NEWS_TRAVELS_IN_POLLS = 12, 5
 _TICK_S, _DOZING_TICK_S = 1.0, 3.0
 
 
-class Host:
+class Host(Commons):
     def __init__(
         self, settings: AggregatorSettings, ledger: Ledger, blobs: Blobs, peers: Transport, key: SealKey
     ) -> None:
-        self.settings, self.ledger, self.blobs = settings, ledger, blobs
+        super().__init__(settings)
+        self.ledger, self.blobs = ledger, blobs
         self._calls, self._lines, self._key = JointCalls(ledger, settings.poll_s), Lines(peers), key
         self._puts = JointPuts(blobs)
-        self.served: dict[str, Aggregator] = {}
-        """By scope."""
+        self._ailments: dict[Ailment, str | None] = {}
+        """Those of the whole server, for the models that begin later."""
         self.first = self.served[FIRST_SCOPE] = self._new(FIRST_SCOPE)
         self.steward = Steward(self.served, key)
-        self.on_placed: Callable[[], None] = lambda: None
-        """Is called when the table of placement or the list of servers may have changed."""
-        self.on_look: Callable[[str, Aggregator], None] = lambda scope, aggregator: None
-        self.equip: Equip = lambda scope, aggregator: contextlib.nullcontext()
-        """What the server gives each model beside the first, for as long as it is served."""
         self.listed, self._listed_revision = records.Models(), -1
         self._scopes: dict[str, str] = {}
         """By name, the first model's too."""
@@ -61,9 +56,20 @@ class Host:
         self._news, self._read = asyncio.Event(), SharedRead(self._follow_list, settings.poll_s)
 
     def known(self, name_or_id: str) -> str | None:
-        """The scope of that model, if it is served."""
         scope = self._scopes.get(model_ids.name_of(name_or_id)) if name_or_id else FIRST_SCOPE
         return scope if scope in self.served else None
+
+    def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
+        return self.steward.urls(scope, maker, subject)
+
+    def has_just_lost(self, name: str) -> bool:
+        return self.steward.has_just_lost(name)
+
+    def note(self, ailment: Ailment, words: str | None) -> None:
+        """As `Fitness.note`, for every model."""
+        self._ailments[ailment] = words
+        for one in self.served.values():
+            one.fitness.note(ailment, words)
 
     async def named(self, name_or_id: str) -> Aggregator:
         """The first model's, for no name."""
@@ -111,16 +117,17 @@ class Host:
         await asyncio.sleep(_NEWS_TRAVELS_IN_POLLS * poll_s)
 
     def drain(self) -> None:
-        """Models that begin later follow the first."""
         for one in self.served.values():
             one.drain()
+        self.note(Ailment.DRAINING, self.first.fitness.of(Ailment.DRAINING))
 
     async def fresh(self) -> records.Models:
         """A linearizable read of the list, which `served` then follows. Any number of callers share it."""
         return await self._read(self.settings.poll_s / 4)
 
-    async def run(self) -> None:
+    async def run(self, front: Front | None = None) -> None:
         """Until it is cancelled, or the first model's aggregator finds that this process must end."""
+        self.front = front or self.front
         keep = self.first.supervisor.keep_for_good
         watching = asyncio.create_task(keep("following the models", self._watch))
         placing = asyncio.create_task(keep("placing the models", self._place))
@@ -139,25 +146,16 @@ class Host:
 
         ledger = scopes.ledger_of(self._calls.ledger_for(scope), scope)
         blobs = scopes.ScopedBlobs(self.blobs, scope, put)
-        beside = self.served.get(FIRST_SCOPE)
         peers = self._lines.of(scope)
-        peers = peers if beside else Announcing(peers, self.settings, self._key)
-        aggregator: Aggregator = Aggregator(self.settings, ledger, blobs, peers, self._key, beside=beside)
-        if beside:
-            aggregator.fence_at_once(self.steward.has_just_lost)
-        aggregator.on_look = lambda: self.on_look(scope, aggregator)
-        aggregator.desk.servers_for = lambda maker, subject: self.steward.urls(scope, maker, subject)
-        aggregator.tracker.on_read = partial(self._notice, scope)
-        aggregator.desk.desk_of = self._desk_of
-        aggregator.desk.every_desk = lambda: [one.desk for one in self.served.values()]
-        if beside and beside.fitness.of(Ailment.DRAINING):
-            aggregator.drain()
+        peers = peers if scope else Announcing(peers, self.settings, self._key)
+        aggregator: Aggregator = Aggregator(
+            self.settings, ledger, blobs, peers, self._key, server=self, scope=scope
+        )
+        for ailment, words in self._ailments.items():
+            aggregator.fitness.note(ailment, words)
         return aggregator
 
-    def _desk_of(self, name: str) -> Desk | None:
-        return None if (scope := self.known(name)) is None else self.served[scope].desk
-
-    def _notice(self, scope: str, live: Snapshot) -> None:
+    def note_read(self, scope: str, live: Snapshot) -> None:
         """The first model's polls bring the list along, so following it takes no calls."""
         is_changed = not scope and live.revision_of(records.MODELS) != self._listed_revision
         if is_changed if records.ROUND in live.entries else scope:
@@ -172,18 +170,14 @@ class Host:
                 await self.fresh()
 
     async def _watch_the_date(self) -> None:
-        def note(words: str | None) -> None:
-            for one in self.served.values():
-                one.fitness.note(Ailment.WRONG_DATE, words)
-
-        await dates.watch(self.first.tracker, self.settings.poll_s, note)
+        await dates.watch(self.first.tracker, self.settings.poll_s, partial(self.note, Ailment.WRONG_DATE))
 
     async def _place(self) -> None:
         while True:
             if len(self.served) > 1 or self.steward.is_placing:
                 await self.first.tracker.pause(self.settings.poll_s)
                 await self.steward.step()
-                self.on_placed()
+                self.front.note_placed()
             else:
                 self._has_begun_one.clear()
                 await self._has_begun_one.wait()
@@ -213,7 +207,7 @@ class Host:
         context = logs.context_with(model=name)
         aggregator = self.served[scope] = self._new(scope)
         self._has_begun_one.set()
-        context.run((stack := contextlib.ExitStack()).enter_context, self.equip(scope, aggregator))
+        context.run((stack := contextlib.ExitStack()).enter_context, self.front.equip(scope, aggregator))
         self._running[scope] = asyncio.create_task(self._serve(scope, aggregator, after_s), context=context)
         self._running[scope].add_done_callback(lambda _: stack.close())
 

@@ -261,6 +261,15 @@ def lack_in(room: Room, book: Book) -> str | None:
     return _lack(settings, plan(settings, book).least_bytes + room.taken_bytes)
 
 
+class Pot:
+    """The process's memory, as its models have shared it out."""
+
+    def __init__(self) -> None:
+        self.taken: dict[Budget, Plan] = {}
+        self.line: list[asyncio.Event] = []
+        """Of the models that have yet to ask for their parts, the oldest first."""
+
+
 class Budget:
     """One model's part of the process's memory.
 
@@ -268,19 +277,24 @@ class Budget:
     or close here, and lends their room to those that it is a member of: journal/lent-memory.md.
     """
 
-    def __init__(self, settings: AggregatorSettings, beside: "Budget | None" = None) -> None:
+    def __init__(
+        self,
+        settings: AggregatorSettings,
+        pot: Pot,
+        open_round: Callable[[], tuple[Book, int] | None] = lambda: None,
+        foresee: Callable[[Mapping[str, object]], Book | None] = lambda _: None,
+        on_change: Callable[[Plan], None] = lambda _: None,
+    ) -> None:
         self._settings = settings
-        self._taken: dict[Budget, Plan] = beside._taken if beside else {}
-        self._line: list[asyncio.Event] = beside._line if beside else []
-        """Of the models that have yet to ask for their parts, the oldest first."""
+        self._taken, self._line = pot.taken, pot.line
         self._is_lending = False
         self._has_asked = asyncio.Event()
         self._line.append(self._has_asked)
-        self.foresee: Callable[[Mapping[str, object]], Book | None] = lambda _: None
+        self.foresee = foresee
         """The model's next round, were those fields of its config changed."""
-        self.open_round: Callable[[], tuple[Book, int] | None] = lambda: None
+        self.open_round = open_round
         """With the size of its kit."""
-        self.on_change: Callable[[Plan], None] = lambda _: None
+        self.on_change = on_change
         """Is told the model's new plan when another has changed its part."""
 
     async def wait_for_turn(self) -> None:

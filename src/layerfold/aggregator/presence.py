@@ -76,9 +76,10 @@ class Presence:
         describe: Callable[[State], records.Beat],
         traffic: Callable[[State], records.Traffic],
         first: Tracker | None,
+        is_known_lost: Callable[[str], bool],
     ) -> None:
-        """`first` is the first model's, unless this is that model."""
-        self._first = first
+        """`first` is the first model's, unless this is that model, which alone finds out who is lost."""
+        self._first, self._is_known_lost = first, is_known_lost
         self._settings, self._tracker, self._new_id, self._describe = settings, tracker, new_id, describe
         self.beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
         self.window_s = self.beat_s + 2 * settings.poll_s
@@ -90,7 +91,6 @@ class Presence:
         self.beat_now = asyncio.Event()
         self.next_look_s = math.inf
         """How soon a member that is silent now could be fenced."""
-        self.is_known_lost: Callable[[str], bool] = lambda name: False
         self._former_ids: list[str] = []
         self._in_force = InForce()
         self._silences = Silences(settings.poll_s)
@@ -221,7 +221,8 @@ class Presence:
             for member, silent_s in silences.items()
             if member != me.id
         }
-        left_s |= {member: 0.0 for member in left_s if self.is_known_lost(view.members[member].name)}
+        if self._first:
+            left_s |= {member: 0.0 for member in left_s if self._is_known_lost(view.members[member].name)}
         soonest_s = min(left_s.values(), default=math.inf)
         # Commits a whole interval apart often read a moment before a silence is long enough.
         is_exact = soonest_s > 0 and self._tracker.polls_seldom

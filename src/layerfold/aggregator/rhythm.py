@@ -17,26 +17,35 @@ _CHECKING_S = 0.06
 """For the bodies of one batch."""
 
 
-class Rhythm:
-    """One model's place in it."""
+class Tempo:
+    """One server's."""
 
-    def __init__(self, period_s: float, batch_s: float, beside: "Rhythm | None" = None) -> None:
+    def __init__(self, period_s: float, batch_s: float) -> None:
         """Requests may be heard only at multiples of `batch_s`, and the ends of uploads twice as often."""
-        self._period_s, self._batch_s = period_s, batch_s
-        self._playing: set[Rhythm] = beside._playing if beside else set()
-        self._phase: float = beside._phase if beside else self._any_phase()
+        self.period_s = period_s
+        self._batch_s = batch_s
+        self.playing: set[Rhythm] = set()
+        self.phase = self._any_phase()
         """Or the servers on one machine would all commit at once."""
 
     def _any_phase(self) -> float:
-        return self._after_a_batch_s(random.SystemRandom().uniform(0, self._period_s)) / (self._period_s or 1)
+        return self.after_a_batch_s(random.SystemRandom().uniform(0, self.period_s)) / (self.period_s or 1)
 
-    def _after_a_batch_s(self, at_s: float) -> float:
+    def after_a_batch_s(self, at_s: float) -> float:
         """The last good moment by then. It is between two batches of requests, which begin uploads."""
-        batches = self._period_s / self._batch_s
+        batches = self.period_s / self._batch_s
         if batches < 2 or not math.isclose(batches, round(batches)):
             return at_s
         first_s = self._batch_s / 2 + _CHECKING_S
         return first_s + self._batch_s * math.floor((at_s + _EARLY_TIMER_S - first_s) / self._batch_s)
+
+
+class Rhythm:
+    """One model's place in it."""
+
+    def __init__(self, tempo: Tempo) -> None:
+        self._tempo = tempo
+        self._period_s, self._phase, self._playing = tempo.period_s, tempo.phase, tempo.playing
 
     def play(self, is_playing: bool) -> None:
         """Only a model does that is awake, and whose phones would not feel the wait."""
@@ -50,7 +59,7 @@ class Rhythm:
         """For updates that have waited `since_s`. One that is due much sooner than usual keeps no time."""
         if not self.has_company or interval_s < self._period_s / 2:
             keeps_time = self in self._playing and interval_s == self._period_s and waiting >= _STREAM
-            return self._after_a_batch_s(last_s + interval_s) if keeps_time else last_s + interval_s
+            return self._tempo.after_a_batch_s(last_s + interval_s) if keeps_time else last_s + interval_s
         earliest_s = max(since_s, last_s + self._period_s / 4)
         return (math.ceil(earliest_s / self._period_s - self._phase) + self._phase) * self._period_s
 

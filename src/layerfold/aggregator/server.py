@@ -7,7 +7,7 @@ import itertools
 import logging
 import socket
 import tempfile
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Protocol
 
@@ -15,9 +15,11 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from layerfold.aggregator import absences, busyness, metrics
+from layerfold.aggregator import absences, busyness, memory, metrics
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.bodies.scratch import ScratchDisk
+from layerfold.aggregator.bodies.spool import SpoolRoom
+from layerfold.aggregator.commons import Front
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
@@ -160,10 +162,8 @@ async def _watch_scratch(disk: ScratchDisk, host: Host) -> None:
         await tick(host.tick_s)
         if failure := spill.new_failure():
             disk.note(failure)
-        trouble, is_stalled = disk.trouble, disk.is_stalled
-        for one in host.served.values():
-            one.fitness.note(Ailment.SCRATCH_FAILED, trouble)
-            one.fitness.note(Ailment.SCRATCH_HANGS, trouble if is_stalled else None)
+        host.note(Ailment.SCRATCH_FAILED, trouble := disk.trouble)
+        host.note(Ailment.SCRATCH_HANGS, trouble if disk.is_stalled else None)
 
 
 def _listen(door: Door, address: str, routes: QuickRoutes, is_plain: bool) -> None:
@@ -225,32 +225,46 @@ def _keeping(aggregator: Aggregator, loops: dict[str, Callable[[], Awaitable[Non
             task.cancel()
 
 
-class _Outfitter:
+class _Outfitter(Front):
     """Gives each model what it needs of the process to serve phones."""
 
     def __init__(self, host: Host, door: Door, tunnels: Tunnels, open_files: int) -> None:
-        self._door, self._most_files, self._served = door, _most_uploads(open_files), host.served
-        self._host = host
+        self._door, self._host = door, host
         self.scratch = ScratchDisk(_scratch_folder(host.settings))
+        self._spools = SpoolRoom(self.scratch, host.settings.spool_mb << 20, _most_uploads(open_files))
         self.passing = PassingOn(host, tunnels)
         self.phones = Switchboard(host, self.passing)
         self.taking_in = TakingIn(host, self.phones.models, door, tunnels, self.passing)
 
+    def hear_all(self, scope: str) -> Coroutine[None, None, None]:
+        return self.taking_in.hear_all(scope)
+
+    def threads_are_behind(self) -> bool:
+        return self._door.upload_share() >= 1
+
+    def is_short_of_memory(self, scope: str) -> bool:
+        return scope in self.phones.models and self.phones.models[scope].bodies.is_short_of_memory()
+
+    def note_plan(self, scope: str, plan: memory.Plan) -> None:
+        if routes := self.phones.models.get(scope):
+            routes.bodies.resize(plan.parts.transfers_bytes)
+
+    def note_look(self, scope: str, aggregator: Aggregator) -> None:
+        self.passing.after_a_look(scope, aggregator)
+
+    def note_placed(self) -> None:
+        self.passing.follow_servers()
+
     @contextlib.contextmanager
     def equip(self, scope: str, aggregator: Aggregator) -> Iterator[None]:
         door, uploads, models = self._door, aggregator.uploads, self.phones.models
-        uploads.hear_all = lambda: self.taking_in.hear_all(scope)
         aggregator.turns.cluster = AskingTurns(
             self._host, scope, self.passing.lines, self.taking_in.answer_turn
         )
         uploads.checks.least_for_a_thread_bytes = 128 << 10
-        aggregator.entrance.threads_are_behind = lambda: door.upload_share() >= 1
         aggregator.schemes.turn_files.disk = self.scratch
-        room = self._most_files, self.phones.first.bodies.spools if scope else None
-        bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, *room)
-        uploads.is_short_of_memory = bodies.is_short_of_memory
+        bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, self._spools)
         own = models[scope] = PhoneRoutes(aggregator, bodies, Downloads(aggregator, door))
-        aggregator.tracker.budget.on_change = lambda plan: bodies.resize(plan.parts.transfers_bytes)
         loops: dict[str, Callable[[], Awaitable[None]]] = {
             "forgetting absent aggregators": lambda: absences.forget_old(aggregator.tracker.ledger),
             "noting phones' reports": aggregator.desk.turns.run,
@@ -260,7 +274,7 @@ class _Outfitter:
             yield
         if scope:
             bodies.spools.give_way()
-            if scope not in self._served:  # Or it was started afresh, or requests outlast it in a stop.
+            if scope not in self._host.served:  # Or it was started afresh, or requests outlast it in a stop.
                 models.pop(scope, None)
 
 
@@ -274,7 +288,6 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     door = Door(settings, host.first.load, open_files)
     tunnels = Tunnels(host.settings, peers, key)
     outfitter = _Outfitter(host, door, tunnels, open_files)
-    host.equip = outfitter.equip
     runner = web.AppRunner(
         make_app(host, outfitter.phones),
         access_log=None,
@@ -309,7 +322,7 @@ async def serve(settings: AggregatorSettings, cluster: Cluster) -> None:
     }
     try:
         with outfitter.equip(FIRST_SCOPE, host.first), _keeping(host.first, loops):
-            running = asyncio.create_task(host.run())
+            running = asyncio.create_task(host.run(outfitter))
             running.add_done_callback(lambda _: stop.set())
             await stop.wait()
             if not running.done():

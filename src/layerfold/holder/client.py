@@ -78,12 +78,22 @@ async def _gather(
     return answers, refusals
 
 
+class Acquaintance:
+    """What one server's models have heard of the holders."""
+
+    def __init__(self) -> None:
+        self.greeted: Greeted = {}
+        self.offers: dict[str, committee.Offer] = {}
+        self.greetings: dict[str, messages.Greeting] = {}
+
+
 class Holders:
-    def __init__(self, identity: tls.Identity | None, beside: "Holders | None" = None) -> None:
-        """`identity` is the cluster's. `beside` serves another of its models."""
+    def __init__(self, identity: tls.Identity | None, known: Acquaintance | None = None) -> None:
+        """`identity` is the cluster's."""
+        known = known or Acquaintance()
         self._transport = Transport(identity)
         self._links: dict[str, Link] = {}
-        self._greeted: Greeted = beside._greeted if beside else {}
+        self._greeted = known.greeted
         self._telling: dict[str, asyncio.Task[None]] = {}
         self._finishing: list[asyncio.Task[None]] = []
         self._voiding: list[asyncio.Task[None]] = []
@@ -92,9 +102,9 @@ class Holders:
         self.pins: committee.Pins = {}
         self.closed: messages.Certificate | None = None
         """Of the last round under a budget. A holder needs it to take that round's noise back."""
-        self.last_offers: dict[str, committee.Offer] = beside.last_offers if beside else {}
+        self.last_offers = known.offers
         """Of any model. One keeps the seat of a holder that is down."""
-        self.last_greetings: dict[str, messages.Greeting] = beside.last_greetings if beside else {}
+        self.last_greetings = known.greetings
         """For `status`: those of the holders that were ready when any model last greeted them."""
 
     def seat(self, seats: Mapping[str, Seat], of_the_round: Mapping[str, Seat] | None = None) -> None:

@@ -3,12 +3,17 @@
 _KEPT_BACK = 0.25
 
 
+class Stock:
+    def __init__(self, total: int) -> None:
+        self.total = total
+        self.held: dict[FairRoom, int] = {}
+
+
 class FairRoom:
     """One owner's door to it. The last quarter is only for those that hold less than an even part."""
 
-    def __init__(self, total: int, beside: "FairRoom | None" = None) -> None:
-        self._total = total
-        self._held: dict[FairRoom, int] = beside._held if beside else {}
+    def __init__(self, stock: Stock) -> None:
+        self._total, self._held = stock.total, stock.held
         self._held[self] = 0
 
     @property

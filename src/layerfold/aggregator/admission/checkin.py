@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import jwt
 from msgspec import UNSET
@@ -92,6 +92,14 @@ def _come_back(reason: ComeBackReason, wait_s: float) -> ComeBack:
     return ComeBack(reason, round(wait_s * (1 - LEEWAY), 3), round(wait_s * (1 + LEEWAY), 3))
 
 
+class Desks(Protocol):
+    """Of every model that this server has."""
+
+    def desk_of(self, name: str) -> "Desk | None": ...
+
+    def every_desk(self) -> Iterable["Desk"]: ...
+
+
 class Desk:
     def __init__(
         self,
@@ -102,16 +110,14 @@ class Desk:
         require_fit: Callable[[View], None],
         is_counted: Callable[[State, str], Awaitable[bool]],
         beat: Callable[[], Coroutine[None, None, None]],
+        desks: Desks,
+        servers_for: Callable[[str, str], tuple[str, ...]],
     ) -> None:
-        """`require_fit` refuses unless this server could count an update."""
+        """`require_fit` refuses unless this server could count an update. `servers_for` gives addresses."""
         self._settings, self._tracker, self._notary = settings, tracker, notary
         self._admission, self._require_fit, self._is_counted = admission, require_fit, is_counted
         self.turns = TurnCounts(tracker.ledger, settings.poll_s)
-        self.desk_of: Callable[[str], Desk | None] = lambda name: None
-        """That of any model that this server has."""
-        self.every_desk: Callable[[], Iterable[Desk]] = tuple
-        self.servers_for: Callable[[str, str], tuple[str, ...]] = lambda maker, subject: ()
-        """The addresses for a phone's turn."""
+        self._desks, self._servers_for = desks, servers_for
         self._announce = Memo[int, None](lambda _: beat(), 1)
         """A round's first invitation waits for a beat, so that a close knows that there may be more."""
         self._round, self._proven = 0, set[int]()
@@ -261,13 +267,13 @@ class Desk:
 
     async def _counted_in(self, phone: str) -> dict[str, Bound]:
         found = {}
-        trackers = [desk._tracker for desk in self.every_desk()]
+        trackers = [desk._tracker for desk in self._desks.every_desk()]
         # A visitor's last read may be of an earlier round.
         visited = (
             one for one in trackers if one.is_visiting and one.state and one.state.book.settings.budget
         )
         await asyncio.gather(*(one.fresh(self._settings.poll_s) for one in visited), return_exceptions=True)
-        for desk in self.every_desk():
+        for desk in self._desks.every_desk():
             if desk is not self and (state := desk._tracker.state) and (budget := state.book.settings.budget):
                 is_resting = await state.book.scheme.rounds_of_rest(phone)
                 if is_resting or await desk._is_counted(state, phone):
@@ -277,7 +283,7 @@ class Desk:
     def _note(self, caller: tokens.Caller, report: TurnReport) -> None:
         if not report.model:
             self.turns.add(caller.maker, report)
-        elif caller.may_use(report.model) and (its := self.desk_of(report.model)):
+        elif caller.may_use(report.model) and (its := self._desks.desk_of(report.model)):
             its.turns.add(caller.maker, report)
 
     async def _invitation(
@@ -306,7 +312,7 @@ class Desk:
             recipe=book.settings.recipe,
             next_check_in_s=round(wait_s + self._rest_s(book.scheme.gap - 1, request), 3),
             compare=compare,
-            servers=self.servers_for(caller.maker, caller.subject) or UNSET,
+            servers=self._servers_for(caller.maker, caller.subject) or UNSET,
             kit=self._notary.kit(view, book.scheme.kit(view)),
         )
         invitation = book.scheme.invite(draft, guest)

@@ -107,7 +107,12 @@ class _Round:
 
 class Admission:
     def __init__(
-        self, process: str, window_s: float, load: Load, supervisor: Supervisor | None = None
+        self,
+        process: str,
+        window_s: float,
+        load: Load,
+        supervisor: Supervisor | None = None,
+        inviters: Callable[[View], int] = lambda view: max(1, len(view.members)),
     ) -> None:
         self.process, self._window_s, self._load = process, window_s, load
         self._supervisor, self._places = supervisor or Supervisor(fatal=(Exception,)), 0
@@ -117,7 +122,7 @@ class Admission:
         self._limited_s = self._window_began_s = self._catches_up_s = -math.inf
         self._left_by_maker: dict[str, int] = {}
         self._rare_places, self._odd_place, self._checks_left = 0, 0.0, 0.0
-        self.inviters: Callable[[View], int] = lambda view: max(1, len(view.members))
+        self.inviters = inviters
         """How many servers share the round's invitations, this one included."""
 
     def has_time_to_check(self, view: View, book: Book, now_s: float) -> bool:

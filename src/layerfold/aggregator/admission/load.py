@@ -48,17 +48,23 @@ class Upload:
         self._waiting.pop(self, None)
 
 
-class Load:
-    """Of one model. It shares the links with the one that it is `beside`."""
+class Links:
+    """What the models on one server share."""
 
-    def __init__(self, settings: AggregatorSettings, beside: "Load | None" = None) -> None:
-        self.downloads: Link = beside.downloads if beside else Link()
-        self.uploads: Link = beside.uploads if beside else Link()
-        self.headroom: Headroom = beside.headroom if beside else Headroom()
-        self.appointments: tuple[Appointments, Appointments]
+    def __init__(self) -> None:
+        self.downloads, self.uploads, self.headroom = Link(), Link(), Headroom()
+        self.appointments = Appointments(), Appointments()
         """Each model has its own marks for a phone, so one table serves them all."""
-        self.appointments = beside.appointments if beside else (Appointments(), Appointments())
-        self.of_every_model: list[Load] = beside.of_every_model if beside else []
+        self.loads: list[Load] = []
+
+
+class Load:
+    """Of one model."""
+
+    def __init__(self, settings: AggregatorSettings, links: Links | None = None) -> None:
+        links = links or Links()
+        self.downloads, self.uploads, self.headroom = links.downloads, links.uploads, links.headroom
+        self.appointments, self.of_every_model = links.appointments, links.loads
         self.of_every_model.append(self)
         self.commits, self._pace, self._transfer_s = Commits(settings.commit_interval_s), Pace(), 0.0
         self.has_cdn = settings.has_cdn

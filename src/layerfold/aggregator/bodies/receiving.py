@@ -11,7 +11,7 @@ from typing import Protocol
 from layerfold.aggregator.bodies.buffers import BufferPool
 from layerfold.aggregator.bodies.headers import HeaderRation
 from layerfold.aggregator.bodies.scratch import ScratchDisk, stalled
-from layerfold.aggregator.bodies.spool import Spool, Spools, UploadKey
+from layerfold.aggregator.bodies.spool import Spool, SpoolRoom, Spools, UploadKey
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -51,11 +51,10 @@ class Bodies:
         settings: AggregatorSettings,
         disk: ScratchDisk,
         is_lagging: Callable[[], bool],
-        most_files: int = 1000,
-        beside: Spools | None = None,
+        room: SpoolRoom | None = None,
     ) -> None:
         """`is_lagging` says whether this server is what holds uploads back."""
-        self.spools = Spools(disk, settings.spool_mb << 20, settings.resume_s, most_files, beside)
+        self.spools = Spools(room or SpoolRoom(disk, settings.spool_mb << 20, 1000), settings.resume_s)
         self._pool, self._outsize = BufferPool(0), BufferPool(1)
         self.resize(settings.memory_mb << 20)
         self._is_lagging, self.idle_s, self.has_tls = is_lagging, settings.idle_s, bool(settings.tls)

@@ -9,7 +9,7 @@ from typing import IO
 from layerfold.aggregator import metrics
 from layerfold.aggregator.bodies.scratch import ScratchDisk
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support.fair_room import FairRoom
+from layerfold.support.fair_room import FairRoom, Stock
 
 UploadKey = tuple[int, str, str]
 """A round, a phone and a digest."""
@@ -56,20 +56,26 @@ class Spool:
                 self._file.close()
 
 
-class Spools:
-    """Each spool reserves its whole size, so that an upload which has begun can finish."""
+class SpoolRoom:
+    """What one server's models share of its scratch disk."""
 
-    def __init__(
-        self, disk: ScratchDisk, budget_bytes: int, resume_s: float, most_files: int, beside: "Spools | None"
-    ) -> None:
-        """They share their room with those of the model that they are `beside`."""
-        self._disk, self._resume_s = disk, resume_s
-        self._bytes: FairRoom = FairRoom(budget_bytes, beside._bytes if beside else None)
-        self._files: FairRoom = FairRoom(most_files, beside._files if beside else None)
-        self._parked: dict[tuple[Spools, UploadKey], tuple[Spool, asyncio.TimerHandle]]
-        self._parked = beside._parked if beside else {}
-        if not beside:
-            disk.make_room = self._forget_all
+    def __init__(self, disk: ScratchDisk, budget_bytes: int, most_files: int) -> None:
+        self.disk = disk
+        self.bytes, self.files = Stock(budget_bytes), Stock(most_files)
+        self.parked: dict[tuple[Spools, UploadKey], tuple[Spool, asyncio.TimerHandle]] = {}
+        disk.make_room = self._forget_all
+
+    def _forget_all(self) -> None:
+        for spools, key in list(self.parked):
+            spools.forget(key)
+
+
+class Spools:
+    """One model's. Each spool reserves its whole size, so that an upload which has begun can finish."""
+
+    def __init__(self, room: SpoolRoom, resume_s: float) -> None:
+        self._disk, self._parked, self._resume_s = room.disk, room.parked, resume_s
+        self._bytes, self._files = FairRoom(room.bytes), FairRoom(room.files)
 
     def open(self, total_bytes: int) -> Spool:
         def is_full() -> bool:
@@ -111,10 +117,6 @@ class Spools:
         spool, expiry = self._parked.pop((self, key))
         expiry.cancel()
         return spool
-
-    def _forget_all(self) -> None:
-        for spools, key in list(self._parked):
-            spools.forget(key)
 
     def forget(self, key: UploadKey) -> None:
         if parked := self._parked.pop((self, key), None):

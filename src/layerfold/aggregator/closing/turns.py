@@ -44,12 +44,15 @@ class ClusterLine(Protocol):
     def note_storing(self, number: int) -> None: ...
 
 
+Queue = dict["Turns", _Place]
+"""One server's models, in the order in which they came to their stages."""
+
+
 class Turns:
     """One model's place in its server's line."""
 
-    def __init__(self, beside: "Turns | None" = None) -> None:
-        self._places: dict[Turns, _Place] = beside._places if beside else {}
-        """In the order in which they came to their stages."""
+    def __init__(self, queue: Queue | None = None) -> None:
+        self._places: Queue = {} if queue is None else queue
         self._first_since_s = math.inf
         self.cluster: ClusterLine | None = None
         self.is_waiting = False

@@ -72,9 +72,8 @@ class PassingOn:
         """By scope: when the visitors were last called."""
         self._complaining = set[str]()
         self._rousing = set[asyncio.Task[object]]()
-        host.on_placed, host.on_look = self._follow_servers, self.after_a_look
 
-    def _follow_servers(self) -> None:
+    def follow_servers(self) -> None:
         me = self._steward.name
         at_s = now_s()
         others = {name: one for name, one in self._steward.servers.items() if name != me}

@@ -18,12 +18,12 @@ _DESERTED_S = 60.0
 
 
 class Residence:
-    def __init__(self, name: str, patience_s: float) -> None:
+    def __init__(self, name: str, patience_s: float, on_wanted: Callable[[], None] = lambda: None) -> None:
         """Placed servers have `patience_s` to mend their own trouble, or every visitor would rush in."""
         self._name, self._patience_s = name, patience_s
         self.place: records.Place | None = None
         """With none, the model lives on every server."""
-        self.on_wanted: Callable[[], None] = lambda: None
+        self.on_wanted = on_wanted
         self._stands_in_until_s = -math.inf
         self._unserved_since_s = self._last_unserved_s = -math.inf
         self._needed_since_s = math.inf

@@ -77,14 +77,12 @@ class Tracker:
         key: SealKey,
         holders: Holders,
         open_scheme: Callable[[View], Awaitable[AnyScheme]],
-        beside: "Tracker | None",
+        budget: memory.Budget,
+        rhythm: Rhythm,
+        on_read: Callable[[Snapshot], None],
     ) -> None:
         self.ledger, self.blobs, self._settings = ledger, blobs, settings
-        self.budget: memory.Budget = memory.Budget(settings, beside.budget if beside else None)
-        self.budget.open_round = lambda: (self.state.book, self.kit_bytes()) if self.state else None
-        self.rhythm: Rhythm = Rhythm(
-            settings.commit_interval_s, settings.poll_s, beside.rhythm if beside else None
-        )
+        self.budget, self.rhythm, self._on_read = budget, rhythm, on_read
         self.holders, self._open_scheme = holders, open_scheme
         self._pooling, self._fingerprint = Pooling(process), key.fingerprint
         self._is_public = settings.is_public
@@ -94,7 +92,6 @@ class Tracker:
         self.take_beat: Callable[[str], Transaction | None] = lambda label: None
         """Each call goes through the ledger's log anyway, so it carries a beat if this has one."""
         self.on_beat_lost: Callable[[], None] = lambda: None
-        self.on_read: Callable[[Snapshot], None] = lambda live: None
         self.state: State | None = None
         self.read_at_s, self._revision_after_gap = 0.0, 0
         self.spacing_s = settings.poll_s
@@ -340,7 +337,7 @@ class Tracker:
 
     async def _read(self, asked: Sequence[str | Span], after: Transaction) -> _Reply:
         self.ledger.follow_rescue(snapshot := await self.ledger.read(*asked, after=after))
-        self.on_read(snapshot)
+        self._on_read(snapshot)
         return _Reply(asked, snapshot)
 
     def _next_commits(self, state: State) -> list[str]:

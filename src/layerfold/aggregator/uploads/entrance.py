@@ -12,7 +12,6 @@ from layerfold.aggregator.admission.commits import retry_after_s
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load, Upload
 from layerfold.aggregator.fitness import Ailment, Fitness
-from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.aggregator.uploads.attempt import Attempt, Stage
 from layerfold.aggregator.uploads.awaited import Key
@@ -20,7 +19,7 @@ from layerfold.aggregator.uploads.tries import Tries
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support import spill
 from layerfold.support.clock import now_s
-from layerfold.support.fair_room import FairRoom
+from layerfold.support.fair_room import FairRoom, Stock
 from layerfold.support.sharing import wait_for_event
 
 _SILENCE_S = 1.0
@@ -34,17 +33,17 @@ def _still_arriving() -> Refusal:
 class Entrance:
     def __init__(
         self,
-        settings: AggregatorSettings,
         tracker: Tracker,
         fitness: Fitness,
         load: Load,
         admission: Admission,
-        beside: "Entrance | None",
+        room: Stock,
+        threads_are_behind: Callable[[], bool],
     ) -> None:
         self._tracker, self._fitness = tracker, fitness
-        self.room: FairRoom = FairRoom(settings.max_open_uploads, beside.room if beside else None)
+        self.room = FairRoom(room)
         self._load, self._admission = load, admission
-        self.threads_are_behind: Callable[[], bool] = bool
+        self.threads_are_behind = threads_are_behind
         self._open: dict[Attempt, Upload] = {}
         self._arriving: dict[Key, Attempt] = {}
         self._tries = Tries()

@@ -75,17 +75,19 @@ class Uploads:
         patience: Callable[[], Patience],
         key: SealKey,
         flush_s: float,
+        hear_all: Callable[[], Coroutine[None, None, None] | None],
+        on_all_heard: Callable[[], None],
+        is_short_of_memory: Callable[[], bool],
     ) -> None:
         self._tracker, self._notary, self._entrance = tracker, notary, entrance
         self._tally_for, self._awaited = tally_for, Awaited(flush_s)
         self.verdicts = Verdicts(tracker, archive, tally_for, key, self._awaited)
         self._screening, self._looking = patience(), patience()
         """Apart, so that a crowd of look-ups keeps no upload out."""
-        self.hear_all: Callable[[], Coroutine[None, None, None]] | None = None
+        self.hear_all = hear_all
         """Hands over every upload that has reached this machine and waits for its batch or its turn."""
         self.checks = Checks()
-        self.is_short_of_memory: Callable[[], bool] = bool
-        self.on_all_heard: Callable[[], None] = lambda: None
+        self._is_short_of_memory, self._on_all_heard = is_short_of_memory, on_all_heard
         self._hearing: tuple[int, asyncio.Task[None]] | None = None
         self._search: asyncio.Task[None] | None = None
 
@@ -263,7 +265,7 @@ class Uploads:
             and (tally := self._tally_for(state))
         ):
             is_overdue = attempt.offset is not None and self._tracker.has_lost_a_member
-            await tally.add(checked, is_overdue, self.is_short_of_memory())
+            await tally.add(checked, is_overdue, self._is_short_of_memory())
             if not (tally.settling(attempt.key[1]) or tally.task.done() or tally.me.retired.is_set()):
                 self._awaited.decided(attempt.key)  # another server has it
 
@@ -369,9 +371,11 @@ class Uploads:
 
     def _has_heard_all(self, state: State) -> bool:
         """Of the uploads that had come when this process learned that the round is closing."""
-        if self.hear_all is None or state.view.round.phase != "closing":
+        if state.view.round.phase != "closing":
             return True
         if self._hearing is None or self._hearing[0] != state.book.number:
-            self._hearing = state.book.number, spawn(self.hear_all())
-            self._hearing[1].add_done_callback(lambda _: self.on_all_heard())
+            if (hearing := self.hear_all()) is None:
+                return True
+            self._hearing = state.book.number, spawn(hearing)
+            self._hearing[1].add_done_callback(lambda _: self._on_all_heard())
         return self._hearing[1].done()
