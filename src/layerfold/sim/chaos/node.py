@@ -27,7 +27,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.protocol.records import StorageMap
 from layerfold.sim.chaos import next_release, switches
-from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Greeted, Mean, Swept
+from layerfold.sim.chaos.record import OF_DELETED, Drawn, Given, Greeted, Mean, Swept, Voted
 from layerfold.storage import Cluster
 from layerfold.storage.interfaces import Snapshot, Span, Transaction
 
@@ -173,7 +173,11 @@ class Wrapper:
 
         async def vote(holder: Holder, request: Any) -> Any:
             await wait("vote")
-            return await real_vote(holder, request)
+            cast = await real_vote(holder, request)
+            self._note(
+                "voted", Voted(cast.holder, request.terms_digest.hex(), request.plan.hex(), cast.is_unbroken)
+            )
+            return cast
 
         async def release(holder: Holder, request: Any) -> Any:
             await wait("release")

@@ -85,6 +85,15 @@ class Drawn(Struct, frozen=True):
     """The maker of the bucket that this draw is for."""
 
 
+class Voted(Struct, frozen=True):
+    """A holder's vote, noted in the same way."""
+
+    holder: str
+    terms: str
+    plan: str
+    is_unbroken: bool
+
+
 class Greeted(Struct, frozen=True):
     """The holders that had answered a leader when it drew up a round's terms."""
 
@@ -189,6 +198,9 @@ class Record:
 
     def draws(self) -> list[Drawn]:
         return self._noted("*.drawn", Drawn)
+
+    def votes(self) -> list[Voted]:
+        return self._noted("*.voted", Voted)
 
     def greeted(self) -> list[Greeted]:
         return self._noted("*.greeted", Greeted)

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 
@@ -30,6 +31,8 @@ from layerfold.sim.chaos.checker.buckets import (
 from layerfold.sim.chaos.checker.history import History, Violation
 from layerfold.sim.chaos.checker.privacy import VARIANCE, Privacy
 from layerfold.sim.chaos.record import Drawn, Given
+
+_NO_BUCKETS = blake3(msgspec.msgpack.encode(["layerfold plan 1", []])).hexdigest()
 
 
 @functools.lru_cache(256)
@@ -72,9 +75,15 @@ class NoisedBuckets(Buckets):
         if any(parent and parent.place >= one.place for one, parent in pairs):
             yield Violation("privacy", "a holder took back a draw that is not of an earlier place")
         else:
+            void = self._void_terms()
+            if any(buckets and digest in void for (digest, _), buckets in self._given.items()):
+                yield Violation(
+                    "privacy", "a holder gave a share under terms that were voted to open nothing"
+                )
             kin = Counter(
                 (layer, self._first_of(one, layer), one.place)
                 for one in self._draws.values()
+                if one.terms not in void
                 for layer in one.parents
             )
             if max(kin.values(), default=0) > 1:
@@ -84,6 +93,13 @@ class NoisedBuckets(Buckets):
                 own = [self._draws[mark] for mark in _each(marks) if mark in self._draws]
                 if not self._cover(own, roll.maker, digest):
                     yield Violation("privacy", f"slot {slot} of {digest} opened without {roll.maker}'s noise")
+
+    def _void_terms(self) -> set[str]:
+        """So many unbroken holders voted that they open nothing that no other plan can pass."""
+        votes = {one for one in self._history.record.votes() if one.plan == _NO_BUCKETS and one.is_unbroken}
+        holders = len(self._history.start.makers)
+        counts = Counter(one.terms for one in votes)
+        return {terms for terms, count in counts.items() if 2 * count > holders + holders // 2}
 
     def _cover(self, draws: Sequence[Drawn], maker: str, digest: str) -> bool:
         """One draw of the maker's own holder, or else one each of most listed makers' holders."""
