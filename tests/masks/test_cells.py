@@ -9,7 +9,9 @@ import pytest
 
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer, merged
 from layerfold.learning.fixed_point import Scaled
+from layerfold.learning.sums import MOST_PARTS
 from layerfold.masks import arithmetic
+from layerfold.models.checkpoint import MAX_LAYERS
 from layerfold.protocol import receipt_table
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.support import spill
@@ -53,6 +55,23 @@ def test_thousands_of_cells_are_stored_in_few_parts():
         stored |= sums.parts()
     total = total_of(stored.values(), 4)
     assert len(stored) < 9 + 100 and (total.phones(range(1, 3001)), total.phones([7])) == (3001, 2)
+
+
+@pytest.mark.parametrize("layers", [100, 600, MAX_LAYERS])
+def test_a_model_of_many_layers_lists_no_more_parts_than_the_largest_plain_one(layers):
+    """`tests/aggregator/test_commit_size.py` shows that so many fit a commit, and a replay."""
+    sums, stored, rng, due = CellSums(4, 8, 40, layers=layers), {}, random.Random(0), Counter()
+    for cell in (rng.randint(1, 300) for _ in range(600)):
+        sums.add(update(cell, rng.randbytes(4096)))
+        due[cell] += 1
+        stored |= {
+            at: part._replace(data=memoryview(bytes(sums.checked(at, part).data)))
+            for at, part in sums.parts().items()
+        }
+    total, live = total_of(stored.values(), 4), total_of(sums.whole(), 4)
+    assert layers * len(stored) <= MAX_LAYERS * MOST_PARTS
+    assert {cell: total.phones([cell]) for cell in due} == due
+    assert all(list(map(bytes, total._codes[cell])) == list(map(bytes, live._codes[cell])) for cell in due)
 
 
 @pytest.mark.parametrize("folder", ["", "missing"])

@@ -32,6 +32,8 @@ from layerfold.support import pages, spill
 _LABEL_BYTES = 64
 _WIDE_FORMAT = 8
 """From this one on, a cell's number has all the bits that JSON's readers keep."""
+_MOST_LISTED = 3072
+"""Parts, over all layers. One transaction lists those of an aggregator, and as many again for its replay."""
 _GROWTH = 16
 """A new part has room for a sixteenth of the cells before it, so that a ledger's record can list them all."""
 
@@ -100,21 +102,22 @@ def _sum(codes: Sequence[memoryview], bits: int, total: memoryview | None = None
 
 
 class _Records:
-    """A list that grows by whole parts."""
+    """A list that grows by whole parts. Past `most_stored` of them, several are stored under one number."""
 
-    def __init__(self, record_bytes: int, allocate: Callable[[int], memoryview]) -> None:
-        self._record_bytes, self._allocate = record_bytes, allocate
+    def __init__(self, record_bytes: int, allocate: Callable[[int], memoryview], most_stored: int) -> None:
+        self._record_bytes, self._allocate, self._most_stored = record_bytes, allocate, most_stored
         self._parts: list[memoryview] = []
         self._count = self._last_bytes = 0
         self._changed: set[int] = set()
         self.by_cell: dict[int, tuple[int, memoryview]] = {}
-        """Each with the number of its part."""
+        """Each with the number that it is stored under."""
 
     def append(self, cell: int) -> None:
         if not self._parts or self._last_bytes == len(self._parts[-1]):
             self._parts.append(self._allocate((1 + self._count // _GROWTH) * self._record_bytes))
             self._last_bytes = 0
-        self.by_cell[cell] = len(self._parts) - 1, self._parts[-1][self._last_bytes :][: self._record_bytes]
+        number = (len(self._parts) - 1) % self._most_stored
+        self.by_cell[cell] = number, self._parts[-1][self._last_bytes :][: self._record_bytes]
         self._count, self._last_bytes = self._count + 1, self._last_bytes + self._record_bytes
 
     def to_change(self, cell: int) -> memoryview:
@@ -128,14 +131,26 @@ class _Records:
 
     def changed(self) -> dict[int, SumPart]:
         changed, self._changed = self._changed, set()
-        return {number: part for number, part in enumerate(self.whole()) if number in changed}
+        whole = self.whole()
+        return {number: _joined(whole[number :: self._most_stored]) for number in sorted(changed)}
+
+
+def _joined(parts: Sequence[SumPart]) -> SumPart:
+    if len(parts) == 1:
+        return parts[0]
+    joined = pages.recycled_buffer(sum(len(part.data) for part in parts))
+    np.concatenate([np.asarray(part.data) for part in parts], out=np.asarray(joined))
+    return SumPart(joined, "cells", 0)
 
 
 class CellSums:
     """Each maker's newest cell is in the pool. The others seldom change, and grow with the round."""
 
-    def __init__(self, values: int, bits: int, makers: int, pooled_bytes: float = math.inf) -> None:
-        """Newest cells beyond `pooled_bytes` lie where the older ones do."""
+    def __init__(
+        self, values: int, bits: int, makers: int, pooled_bytes: float = math.inf, layers: int = 1
+    ) -> None:
+        """Newest cells beyond `pooled_bytes` lie where the older ones do. `layers` are the whole model's."""
+        most_parts = max(2, _MOST_LISTED // layers)
 
         def allocate(size_bytes: int) -> memoryview:
             nonlocal pooled_bytes
@@ -144,8 +159,8 @@ class CellSums:
 
         self._bits, self._makers = bits, makers
         self._record_bytes = record_bytes = _LABEL_BYTES + arithmetic.code_bytes(values, bits)
-        self._newest = _Records(record_bytes, allocate)
-        self._older = _Records(record_bytes, spill.buffer)
+        self._newest = _Records(record_bytes, allocate, most_parts - most_parts // 2)
+        self._older = _Records(record_bytes, spill.buffer, most_parts // 2)
         self._newest_cells: dict[int, int] = {}
         self._held = defaultdict[int, Held](Held)
 

@@ -348,7 +348,8 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def new_sum(self, layer: int) -> CellSums:
         makers = len(self._terms.round.terms.makers)
-        return CellSums(self.base.layout.layers[layer].size, self.mask_bits, makers, self.pooled_bytes(layer))
+        values = self.base.layout.layers[layer].size
+        return CellSums(values, self.mask_bits, makers, self.pooled_bytes(layer), len(self.layers))
 
     @property
     def is_logged(self) -> bool:
