@@ -12,12 +12,12 @@ from layerfold.aggregator.counting import envelopes
 from layerfold.aggregator.reports.status import Reporter
 from layerfold.holder import core
 from layerfold.holder.client import Holders, first_asked
-from layerfold.protocol import records
+from layerfold.protocol import records, tokens
 from layerfold.protocol.messages import ComeBack, Receipt
 from layerfold.storage.interfaces import Transaction
 from tests.kit import noised_world, seeded_boxes
 from tests.kit.masked_scenes import check_in, cut_off, fates, fill, stop
-from tests.kit.masked_world import simulated
+from tests.kit.masked_world import seeded_key, simulated
 from tests.simulation.world import KEY, KEY_ID, counted, why_late
 
 
@@ -222,6 +222,34 @@ async def test_a_key_is_taken_once_every_holder_lists_it_and_an_empty_round_then
     assert (await check_in(server, "b", "bolt")).terms
     await asyncio.sleep(200)
     assert 4 not in world.history.manifests
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+@pytest.mark.parametrize("old_phones_are_dropped", [False, True])
+@simulated
+async def test_an_overdue_round_with_receipts_takes_its_makers_new_key(
+    world, is_revoked, old_phones_are_dropped
+):
+    first, second = await world.start(deadline_s=20)
+    await fill(world, 2, "old")
+    public = tokens.public_hex(key := seeded_key())
+    kept = {KEY_ID: tokens.public_hex(KEY)} if is_revoked else world.config.makers["acme"]
+    both = {"acme": world.config.makers["acme"] | {tokens.key_id(public): public}}
+    world.configure(makers={"acme": kept | {tokens.key_id(public): public}})
+    world.keys["acme"] = key
+    pin(world, both, "h0", "h1", "h2", "h3")
+    await asyncio.sleep(40)
+    assert await second.upload(world.update("early", (0, 1))) == "unavailable"
+    pin(world, both)
+    await asyncio.sleep(20)
+    if old_phones_are_dropped:
+        world.may_drop.add("no_key")
+        pin(world, {"acme": {tokens.key_id(public): public}})
+    first.crash()
+    world.new_server(0)
+    await asyncio.gather(*(counted(second, world.update(f"new{at}", (0, 1))) for at in range(3)))
+    due = (True, 3, [("acme", "no_key", 2)]) if old_phones_are_dropped else (True, 5, [])
+    assert fates(await world.published(1)) == due
 
 
 @simulated

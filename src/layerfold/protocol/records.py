@@ -63,6 +63,7 @@ LOG = "work/log/"  # + incarnation/sequence: the names of a commit's log. Format
 NOISE = "work/noise/"  # + a Drawer's name, and /strand after the first: a draw of that holder's noise
 OF_HOLDER = "noise/"  # + the same: stands for a commit under ENVELOPES, and lists the blobs of that noise
 ENVELOPES = "work/envelopes/"  # + incarnation/sequence: the name of a masked commit's envelopes, in a list
+LATER_KEYS = "work/later-keys"  # list[vouching.LaterKey], which a masked round took after its terms
 DROPPED_KEYS = "work/dropped-keys"  # list[vouching.Signer], whose cells a masked round's plan sets aside
 VOTES = "work/votes"  # list[committee.Vote], which let a masked round's plan be opened
 LOST = "work/lost/"  # only in format 2. + incarnation: the layers that its replayed sums lack updates of

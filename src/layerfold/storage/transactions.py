@@ -316,6 +316,12 @@ def noise(
     return Transaction("noise", guards, {key: record, listed: encode(blobs), records.DRAWN: encode(terms)})
 
 
+def later_keys(seen: Seen, terms: str, keys: Sequence[tuple[str, str, str]]) -> Transaction:
+    """The list only grows. Naming the terms again tells every aggregator to look."""
+    puts = {records.LATER_KEYS: encode(keys), records.DRAWN: encode(terms)}
+    return Transaction("later keys", unchanged(seen, records.ROUND, records.LATER_KEYS), puts)
+
+
 def dropped_keys(seen: Seen, signers: Sequence[tuple[str, int]]) -> Transaction:
     guards = unchanged(seen, records.ROUND, records.DROPPED_KEYS)
     return Transaction("dropped", guards, {records.DROPPED_KEYS: encode(signers)})

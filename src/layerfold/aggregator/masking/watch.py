@@ -9,6 +9,7 @@ import logging
 import math
 import time
 from collections.abc import Mapping
+from types import MappingProxyType
 from typing import NamedTuple
 
 from layerfold.aggregator.masking import drawing, restarts
@@ -38,6 +39,8 @@ class Finding(NamedTuple):
     An empty round ends at once."""
     is_behind: bool = False
     """New terms would take another key, or pass with fewer holders. An empty round ends once it is idle."""
+    usable: MakerKeys = MappingProxyType({})
+    """The keys that new terms would take."""
 
 
 def judge(
@@ -65,7 +68,7 @@ def judge(
         if maker in config.holders or not round.terms.budget
     )
     is_refused = bool(drawing.out_of_date(offers, greetings, date_s)) and len(heard) >= needed.votes
-    return Finding(shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key)
+    return Finding(shut, len(shut) == sum(map(len, keys.values())) or is_refused, has_new_key, usable)
 
 
 def _is_stuck(view: View) -> bool:
@@ -109,8 +112,8 @@ class Watch:
             gives_way = self._was_idle and would_wait and len(greetings) >= self._round.thresholds.votes
             held = set() if is_idle else restarts.to_hold(margin, greetings, self._held)
             delays_a_stop = any(greetings[name].is_stopping for name in held)
-            self.finding = Finding(
-                finding.shut, finding.is_void or delays_a_stop, finding.is_behind or gives_way
+            self.finding = finding._replace(
+                is_void=finding.is_void or delays_a_stop, is_behind=finding.is_behind or gives_way
             )
             await self._tell(holders, greetings, held, _is_stuck(view))
         except Exception:

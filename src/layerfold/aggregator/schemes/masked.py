@@ -25,6 +25,7 @@ from layerfold.aggregator.masking import (
 )
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
 from layerfold.aggregator.masking.keys import Keys
+from layerfold.aggregator.masking.later_keys import LaterKeys
 from layerfold.aggregator.masking.quorum import Quorums
 from layerfold.aggregator.masking.untold import Untold
 from layerfold.aggregator.masking.vouching import Signers
@@ -67,14 +68,15 @@ _LEAST_UNLOGGED_BYTES = 1 << 20
 class _Terms:
     """A round's terms, and what follows from them."""
 
-    def __init__(self, drawn: drawing.Drawn, ledger_format: int) -> None:
-        self.round, self.maker_keys, self.kit = terms.Round(drawn.terms), drawn.maker_keys, drawn.kit
+    def __init__(self, drawn: drawing.Drawn, ledger_format: int, ledger: Ledger) -> None:
+        self.round, self.kit = terms.Round(drawn.terms), drawn.kit
         self.name = names.version_file(self.round.terms.round, "terms", drawn.terms).name
         self.dealer, self.signers = Dealer(self.round.terms, ledger_format), Signers(drawn.maker_keys)
+        self.maker_keys, self.later_keys = self.signers.keys, LaterKeys(self.signers, ledger)
         self.used_keys = drawn.used_keys + [
             (maker, key) for maker, own in self.maker_keys.items() for key in own
         ]
-        self.seats, self.watch = drawn.seats, Watch(self.round, drawn.maker_keys)
+        self.seats, self.watch = drawn.seats, Watch(self.round, self.maker_keys)
         self.record = drawn
         self.register = roster.Register(self.round)
         self.quorums = Quorums(self.round)
@@ -146,7 +148,7 @@ class MaskedScheme(Scheme[CellTotals]):
         keys = drawing.usable_keys(view.config, greetings, used)
         drawn = self._draw_up(view, offers, keys, greetings.values())
         drawn = replace(drawn, seats=view.config.holders, used_keys=used)
-        made = _Terms(drawn, view.round.format)
+        made = _Terms(drawn, view.round.format, self._services.ledger)
         await self._require_kept(made.round, greetings.keys())
         await self._services.ledger.write(transactions.terms(view, made.name, msgspec.msgpack.encode(drawn)))
         return True
@@ -184,11 +186,13 @@ class MaskedScheme(Scheme[CellTotals]):
             self._drawn, self.format.max_bytes = found, body.most_bytes(found.round)
             for offer in found.round.terms.holders:
                 self._services.holders.last_offers.setdefault(offer.holder, offer)
+        if self._drawn:
+            await self._drawn.later_keys.catch_up(view)
 
     async def _last_terms(self) -> _Terms | None:
         entry = (await self._services.ledger.read(records.TERMS)).entries.get(records.TERMS)
         drawn = entry and msgspec.msgpack.decode(entry.value, type=drawing.Drawn)
-        return _Terms(drawn, self._view.round.format) if drawn else None
+        return _Terms(drawn, self._view.round.format, self._services.ledger) if drawn else None
 
     def follow(self, view: View) -> None:
         if view.round.phase != self._view.round.phase:
@@ -197,10 +201,9 @@ class MaskedScheme(Scheme[CellTotals]):
         self._services.holders.seat(view.config.holders, self._drawn.seats if self._drawn else None)
         if (beat := view.beats.get(view.leader or "")) and beat.round == self.number:
             self.shut_keys = beat.shut_keys
-        if self._drawn:
-            self._drawn.signers.trusted = view.config.makers
         if (drawn := self._drawn) and self._judged != (now := (drawn, view.revision_of(records.CONFIG))):
             self._judged = now
+            drawn.signers.trust(view.config.makers)
             self.is_outdated = drawing.is_outdated(drawn.round.terms, drawn.maker_keys, view.config)
 
     def lead(self, view: View) -> None:
@@ -212,6 +215,8 @@ class MaskedScheme(Scheme[CellTotals]):
             is_idle = view.config.paused or view.round_age_s >= self.settings.deadline_s
             self.found_shut = found.shut
             self.is_void = found.is_void or (found.is_behind and (is_idle or self.is_void))
+            if is_idle:
+                self._drawn.later_keys.look(view, found.usable)
 
     def warnings(self) -> list[str]:
         drawn = self._drawn.maker_keys if self._drawn else self._view.config.makers
@@ -256,6 +261,7 @@ class MaskedScheme(Scheme[CellTotals]):
         self._untold.end()
         if self._drawn:
             self._drawn.watch.end()
+            self._drawn.later_keys.end()
             self._services.holders.leave(self._drawn.round, tells_them=leads)
 
     # Invite
@@ -320,7 +326,7 @@ class MaskedScheme(Scheme[CellTotals]):
         drawn, maker, profile = self._terms, ticket.maker, ticket.profile
         reading = reading or self._read(data)
         head, envelope, codes, _ = body.checked(
-            reading.upload, maker, ticket.phone, drawn.maker_keys, {}, reading.checksums
+            reading.upload, maker, ticket.phone, drawn.signers.known, {}, reading.checksums
         )
         if drawn.round.terms.format == 1 and head.device_class != profile.device_class:
             raise Refusal(Reason.BAD_FORMAT, "the envelope's device class is not that of the check-in")
