@@ -65,6 +65,9 @@ class Disk:
 
     note_finished = note_open
 
+    def earlier(self, *_):
+        return []
+
 
 class Notebook:
     def __init__(self):

@@ -16,7 +16,7 @@ from layerfold.holder import messages, metrics
 from layerfold.holder.disk import BoxKey, Disk
 from layerfold.holder.holds import Holds
 from layerfold.holder.noise import Draws
-from layerfold.holder.notebook import Notebook
+from layerfold.holder.notebook import UNUSED_S, Notebook
 from layerfold.holder.settings import HolderSettings
 from layerfold.holder.shelf import Checked, Shelf, Shelves, require_apart
 from layerfold.holder.voter import Voter
@@ -72,6 +72,8 @@ class Holder:
         self._disk_thread, self._shares_thread = Pool(1, "disk"), Pool(1, "shares")
         self._draws, self._noise_thread = Draws(self._name), Pool(1, "noise")
         self._queues = WeakValueDictionary[bytes, asyncio.Lock]()
+        self._published: set[bytes] = set()
+        """The terms of rounds that a later one has followed, until the next sweep."""
         self.holds = Holds()
         self.is_stopping = False
         self._key_made_s = -float("inf")
@@ -143,7 +145,6 @@ class Holder:
             return shelf
         key = self._key_for(round := self._read(request))
         self._shelves.add(shelf := Shelf(round, round.positions[self._name], key.private if key else None))
-        self._notebook.drop_unused(self._shelves.terms)
         for page in self._notebook.pages(round.digest, shelf.seal) if shelf.seal else ():
             self._shelves.make_room(shelf, len(page))
             shelf.restore(page)
@@ -156,13 +157,27 @@ class Holder:
     async def keep(self, request: messages.Request) -> None:
         """The round may give receipts from now on, so its box key must last until it is finished."""
 
-        def work() -> Round:
-            if key := self._key_for(round := self._read(request)):
-                number = min(round.terms.round, _LARGEST_INTEGER)
+        def work() -> tuple[Round, list[bytes]]:
+            round = self._read(request)
+            number = min(round.terms.round, _LARGEST_INTEGER)
+            if key := self._key_for(round):
                 self._disk.note_open(repr(round.model), number, round.digest, key.number)
-            return round
+            return round, self._disk.earlier(repr(round.model), number)
 
-        self.holds.note(await _on(self._disk_thread, work), request.is_held, request.gives_way)
+        round, published = await _on(self._disk_thread, work)
+        self.holds.note(round, request.is_held, request.gives_way)
+        self._published.update(published)
+
+    async def sweep(self) -> None:
+        """Drops the shares of rounds whose `finish` never came."""
+        published, self._published = self._published, set()
+
+        def work() -> None:
+            for terms in published.union(self._shelves.unused(UNUSED_S)):
+                self._shelves.drop(terms)
+            self._notebook.drop_unused(self._shelves.terms)
+
+        await _on(self._shares_thread, work)
 
     async def way(self, _: messages.Request) -> None:
         self.holds.make_way()

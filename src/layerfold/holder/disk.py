@@ -146,6 +146,13 @@ class Disk:
             ),
         )
 
+    def earlier(self, model: str, round: int) -> list[bytes]:
+        """The terms of that model's earlier rounds, of which it was not told that they had finished."""
+        rows = self._database.execute(
+            "SELECT terms FROM promises WHERE model = ? AND round < ?", (model, round)
+        )
+        return [terms for (terms,) in rows]
+
     def note_finished(self, terms: bytes) -> None:
         """Ends the promises for that round and for its model's earlier ones, under any terms."""
         later = "SELECT 1 FROM promises AS done WHERE terms = ? AND model = old.model AND round >= old.round"

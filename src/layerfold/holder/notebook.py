@@ -25,7 +25,7 @@ _LENGTH = struct.Struct("<I")
 _MOST_PAGE_BYTES = 64 << 20
 _KEPT_FREE_BYTES = 256 << 20
 """Of the disk, for the votes."""
-_UNUSED_S = 86_400
+UNUSED_S = 86_400
 
 
 class Notebook:
@@ -76,5 +76,5 @@ class Notebook:
         kept = {terms.hex() for terms in in_use}
         with contextlib.suppress(OSError), os.scandir(self._folder) as entries:
             for entry in entries:
-                if entry.name not in kept and abs(time.time() - entry.stat().st_mtime) > _UNUSED_S:
+                if entry.name not in kept and abs(time.time() - entry.stat().st_mtime) > UNUSED_S:
                     os.unlink(entry)

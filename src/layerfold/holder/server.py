@@ -174,6 +174,12 @@ async def _tend(holder: Holder) -> None:
         await asyncio.sleep(min(_TEND_EVERY_S, holder.trust.settings.key_life_s))
 
 
+async def _sweep(holder: Holder) -> None:
+    while True:
+        await asyncio.sleep(_TEND_EVERY_S)
+        await holder.sweep()
+
+
 async def _close_on_strangers(server: web.Server) -> None:
     """A caller without a certificate gets time to read the metrics, and cannot hold descriptors for ever."""
     known: set[asyncio.Transport] = set()
@@ -247,6 +253,7 @@ async def serve(read_settings: Callable[[], HolderSettings], folder: Path) -> No
             asyncio.ensure_future(supervisor.keep("Closing on strangers", strangers)),
             asyncio.ensure_future(_until_free(holder, stop, hurried)),
             asyncio.ensure_future(supervisor.keep("The disk", lambda: _tend(holder), is_vital=True)),
+            asyncio.ensure_future(supervisor.keep("Sweeping shares", lambda: _sweep(holder))),
             asyncio.ensure_future(supervisor.keep("Reading the settings", lambda: _follow(holder, read))),
         ]
         for job in jobs:

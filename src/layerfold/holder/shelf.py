@@ -195,6 +195,9 @@ class Shelves:
     def terms(self) -> list[bytes]:
         return list(self._shelves)
 
+    def unused(self, for_s: float) -> list[bytes]:
+        return [terms for terms, shelf in self._shelves.items() if time.monotonic() - shelf.used_s > for_s]
+
     def get(self, terms: bytes) -> Shelf | None:
         if shelf := self._shelves.pop(terms, None):
             self._shelves[terms], shelf.used_s = shelf, time.monotonic()

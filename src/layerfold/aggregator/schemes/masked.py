@@ -264,6 +264,10 @@ class MaskedScheme(Scheme[CellTotals]):
             self._drawn.later_keys.end()
             self._services.holders.leave(self._drawn.round, tells_them=leads)
 
+    async def abandon(self) -> None:
+        if self._drawn:
+            await self._services.holders.finish(self._drawn.round)
+
     # Invite
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:

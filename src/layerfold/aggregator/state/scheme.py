@@ -208,6 +208,9 @@ class Scheme(ABC, Generic[TotalT]):
     def mask_bits(self) -> int:
         return 0
 
+    async def abandon(self) -> None:
+        """Its model has been deleted."""
+
     # Invite
 
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
