@@ -15,11 +15,12 @@ from layerfold.aggregator import memory, polling, reach, stalls
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.gate import Admission
 from layerfold.aggregator.admission.load import Load
-from layerfold.aggregator.closing.closer import Closer, quiet_stopwatch
+from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
 from layerfold.aggregator.closing.retention import Pruner
 from layerfold.aggregator.closing.turns import Turns
+from layerfold.aggregator.closing.waiting import Waiting
 from layerfold.aggregator.commons import Commons
 from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
@@ -144,7 +145,7 @@ class Aggregator:
         self._tally: Tally | None = None
         self.orphans = Orphans(settings.flush_s, self._invited)
         self.turns = Turns(server.closes)
-        self._quiet = quiet_stopwatch(settings.poll_s)
+        self._waiting = Waiting(settings.poll_s)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
         self._impasses = Impasses(2 * settings.poll_s)
@@ -346,7 +347,7 @@ class Aggregator:
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
-        knowing = self._own_sums, self._invited, self.turns, self._quiet
+        knowing = self._own_sums, self._invited, self.turns, self._waiting
         closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, *knowing)
         self._closing, keep = (exchange, closer), self.supervisor.keep
         try:

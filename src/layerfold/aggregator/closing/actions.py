@@ -27,6 +27,8 @@ class Flushing(Struct, frozen=True):
 
     quiet_s: float
     """The time since the round began to close, or since a commit last landed in it."""
+    left_s: float
+    """Until the whole wait is over."""
     flush_s: float
     fenced_in_s: float
 
@@ -139,7 +141,9 @@ def _of_an_open_round(state: State, known: Known) -> Wait | NoteReady | Move:
 def _of_a_closing_round(state: State, known: Known) -> Wait | Move:
     view, book = state
     waited = known.flushing
-    has_waited = waited and rules.may_seal(view, waited.quiet_s, waited.flush_s, waited.fenced_in_s)
+    has_waited = waited and (
+        rules.may_seal(view, waited.quiet_s, waited.flush_s, waited.fenced_in_s) or waited.left_s <= 0
+    )
     if rules.unflushed(view) and not has_waited:
         return Wait("commits", is_near=True)
     if rules.must_reopen(view, book) or rules.was_hurried_in_vain(view, book, known.now_s):

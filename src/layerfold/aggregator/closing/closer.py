@@ -21,6 +21,7 @@ from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.closing.shares import Shares
 from layerfold.aggregator.closing.turns import STUCK_S, Stage, Turns
+from layerfold.aggregator.closing.waiting import POLLS_A_GAP, Stopwatch, Waiting
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers.exchange import Exchange
 from layerfold.aggregator.peers.messages import Question, Tagged
@@ -40,36 +41,6 @@ from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
-
-_POLLS_A_GAP = 4
-"""A leader that has not looked at the ledger for so many polls was out of touch."""
-
-
-class Stopwatch:
-    """Time between two looks counts up to `gap_s`: in an outage of the ledger nobody could beat or commit.
-
-    Others may take longer to find the ledger again, so a gap also starts the time afresh, but only once.
-    """
-
-    def __init__(self, gap_s: float = math.inf) -> None:
-        self._mark: object = None
-        self._gap_s, self._was_forgiven = gap_s, False
-        self.since_s = self._looked_s = 0.0
-
-    def unchanged_s(self, *mark: object) -> float:
-        """How long the same `mark` has been given."""
-        if self._mark != mark:
-            self._mark, self.since_s, self._was_forgiven = mark, now_s(), False
-        elif (unseen_s := now_s() - self._looked_s - self._gap_s) > 0:
-            self.since_s = self.since_s + unseen_s if self._was_forgiven else now_s()
-            self._was_forgiven = True
-        self._looked_s = now_s()
-        return now_s() - self.since_s
-
-
-def quiet_stopwatch(poll_s: float) -> Stopwatch:
-    """Times a close's wait for commits. It outlives incarnations, which end whenever a commit fails."""
-    return Stopwatch(_POLLS_A_GAP * poll_s)
 
 
 def _stage_at(action: actions.Action) -> Stage | None:
@@ -102,7 +73,7 @@ class Closer:
         own_sums: Callable[[State], Sums | None],
         invited: Callable[[State], int],
         turns: Turns,
-        quiet: Stopwatch,
+        waiting: Waiting,
     ) -> None:
         self._invited = invited
         self._turns = turns
@@ -130,12 +101,15 @@ class Closer:
         """The results as they were a moment ago, for the next look alone."""
         self._progress = Stopwatch()
         self._sealed = Stopwatch()
-        self._quiet = quiet
+        self._waiting = waiting
 
     async def step(self, state: State, awaits_orphans: bool) -> bool:
         """Do what the round needs of this aggregator now. Return whether that was anything."""
         view, book = state
         self.has_followed = False
+        is_closing = view.round.phase == "closing"
+        left_s = self._waiting.left_s(view, self._flush_s, now_s()) if is_closing else math.inf
+        awaits_orphans &= rules.may_await_orphans(left_s, self._flush_s)
         standstill = actions.standstill(view, awaits_orphans)
         if standstill and not standstill.is_near:
             return False
@@ -146,10 +120,10 @@ class Closer:
             self._turns.note(book.number, "closing", values, now_s())
         elif view.leader != self._me.id:
             self._turns.note(book.number, None, values, now_s())
-        if view.round.phase == "closing" and not standstill:
-            quiet_s = self._quiet.unchanged_s(view.revision_of(records.ROUND), view.sequences)
-            fenced_in_s = self._settings.fence_after_s + _POLLS_A_GAP * self._settings.poll_s
-            flushing = actions.Flushing(quiet_s, self._flush_s, fenced_in_s)
+        if is_closing and not standstill:
+            quiet_s = self._waiting.quiet_s(view, now_s())
+            fenced_in_s = self._settings.fence_after_s + POLLS_A_GAP * self._settings.poll_s
+            flushing = actions.Flushing(quiet_s, left_s, self._flush_s, fenced_in_s)
         if view.leader != self._me.id and view.round.phase != "sealed":
             return False
         due_for_s = None
@@ -182,7 +156,7 @@ class Closer:
             case actions.Move():
                 return await self._move(state, action)
             case actions.Finish():
-                self._sealed.unchanged_s(book.number)
+                self._sealed.unchanged_s(now_s(), book.number)
                 return await self._finish_unless_idle(state)
 
     def _keep_up(self, state: State) -> None:
@@ -303,7 +277,7 @@ class Closer:
         if work.revision_of(records.ROUND) != view.revision_of(records.ROUND):
             return True  # Published since, which deleted the results.
         results = {int(i): done for i, done in work.decoded_under(records.REDUCED, records.Reduced).items()}
-        quiet_s = self._progress.unchanged_s(book.number, "sealed", len(owners), len(results))
+        quiet_s = self._progress.unchanged_s(now_s(), book.number, "sealed", len(owners), len(results))
         to_do = actions.next_work(state, me.id, owners, results, quiet_s, self._flush_s)
         if isinstance(to_do, actions.Replay):
             try:

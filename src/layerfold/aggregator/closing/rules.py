@@ -5,12 +5,14 @@ from typing import Literal
 
 from layerfold.aggregator.state.book import Book
 from layerfold.aggregator.state.view import View
+from layerfold.protocol import records
 
 Hold = Literal["paused", "spent", "phones", "thin", "any_quorum", "quorum", "reopened"]
 
 _NEARLY_ALL, _SOON_S = 0.95, 10.0
 _COMMITS_A_FLUSH = 3
 _LONGEST_FLUSH_S = 60.0
+_ORPHANS_FLUSHES = 2
 _REDUCERS_A_FLUSH = 4
 _VALUES_A_FLUSH = 4_000_000
 _MOST_GUARDS = 100
@@ -88,6 +90,27 @@ def may_seal(view: View, quiet_s: float, flush_s: float, fenced_in_s: float) -> 
     commits_s = [view.beats[member].commit_s for member in unflushed(view)]
     more_s = max(_COMMITS_A_FLUSH * max(commits_s, default=0.0), fenced_in_s - flush_s)
     return not commits_s or quiet_s >= flush_s + min(_LONGEST_FLUSH_S, more_s)
+
+
+def with_a_backlog(view: View, closing_s: float) -> list[str]:
+    """The members that have held an upload since before the close. A later incarnation has only resends."""
+    began = view.revision_of(records.ROUND)
+    old = (one for one in unflushed(view) if view.revision_of(records.MEMBER + one) < began)
+    return [one for one in old if view.beats[one].commit_s >= closing_s]
+
+
+def left_to_seal_s(closing_s: float, stuck_s: float, cleared_s: float, flush_s: float) -> float:
+    """Only a backlog that moves prolongs a close. If its server is lost, the phones may still send again.
+
+    The times are since the round began to close, since a member with a backlog last committed, and since any
+    had one.
+    """
+    longest_s = flush_s + _LONGEST_FLUSH_S
+    return min(longest_s - stuck_s, max(longest_s - closing_s, 2 * _ORPHANS_FLUSHES * flush_s - cleared_s))
+
+
+def may_await_orphans(left_s: float, flush_s: float) -> bool:
+    return left_s > -_ORPHANS_FLUSHES * flush_s
 
 
 def patience_s(largest_values: int, flush_s: float) -> float:
