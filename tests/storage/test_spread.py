@@ -420,6 +420,18 @@ def test_any_one_sound_disk_has_all_of_a_version_once_it_is_written(
     run(main, count)
 
 
+@pytest.mark.parametrize("first", range(4))
+def test_a_silent_node_holds_a_relayed_version_no_longer_whichever_node_goes_first(run, monkeypatch, first):
+    async def main(cluster):
+        cluster.nodes[0].fault, cluster.nodes[1].takes_s = "silent", 0.3
+        name, began_s = names.version_file(1, "weights", data := bytes(spread.WHOLE_BYTES)).name, now_s()
+        await cluster.client.put({name: data}, cluster.map)
+        assert now_s() - began_s < (spread.LATE + 1) * cluster.nodes[1].takes_s
+
+    monkeypatch.setattr(spread.random, "sample", lambda peers, _: [*peers[first:], *peers[:first]])
+    run(main, 4)
+
+
 def a_version(count):
     drawn = (os.urandom(spread.WHOLE_BYTES) for _ in range(count))
     return [{names.version_file(1, "weights", data).name: data} for data in drawn]
@@ -531,6 +543,18 @@ def test_no_minority_keeps_a_relayed_version_from_a_sound_node(run, count, fault
             assert now_s() - began_s < 10
 
     run(main, count)
+
+
+def test_many_silent_nodes_that_all_come_first_cost_less_than_their_timeouts(run, monkeypatch):
+    async def main(cluster):
+        for node in cluster.nodes[:27]:
+            node.fault = "silent"
+        began_s = now_s()
+        await cluster.client.put(next(iter(a_version(1))), cluster.map)
+        assert now_s() - began_s < 10
+
+    monkeypatch.setattr(spread.random, "sample", lambda peers, _: peers)
+    run(main, 55)
 
 
 @pytest.mark.parametrize("count", [4, 5, 15])

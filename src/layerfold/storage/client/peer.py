@@ -47,6 +47,7 @@ class Transfer:
     late: bool = False
     is_waiting: bool = False
     """For another node to copy from. That is no slowness of its own."""
+    waited_s: float = 0.0
 
     @property
     def pace(self) -> float:

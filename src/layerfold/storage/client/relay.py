@@ -71,6 +71,8 @@ class _Tree:
 
     def __init__(self, copy: Copy, patience_s: float) -> None:
         self._copy, self._patience_s = copy, patience_s
+        self._longest_patience_s = 2 * patience_s
+        """Half of many nodes may be silent, and longer waits would add up to more than their timeouts."""
         self._has_begun = False
         self._outsider: Peer | None = None
         self._proven: list[Peer] = []
@@ -119,6 +121,7 @@ class _Tree:
             return await self._sources.get()
         finally:
             self._waiting -= 1
+            transfer.waited_s += time.monotonic() - transfer.began_s
             transfer.began_s, transfer.is_waiting = time.monotonic(), False
 
     async def _hop_again(self, transfer: Transfer, doubted: Peer, send: Send) -> None:
@@ -142,13 +145,13 @@ class _Tree:
             raise
 
     def _add_sources(self) -> None:
-        """Silent nodes may hold every one. The waits double, in case it is the link that is slow."""
+        """Silent nodes may hold every one. The wait doubles, in case it is the link that is slow."""
         self._timer = None
         if self._waiting:
             self._has_begun = True
             for _ in range(self._spares):
                 self._sources.put_nowait(self._proven[-1] if self._proven else None)
-            self._patience_s *= 2
+            self._patience_s = min(2 * self._patience_s, self._longest_patience_s)
             self._spares *= 2
             self._timer = self._look_later()
 

@@ -238,6 +238,7 @@ class _Spread:
         sound_s = max(self._sound_s(), self._paces.usual_s(self._piece_bytes))
         # The sound nodes that finish first are the near ones, and the far ones are needed too.
         allowed_s = times * sound_s * write.pieces + write.transfer.peer.journey_s(write.transfer.size_bytes)
+        allowed_s -= min(sound_s, write.transfer.waited_s)  # A silent node costs no more for a relay's hop.
         return write.transfer.began_s + max(PATIENCE_S, allowed_s) - time.monotonic()
 
     def _leave_stragglers(self) -> None:
