@@ -79,10 +79,13 @@ class Keeper:
                     has_more = await self._is_due() and await self._turn()
                     is_idle = state.is_settled and time.monotonic() > self._busy_until
                     pause_s = pause_s if has_more else IDLE_POLL_S if is_idle else POLL_S
+                else:
+                    state.away_s = time.monotonic()
                 state.say("ledger", "")
             except _WentBack:
                 return
             except Unavailable as error:
+                state.away_s = time.monotonic()
                 state.say("ledger", await self._enrolment.explain(error))
             except (LayerfoldError, msgspec.DecodeError) as error:
                 state.say("ledger", f"repair has stopped at a record that it cannot read: {error}")
@@ -132,6 +135,7 @@ class Keeper:
 
     async def _turn(self) -> bool:
         """Return whether there is more to do at once."""
+        began_s = time.monotonic()
         self._follow(news := await self._read_news())
         if news.revision_of(records.MODELS) != self._models_revision:
             self._list(news)
@@ -154,7 +158,7 @@ class Keeper:
             raise failures[0]
         if any(shelf.has_work for shelf in self._shelves.values()):
             self._busy_until = time.monotonic() + BUSY_S
-        self._report(news.revision_of(records.STORAGE))
+        self._report(news.revision_of(records.STORAGE), began_s)
         lacks_blobs = any(shelf.missing > len(shelf.refill.lost) for shelf in self._shelves.values())
         await self._report_reach(is_stuck=lacks_blobs and not has_more)
         return has_more
@@ -214,7 +218,7 @@ class Keeper:
             sweep(self._state, self._disk.names(folder))
             self._disk.prune(folder)
 
-    def _report(self, listed_at_epoch: int) -> None:
+    def _report(self, listed_at_epoch: int, began_s: float) -> None:
         """A model that was added after `listed_at_epoch` has no shelf yet."""
         state, shelves = self._state, self._shelves.values()
         latest = {scope: shelf.catalogue.latest for scope, shelf in self._shelves.items()}
@@ -228,8 +232,11 @@ class Keeper:
         if synced_epoch := min(listed_at_epoch, *(shelf.synced_epoch for shelf in shelves)):
             state.synced_epoch = synced_epoch
             state.data.remember(is_refilling=False)
-        owed = sum(shelf.owed for shelf in shelves)
-        state.say("blobs", "" if state.synced_epoch else f"refilling: {owed} blobs to copy")
+        lacking = sum(shelf.lacking for shelf in shelves) if state.is_behind else 0
+        if state.is_behind and not lacking:
+            state.whole_s = began_s
+        owed = max(lacking, sum(shelf.owed for shelf in shelves))
+        state.say("blobs", "" if state.synced_epoch and not lacking else f"refilling: {owed} blobs to copy")
 
 
 def _newest(news: Snapshot) -> int:

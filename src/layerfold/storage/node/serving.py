@@ -81,6 +81,7 @@ async def _until_outdated(state: NodeState, peers: Peers) -> None:
                 return logs.event(log, "release_too_old", logging.ERROR, node=state.settings.name)
             state.lull.note(_signs(state, peers), loop)
             every_s = SETTLED_POLL_S if state.is_settled else WATCH_S  # Every write has a look of its own.
+            state.note_awake(every_s)
             if is_over.wait(every_s - time.monotonic() % every_s):
                 return None
         logs.event(log, "data_dir_changed", logging.WARNING, node=state.settings.name)

@@ -70,6 +70,8 @@ class Shelf:
         self._removals = 0
         self._epoch, self._reshaped, self._latest_at_epoch = 0, -1, -1
         self.synced_epoch = self.missing = self.owed = self.mending = 0
+        self.lacking = 0
+        """Files of versions that another node has."""
 
     @property
     def has_work(self) -> bool:
@@ -209,7 +211,8 @@ class Shelf:
             marked = (catalogue.entry(garbage.number_in(n)) for n in self._wanted if "-published" in n)
             made = dict(garbage.marker(entry.ref) for entry in marked if entry) | self._declared
             known = {names.scoped(name, self.scope): data for name, data in made.items()}
-            stored |= await self.refill.copy(newest_first, known, hurries=not self._state.synced_epoch)
+            hurries = self._state.is_behind or not self._state.synced_epoch
+            stored |= await self.refill.copy(newest_first, known, hurries)
             self._wanted -= stored
         return stored
 
@@ -275,7 +278,8 @@ class Shelf:
         self.refill.keep_only(files | sums)
         owed = sums | {name for name in files if garbage.number_in(name) <= self._latest_at_epoch}
         owed |= (files & self._unlisted).union(filter(garbage.is_runnable, files))
-        if not files - lost:
+        self.lacking = len(files - lost)
+        if not self.lacking:
             state.whole_through[self.scope] = catalogue.latest
         whole_through = state.whole_through.get(self.scope, -1)
         had = self._renewal.damaged | {name for name in files if garbage.number_in(name) <= whole_through}

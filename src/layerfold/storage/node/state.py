@@ -40,6 +40,8 @@ REFUSAL_SHOWN_S = 30.0
 CALLER_SHOWN_S = 15.0
 REMEMBERED_CALLERS = 64
 HUNG_S = 20.0
+FROZEN_S = 3.0
+"""A process whose timers are so late has been away."""
 REMEMBERED_WRITES = 50_000
 
 
@@ -123,6 +125,9 @@ class NodeState:
         """Those that it has had, and has found damaged or gone."""
         self.whole_through: dict[str, int] = {}
         """By scope: it has had every kept version up to this one."""
+        self.away_s, self.whole_s = -math.inf, 0.0
+        """When it was last frozen or without the ledger, and when it last had every published file."""
+        self._awake_until_s = math.inf
         self.doubts_folders = False
         """All that the ledger needs is to be looked for on the disk."""
         self.probe_due_s = math.inf
@@ -184,15 +189,25 @@ class NodeState:
         return self.serving or self.is_attached
 
     @property
+    def is_behind(self) -> bool:
+        """Versions may have been published without it."""
+        return self.holds_blobs and (self.away_s >= self.whole_s or time.monotonic() > self._awake_until_s)
+
+    def note_awake(self, next_in_s: float) -> None:
+        if (now_s := time.monotonic()) > self._awake_until_s:
+            self.away_s = now_s
+        self._awake_until_s = now_s + next_in_s + FROZEN_S
+
+    @property
     def is_settled(self) -> bool:
         has_doubts = self._touched or self.disk.set_aside or (self.doubts_folders and self.holds_blobs)
-        return not (has_doubts or any(one.words for one in self._obstacles.values()))
+        return not (has_doubts or self.is_behind or any(one.words for one in self._obstacles.values()))
 
     def signs(self) -> object:
         """For `Lull.note`: all of it that a loop may act on. The times of writes call for nothing."""
         if self.is_doubted or self.watch.is_damaged or not (self.is_settled and self.has_ledger):
             return None
-        own = vars(self) | {"probe_due_s": None, "written_s": None}
+        own = vars(self) | {"probe_due_s": None, "written_s": None, "_awake_until_s": None}
         return own, self.data.memory, folder.database_id(self.data)
 
     def announce(self, report: messages.Report | None, launched_in: str = "") -> None:
@@ -412,16 +427,19 @@ class NodeState:
         others = (one for part, one in self._obstacles.items() if part not in ("reach", "blobs"))
         disk_trouble = self._disk_trouble(room_bytes := self._room_bytes())
         # A disk that takes nothing is why a refill does not end.
+        refill = self._obstacles["blobs"]
+        if self.is_behind and not refill.words:
+            refill = Obstacle("refilling: looking for what was published while it was away")
         in_order = [
             *others,
             disk_trouble,
             self._obstacles["reach"],
-            self._obstacles["blobs"],
+            refill,
             mending,
         ]
         obstacle, cause = next((one for one in in_order if one.words), Obstacle())
         detail, (refusal, shown_until_s) = obstacle or self._ready_detail(), self._refusal
-        if time.monotonic() < shown_until_s and obstacle in ("", self._obstacles["blobs"].words):
+        if time.monotonic() < shown_until_s and obstacle in ("", refill.words):
             detail, cause = f"{obstacle or 'ready'}, but it refuses writes: {refusal.words}", refusal.cause
         return messages.NodeInfo(
             name=settings.name,
