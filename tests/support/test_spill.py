@@ -1,6 +1,12 @@
 """What has no room in the plan goes to files, and only borrows memory if the disk fails."""
 
 import asyncio
+import errno
+import os
+import signal
+import subprocess
+import sys
+import tempfile
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,6 +20,7 @@ from layerfold.learning import fixed_point
 from layerfold.learning.sums import RunningSum
 from layerfold.protocol.learning_settings import MAX_WEIGHT
 from layerfold.support import pages, spill
+from layerfold.support.stash import Stash
 
 MEGABYTE, VALUES = 1 << 20, 300_000
 
@@ -70,3 +77,42 @@ def test_beside_a_failed_disk_a_close_is_refused_what_the_plan_has_no_room_for(t
     assert pages.recycled_buffer(6 * MEGABYTE) and not pages.overflow_bytes()
     gathered.pop()
     assert spill.beyond_the_pool(MEGABYTE)
+
+
+def test_a_file_whose_disk_fails_is_damage_and_the_process_lives(tmp_path, monkeypatch):
+    """Pages that a file has lost give the same signal as those that a disk cannot read."""
+
+    def kept_open(**where):
+        descriptors.append(os.dup((file := temporary_file(**where)).fileno()))
+        return file
+
+    descriptors, temporary_file = [], tempfile.TemporaryFile
+    monkeypatch.setattr(tempfile, "TemporaryFile", kept_open)
+    spill.after(0, str(tmp_path))
+    stash, cells = Stash(VALUES, is_planned=False), spill.buffer(MEGABYTE)
+    for _, values in stash.to_change():
+        values += 1
+    np.asarray(cells).fill(1)
+    for descriptor in descriptors:
+        os.ftruncate(descriptor, 0)
+        os.close(descriptor)
+    with pytest.raises(Unavailable, match="scratch_dir"):
+        stash.read()
+    assert not any(spill.steady(cells))
+    assert spill.new_failure().errno == errno.EIO and not spill.is_a_file(spill.buffer(MEGABYTE))
+
+
+def test_any_other_mapping_that_fails_still_ends_the_process(tmp_path):
+    program = f"""
+import mmap, resource
+from layerfold.support import spill
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+spill.after(0, {str(tmp_path)!r})
+assert spill.is_a_file(spill.buffer(1 << 20))
+with open({str(tmp_path / "other")!r}, "w+b") as file:
+    file.truncate(1 << 20)
+    other = mmap.mmap(file.fileno(), 0)
+    file.truncate(0)
+other[0]
+"""
+    assert subprocess.run([sys.executable, "-c", program]).returncode == -signal.SIGBUS

@@ -1,6 +1,7 @@
 """Room for ciphertext that grows with a round's phones: spare memory while it lasts, and then files."""
 
 import contextlib
+import errno
 import logging
 import math
 import mmap
@@ -13,7 +14,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from layerfold.errors import Unavailable
-from layerfold.support import logs, pages
+from layerfold.support import _mapped, logs, pages
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +27,17 @@ class NoRoom(Unavailable):
 
 
 class _File(mmap.mmap):
-    pass
+    """If the disk fails, this turns to zeros. Its readers find that out as they would any other damage."""
+
+    _place: int | None = None
+
+    def watched(self) -> memoryview:
+        self._place = _mapped.watch(self)
+        return memoryview(self)
+
+    def __del__(self) -> None:
+        if self._place is not None:
+            _mapped.forget(self._place)
 
 
 class _Room:
@@ -44,6 +55,7 @@ class _Room:
         """The same of those that a close has in the pool."""
         self.gathering_bytes = math.inf
         self.failure: OSError | None = None
+        self.failed_files = _mapped.failures()
 
 
 _room = _Room()
@@ -62,7 +74,10 @@ def is_full() -> bool:
 
 
 def new_failure() -> OSError | None:
-    """Why a file could not be made, if that has happened since the last call."""
+    """Why a file could not be made or used, if that has happened since the last call."""
+    if _room.failed_files != (failed_files := _mapped.failures()):
+        _room.failed_files, _room.failure = failed_files, OSError(errno.EIO, os.strerror(errno.EIO))
+        distrust("a sum could not be read or written in this server's `scratch_dir`")
     failure = _room.failure
     _room.failure = None
     return failure
@@ -116,7 +131,7 @@ def _spare_or_file(size_bytes: int) -> memoryview:
         if not _room.doubts:
             with tempfile.TemporaryFile(dir=_room.folder or None) as file:
                 os.posix_fallocate(file.fileno(), 0, size_bytes)
-                return memoryview(_File(file.fileno(), size_bytes))
+                return _File(file.fileno(), size_bytes).watched()
     except OSError as error:
         logs.event(logger, "spill_failed", logging.WARNING, why=str(error))
         _room.failure = OSError(error.errno, error.strerror)  # Its traceback would keep the caller's sums.
