@@ -109,3 +109,12 @@ def test_a_stalled_scratch_disk_stops_rounds_only_if_no_aggregator_is_well():
     assert server_warnings.warnings([unwell, well], [], []) == ["Aggregator a is not ready: it stalled."]
     assert model_state._none_ready([unwell, well]) is None
     assert "it stalled" in model_state._none_ready([unwell])
+
+
+def test_nodes_that_refuse_for_room_stop_no_other_model_and_are_named():
+    sound = nodes("ready", "ready", "ready")
+    full = [replace(node, cause="full") for node in sound]
+    assert outage.most_can_write(full) and not outage.cannot_store(full)
+    assert not outage.cannot_commit([full[0], *sound[1:]])
+    assert "Make room on a, b." in outage.cannot_commit([*full[:2], sound[2]])
+    assert "Make room on a." in outage.cannot_commit([full[0], *nodes("ready", "down", "ready")[1:]])

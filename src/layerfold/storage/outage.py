@@ -69,6 +69,18 @@ def cannot_store(nodes: Sequence[NodeHealth]) -> str | None:
     )
 
 
+def cannot_commit(nodes: Sequence[NodeHealth]) -> str | None:
+    """Why a round that lacks phones may get none. Other models' commits may still fit."""
+    storing = [node for node in nodes if node.holds != "ledger"]
+    full = [node.name for node in storing if node.cause == "full"]
+    if not full or len(storing) - len({*full, *unreached(storing)}) >= majority(len(storing)):
+        return None
+    return (
+        "The round lacks phones, and too few storage nodes have room for their updates. Make room on "
+        f"{', '.join(full)}. `layerfold retention --versions N --thin` keeps fewer versions."
+    )
+
+
 def _cannot_write(nodes: Sequence[NodeHealth]) -> str | None:
     if alarmed := [node for node in nodes if node.fault == "ledger_full"]:
         return f"Rounds have stopped, because {alarmed[0].detail}."

@@ -42,6 +42,11 @@ def _next_action(view: View, book: Book, invited: int, now_s: float) -> actions.
     return actions.next_action(state, actions.Known.as_told(state, invited, now_s))
 
 
+def lacks_quorum(view: View, book: Book, now_s: float) -> bool:
+    action = _next_action(view, book, 0, now_s)
+    return isinstance(action, actions.Wait) and action.reason in ("thin", "any_quorum")
+
+
 def is_stalled(view: View, book: Book, now_s: float) -> bool:
     action = _next_action(view, book, 0, now_s)
     held = action.reason if isinstance(action, actions.Wait) else None

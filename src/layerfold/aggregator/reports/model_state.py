@@ -88,6 +88,8 @@ def of_served(
 ) -> Standing:
     """`members` are the model's own, where the caller has read every beat."""
     obstacle = footing.obstacle or (None if footing.is_cut_off else _none_ready(members))
+    if not obstacle and diagnosis.lacks_quorum(*state, now_s):
+        obstacle = outage.cannot_commit(footing.nodes)
     return _standing(state.view.config, state.view.round, obstacle, diagnosis.is_stalled(*state, now_s))
 
 
