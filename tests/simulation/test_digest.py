@@ -235,3 +235,22 @@ async def test_old_claims_go_a_few_at_a_time_and_the_open_rounds_stay(world, mon
     await asyncio.sleep(10)
     assert [*world.ledger.read(under(records.CLAIMS)).entries] == [world.history.round.claim_key("acme/a")]
     assert left[-1] == 0 and max(before - after for before, after in itertools.pairwise(left)) <= 40
+
+
+def test_a_full_batch_of_claims_fits_in_one_call_beside_any_number_of_bookkeepers():
+    async def main(world):
+        *_, last = await world.start(servers=10, goal=1000, aggregator={"bookkeepers": 9})
+        await asyncio.sleep(2)
+        sizes, real = [], last.link.read
+
+        async def read(*keys, after=None):
+            sizes.append(len(keys) + (len(after.puts) + len(after.deletes) if after else 0))
+            return await real(*keys, after=after)
+
+        last.link.read = read
+        for wave in range(3):
+            last.core.tracker.ask_for_claims([f"asked-{i}" for i in range(40)])
+            await asyncio.gather(*(counted(last, world.update(f"p{wave}-{i}")) for i in range(120)))
+        return max(sizes)
+
+    assert 2 * claims._MAX_BATCH < simulate(main) <= tracker._MOST_ASKED

@@ -41,7 +41,8 @@ _Read = TypeVar("_Read", bound=State)
 _COMMITS_A_READ = 32
 _READS_A_STEP = 8
 """A bookkeeper that is further behind goes on serving from the digest while it catches up."""
-_MOST_WATCHED = 8
+_MOST_WATCHED = 6
+"""Two keys each. With more, a full batch of claims and a beat would not fit in the call."""
 _MOST_ASKED = MAX_OPERATIONS - 2
 """Outside the first scope, each of the two shared keys among the live ones takes an operation."""
 _ATTEMPTS = 5
@@ -332,7 +333,7 @@ class Tracker:
             if view.round.phase != "open" and not (view.is_booked or book.final):
                 asked.append(records.FINAL)
             taken = len(asked) + len(also) + len(transaction.puts) + len(transaction.deletes)
-            asked += extras[: _MOST_ASKED - taken]
+            asked += extras[: max(0, _MOST_ASKED - taken)]
         return _Reply(asked, (await self._read([*asked, *also], transaction)).snapshot)
 
     async def _read(self, asked: Sequence[str | Span], after: Transaction) -> _Reply:
