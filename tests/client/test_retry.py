@@ -1,5 +1,6 @@
 import pytest
 
+from layerfold.client.machine.world import Broken
 from layerfold.client.retry import Backoff, Setback, Silences, judge
 from layerfold.errors import LayerfoldError
 from layerfold.protocol.reasons import Problem, Reason, Refusal
@@ -73,3 +74,12 @@ def test_one_hopeless_server_does_not_end_the_call():
     for _ in range(10):
         assert backoff.after(Setback("bad certificate", hopeless=True), 0, 0).move
         assert backoff.after(Setback("down"), 0, 0).move
+
+
+@pytest.mark.parametrize("servers", [1, 2, 5])
+def test_once_no_server_has_said_a_word_each_turn_through_them_waits_seconds(servers):
+    backoff = Backoff(servers, patience_s=60)
+    waits_s = [backoff.after(Broken("reset"), 0, jitter=0).wait_s for _ in range(3 * servers)]
+    assert waits_s == [0] * servers + [3, *[0] * (servers - 1)] * 2
+    backoff.after(Setback("overloaded", reason="overloaded"), 0, 0)
+    assert backoff.after(Broken("reset"), 0, jitter=0).wait_s == 0

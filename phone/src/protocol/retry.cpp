@@ -6,6 +6,7 @@ namespace layerfold {
 namespace {
 
 constexpr double SILENCES_REMEMBERED_S = 300, FIRST_BACKOFF_S = 0.1, LONGEST_BACKOFF_S[] = {4, 60};
+constexpr double PAUSE_SHARE = 1.0 / 20;
 constexpr size_t SILENCES_REMEMBERED = 30, UPLOAD_PASSES = 4;
 
 bool is_about_one_server(const std::string& reason) {
@@ -56,12 +57,15 @@ void Gains::sending_from(const std::string& url, uint64_t offset) {
 
 std::optional<Backoff::Step> Backoff::after(const Setback& setback, double now_s, double jitter) {
     if (!first_failure_s_ || setback.is(Setback::progressed))
-        first_failure_s_ = now_s, failures_ = stays_ = 0;
+        first_failure_s_ = now_s, failures_ = stays_ = wordless_ = 0;
     double longest_s =
         std::clamp((now_s - *first_failure_s_) / 4, LONGEST_BACKOFF_S[0], LONGEST_BACKOFF_S[1]);
     double backoff_s =
         std::min(longest_s, FIRST_BACKOFF_S * (1 << std::min<size_t>(16, failures_ / servers_)));
     double wait_s = setback.retry_after_s + backoff_s * jitter;
+    wordless_ = setback.is(Setback::broken) && !setback.is(Setback::stay) ? wordless_ + 1 : 0;
+    if (wordless_ > servers_ && (wordless_ - 1) % servers_ == 0)
+        wait_s = std::max(wait_s, PAUSE_SHARE * std::min(patience_s_, LONGEST_BACKOFF_S[1]) * (1 + jitter));
     failures_++;
     hopeless_ = setback.is(Setback::hopeless) ? hopeless_ + 1 : 0;
     bool is_late = now_s + wait_s > *first_failure_s_ + patience_s_;

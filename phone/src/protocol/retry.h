@@ -88,7 +88,7 @@ class Backoff {
     std::optional<Step> after(const Setback&, double now_s, double jitter);
 
   private:
-    size_t servers_, failures_ = 0, hopeless_ = 0, stays_ = 0;
+    size_t servers_, failures_ = 0, hopeless_ = 0, stays_ = 0, wordless_ = 0;
     double patience_s_;
     std::optional<double> first_failure_s_;
 };

@@ -15,6 +15,9 @@ _UPLOAD_PASSES = 4
 _FIRST_BACKOFF_S = 0.1
 _LONGEST_BACKOFF_S = (4.0, 60.0)
 """Between these, a quarter of the time spent failing. A long outage then ends in no stampede."""
+_PAUSE_SHARE = 1 / 20
+"""Of the patience, so 3 to 6 s, after each turn in which no server said a word. Full ones cannot say when
+to come back."""
 _ABOUT_ONE_SERVER = {
     reason.value
     for reason in (Reason.BEHIND, Reason.OVERLOADED, Reason.DRAINING, Reason.UNAVAILABLE, Reason.MAKER_FULL)
@@ -50,6 +53,9 @@ class Timeouts:
 
 class Setback(Exception):
     """An attempt failed, and another may succeed."""
+
+    is_wordless = False
+    """No answer came."""
 
     def __init__(
         self,
@@ -145,17 +151,20 @@ class Backoff:
 
     def __init__(self, servers: int, patience_s: float) -> None:
         self._servers, self._patience_s = servers, patience_s
-        self._failures = self._hopeless = self._stays = 0
+        self._failures = self._hopeless = self._stays = self._wordless = 0
         self._first_failure_at: float | None = None
 
     def after(self, setback: Setback, now_s: float, jitter: float) -> Step | None:
         """`jitter` is a random number from 0 to 1. None means that it is time to give up."""
         if self._first_failure_at is None or setback.progressed:
-            self._first_failure_at, self._failures, self._stays = now_s, 0, 0
+            self._first_failure_at, self._failures, self._stays, self._wordless = now_s, 0, 0, 0
         least_s, most_s = _LONGEST_BACKOFF_S
         longest_s = min(most_s, max(least_s, (now_s - self._first_failure_at) / 4))
         backoff_s = min(longest_s, _FIRST_BACKOFF_S * 2 ** min(16, self._failures // self._servers))
         wait_s = setback.retry_after_s + backoff_s * jitter
+        self._wordless = self._wordless + 1 if setback.is_wordless and not setback.stay else 0
+        if self._wordless > self._servers and (self._wordless - 1) % self._servers == 0:
+            wait_s = max(wait_s, _PAUSE_SHARE * min(self._patience_s, _LONGEST_BACKOFF_S[1]) * (1 + jitter))
         self._failures += 1
         self._hopeless = self._hopeless + 1 if setback.hopeless else 0
         is_late = now_s + wait_s > self._first_failure_at + self._patience_s

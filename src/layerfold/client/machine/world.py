@@ -16,6 +16,8 @@ Ts = TypeVarTuple("Ts")
 class Broken(Setback):
     """The link failed or fell silent, so the answer is missing or cut."""
 
+    is_wordless = True
+
 
 class UnknownCertificate(Broken):
     pass
