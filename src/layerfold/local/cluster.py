@@ -32,7 +32,7 @@ from layerfold.protocol.settings import RoundSettings
 from layerfold.storage import connect, roles
 from layerfold.storage.node.etcd.child import find_etcd
 from layerfold.support import config, files
-from layerfold.support.tls import Identity, client_context, is_loopback
+from layerfold.support.tls import Identity, client_context, is_loopback, operator_context
 from layerfold.trust import keys, seal
 from layerfold.trust.authority import Authority
 
@@ -235,7 +235,7 @@ class LocalCluster:
         self.operator_key = self._key("operator.pem")
         self.maker_keys = {maker: self._key(f"makers/{maker}.pem") for maker in self._makers}
         self.identity = self._certificate("operator", "127.0.0.1")
-        self.ssl_context = ssl.create_default_context(cafile=self.identity.ca) if self.identity else None
+        self.ssl_context = operator_context(self.identity.ca) if self.identity else None
         self.storage = [self._node("storage", index) for index in range(self.plan.storage_nodes)]
         self.ledger_nodes = [self._node("ledger", index) for index in range(self.plan.ledger_nodes)]
         self.aggregators = [self._node("aggregator", index) for index in range(self._aggregator_count)]

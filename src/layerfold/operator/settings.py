@@ -15,7 +15,7 @@ from layerfold.protocol import tokens
 from layerfold.protocol.masking import Seat
 from layerfold.support import config
 from layerfold.support.patterns import described
-from layerfold.support.tls import Identity, is_loopback
+from layerfold.support.tls import Identity, is_loopback, operator_context
 from layerfold.trust.keys import load_key
 
 FILE_NAME = "operator.toml"
@@ -31,10 +31,10 @@ class Servers(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omi
     ca: str | None = None
     """What signed the aggregators' certificates, if the system does not trust it already."""
 
-    def ssl_context(self) -> ssl.SSLContext | None:
-        """For calls to the aggregators. None means the system's own trust."""
+    def ssl_context(self) -> ssl.SSLContext:
+        """For calls to the aggregators."""
         try:
-            return ssl.create_default_context(cafile=self.ca) if self.ca else None
+            return operator_context(self.ca or None)
         except OSError as error:
             raise LayerfoldError(f"cannot load the CA certificate {self.ca}: {error}") from None
 

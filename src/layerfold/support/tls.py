@@ -161,6 +161,13 @@ def client_context(identity: Identity) -> ssl.SSLContext:
     return context
 
 
+def operator_context(ca: str | None) -> ssl.SSLContext:
+    """It offers only what servers take. So at a full door it has a line apart from Python's phones."""
+    context = ssl.create_default_context(cafile=ca)
+    context.set_ciphers("@SECLEVEL=2:ECDHE+AESGCM:ECDHE+CHACHA20")
+    return context
+
+
 def server_context(identity: Identity) -> ssl.SSLContext:
     """The same for a server. It lets a caller without a certificate in, so look at each one's `peercert`."""
     context = _FollowingContext(ssl.PROTOCOL_TLS_SERVER)

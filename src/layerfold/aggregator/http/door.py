@@ -2,7 +2,7 @@
 
 Native threads accept, shake hands, and queue each request by its kind. The loop takes a few of each kind in
 a turn. So a flood of one kind delays no other, the loop's own work is never far behind, and what the loop has
-no room for is refused without it.
+no room for is refused without it. Handshakes that would take the loop's processor wait: see `lobby.c`.
 """
 
 import asyncio
@@ -16,9 +16,11 @@ from collections.abc import Callable
 from layerfold.aggregator import metrics
 from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.http import plain_requests
-from layerfold.aggregator.http.queueing import LONGEST_WAIT_S, MOST_AT_A_TIME, Lateness, Stride
+from layerfold.aggregator.http.queueing import LONGEST_WAIT_S, MOST_AT_A_TIME, Lateness, Precedence, Stride
 from layerfold.aggregator.settings import AggregatorSettings
+from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason, Refusal
+from layerfold.support import run_times
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
@@ -26,9 +28,9 @@ from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Lane
 
-_UPLOADS = 2
+_CHECK_INS, _UPLOADS = 1, 2
 _KINDS = {
-    b"POST /v1/check": 1,
+    b"POST /v1/check": _CHECK_INS,
     b"PUT /v1/updates": _UPLOADS,
     b"PATCH /v1/updat": _UPLOADS,
     b"GET /v1/updates": _UPLOADS,
@@ -57,6 +59,17 @@ _UPLOAD_LAG_S = 1.0
 """When transfers wait this long for a thread, new ones are refused."""
 _TOO_MANY = Refusal(Reason.OVERLOADED, "this server has too many requests", 4)
 _REFUSAL = plain_requests.refusal(_TOO_MANY, b"", keeps_alive=False)
+_COME_BACK = plain_requests.message(ComeBack("not_sampled", 15.0, 90.0), b"", keeps_alive=False)
+"""For a check-in in a standing queue. A refused one would be asked again for a minute."""
+_REFUSALS = tuple(_COME_BACK if kind == _CHECK_INS else _REFUSAL for kind in range(1 + max(_KINDS.values())))
+_MOST_IN_LOBBY, _LOBBY_SHARE = 32_768, 1 / 3
+_MOST_KEPT, _KEPT_SHARE = 8192, 1 / 16
+"""Of the descriptors."""
+
+
+def kept_descriptors(open_files: int) -> int:
+    """Phones that train keep connections below this. The kernel gives out the lowest that is free."""
+    return min(_MOST_KEPT, int(_KEPT_SHARE * open_files))
 
 
 class Door:
@@ -70,14 +83,17 @@ class Door:
         self.greetings = Lane(self.hearing, "handshakes", threads, 3, self._on_greeted)
         self.uploads = Lane(self._transfers, "uploads", threads, 0, gathering_bytes=settings.kernel_bytes)
         self.downloads = Lane(self._transfers, "downloads", threads, 6, gathering_bytes=settings.kernel_bytes)
-        self.greetings.native.expect(_KINDS, QUEUE_LIMIT, _REFUSAL, settings.idle_s, open_files * 7 // 8)
+        lobby = min(_MOST_IN_LOBBY, int(_LOBBY_SHARE * open_files)), kept_descriptors(open_files)
+        self.greetings.native.expect(
+            _KINDS, QUEUE_LIMIT, _REFUSALS, settings.idle_s, open_files * 7 // 8, *lobby
+        )
         self.hearing.add(self.greetings.native.loops_poller(), self._hear_kept)
-        self._queues = [deque[Connection]() for _ in range(1 + max(_KINDS.values()))]
+        self._queues = [deque[Connection]() for _ in _REFUSALS]
         """Of connections that have a protocol."""
         self._lateness = [Lateness() for _ in self._queues]
         self._taken = Counter[int]()
         """Requests of each kind since the last tick."""
-        self._stride = Stride()
+        self._stride, self._precedence = Stride(), Precedence()
         self._admitted_s = 0.0
         self._longest_wait_s = 0.0
         """Of the requests just taken. With no queue, that is about one turn of the loop."""
@@ -114,6 +130,7 @@ class Door:
         if any(one.is_standing(time.monotonic()) for one in self._lateness):
             every_s = 0.0  # A request would be refused for having waited for its batch.
         self.hearing.batch(every_s)
+        self._precedence.batch_s = every_s
         self.greetings.native.nap_after_work(every_s > 0)
         self._transfers.batch(every_s / _TRANSFER_BATCHES)
 
@@ -235,6 +252,8 @@ class Door:
             if refused := figures[0].refused - before[0].refused:
                 self._count_refusals(refused)
             self._limit_waits()
+            if self._credentials:  # Without TLS, a new connection costs less here than in the lobby.
+                self.greetings.native.give_way(self._precedence.behind_s(*run_times.of_this_thread_s()))
             received, sent = (figures[lane].moved_bytes - before[lane].moved_bytes for lane in (1, 2))
             self._load.observe(sent, received, took_s, now_s())
             self.downloads.limit(self._load.headroom.downloads_bytes_per_s)

@@ -16,6 +16,9 @@ LONGEST_WAIT_S = 0.4
 """In a standing queue. A request that has waited longer is refused."""
 _BURST_S = 3.0
 """A queue that clears within this time was a burst, or the rest of a stall. All of it is served."""
+_BEHIND_S = 0.1
+_SHORT_OF_CORES = 0.15
+"""The loop's wait for a core, over its time on one."""
 
 
 class Stride:
@@ -34,6 +37,24 @@ class Stride:
 
     def _adjust(self, is_full: bool) -> None:
         self.requests = max(1, self.requests // 2) if is_full else min(MOST_AT_A_TIME, self.requests + 1)
+
+
+class Precedence:
+    """When new handshakes must give way to the loop: only if they take its processor.
+
+    On cores of their own they cost the loop nothing, and each lets a phone hear when to come back.
+    """
+
+    def __init__(self) -> None:
+        self.batch_s = 0.0
+        """Requests may wait this long on purpose."""
+        self._ran_s = self._waited_s = 0.0
+
+    def behind_s(self, ran_s: float, waited_s: float) -> float:
+        """They give way while a request has waited this long. The loop's times are since it began."""
+        is_short = waited_s - self._waited_s > _SHORT_OF_CORES * (ran_s - self._ran_s)
+        self._ran_s, self._waited_s = ran_s, waited_s
+        return self.batch_s + _BEHIND_S if is_short else math.inf
 
 
 class Lateness:

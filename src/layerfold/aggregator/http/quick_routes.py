@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http import plain_requests as plain
 from layerfold.aggregator.http.answers import as_refusal, note_refusal
-from layerfold.aggregator.http.door import Door
+from layerfold.aggregator.http.door import Door, kept_descriptors
 from layerfold.aggregator.http.download import Found
 from layerfold.aggregator.http.phone_routes import Work
 from layerfold.aggregator.http.switchboard import Switchboard
@@ -32,8 +32,6 @@ _BATCHED_PER_S, _BATCHED_IF_PACED_PER_S = range(8, 400), range(2, 400)
 """Phones turned away. With fewer, phones are scarce or a batch is empty. With more, the loop is warm."""
 _IDLES_IN_A_TURN = 5
 """A phone that trains keeps its connection for its upload: journal/one-connection-a-turn.md."""
-_MOST_KEPT, _KEPT_SHARE = 8192, 1 / 16
-"""Of the descriptors. The kernel gives out the lowest that is free, so only those below both are kept so."""
 
 
 def _date() -> bytes:
@@ -45,7 +43,7 @@ class QuickRoutes:
         self, host: Host, phones: Switchboard, make_full: Callable[[], asyncio.Protocol], open_files: int
     ) -> None:
         self._host, self._phones, self._make_full = host, phones, make_full
-        self._kept_descriptors = min(_MOST_KEPT, _KEPT_SHARE * open_files)
+        self._kept_descriptors = kept_descriptors(open_files)
         self._needs_certificate = bool(host.settings.tls and host.settings.tls.ca)
         self._tasks = set[asyncio.Task[None]]()
         self._date, self._is_closed, self._turned_away = _date(), False, 0

@@ -71,9 +71,23 @@ class Lane:
     def take_finished(self) -> tuple[object, int] | None:
         """A job's token, and the bytes that it moved."""
     def expect(
-        self, kinds: dict[bytes, int], queue_limit: int, refusal: bytes, greeting_s: float, ceiling: int, /
+        self,
+        kinds: dict[bytes, int],
+        queue_limit: int,
+        refusals: tuple[bytes, ...],
+        greeting_s: float,
+        ceiling: int,
+        lobby_limit: int,
+        lobby_floor: int,
+        /,
     ) -> None:
-        """`kinds` gives the queue for a connection whose first bytes are these. Any other goes to queue 0."""
+        """`kinds` gives the queue for a connection whose first bytes are these. Any other goes to queue 0.
+
+        `refusals` are by kind, for a long wait, and a full queue gives the first. Up to `lobby_limit`
+        connections wait for their handshakes, with descriptors from `lobby_floor` up.
+        """
+    def give_way(self, behind_s: float, /) -> None:
+        """From now on, begin few handshakes while any request has waited this long for the loop."""
     def use_context(self, context: int, /) -> None: ...
     def limit(self, bytes_per_s: float, /) -> None: ...
     def nap_after_work(self, is_wanted: bool, /) -> None: ...

@@ -28,7 +28,9 @@ static const double CALLING_S = 0.001; /* between calls for one more thread, or 
 static const double NAP_S = 0.02;
 enum { NAP_LINKS = 4 };
 static const double SAVED_S = 0.1; /* a lane under a limit may make up for this much idleness */
-static const double HANDSHAKE_WAIT_S = 1.0; /* in a crowd, a connection that waits this long is dropped */
+enum { BEGUN_AHEAD = 8 }; /* enough to keep the threads busy, and so few that a line's turn comes soon */
+/* A counted phone makes two requests or more, so at this rate a backlog shrinks. At none, one flood would shut all out. */
+enum { REQUESTS_A_HANDSHAKE = 4 };
 
 typedef struct {
     Link *first, *last;
@@ -59,13 +61,17 @@ typedef struct {
     Queue finished;
 
     void *context;
-    int ceiling, opening_count;
+    int opening_count;
     double greeting_s;
     struct { char text[16]; int kind; } openings[MAX_OPENINGS];
     Queue greeted[MAX_KINDS];
     double longest_wait_s[MAX_KINDS]; /* 0 for no limit */
     Py_ssize_t queue_limit, refused, overdue[MAX_KINDS];
-    PyObject *refusal;
+    PyObject *refusals; /* bytes, by kind, for a long wait. A full queue gives the first. */
+
+    Lobby lobby;
+    double behind_s;    /* the loop is behind once a request has waited this long */
+    Py_ssize_t earned;  /* requests that the loop has taken since the last handshake began */
 } Lane;
 
 /* The functions from here to `work` are called with the lock held, unless they say otherwise. */
@@ -156,23 +162,54 @@ static void sweep(Lane *lane, double at_s) {
     lane->sweep_s = Py_MAX(next_s, at_s + SWEEP_S);
 }
 
+static bool loop_is_behind(Lane *lane) {
+    double since_s = now_s() - lane->behind_s;
+    for (int kind = 0; kind < MAX_KINDS; kind++)
+        if (lane->greeted[kind].first && lane->greeted[kind].first->ready_s < since_s) return true;
+    return false;
+}
+
+/* What has begun goes first. And while the loop is behind, each handshake must be earned by requests that it took. */
+static bool may_begin(Lane *lane) {
+    if (lane->ready_count >= (lane->context ? BEGUN_AHEAD : CROWD)) return false;
+    return lane->earned >= REQUESTS_A_HANDSHAKE || !loop_is_behind(lane);
+}
+
+/* It takes the descriptor. */
+static void begin(Lane *lane, Arrival arrival) {
+    Link *link = make_room(lane, arrival.fd) ? link_new(arrival.fd) : NULL;
+    if (!link) return lane->refused++, (void)close(arrival.fd);
+    link->job = GREET, link->wanted = 1, link->rank_s = now_s(), link->deadline_s = link->rank_s + lane->greeting_s;
+    link->is_from_plain_port = arrival.is_from_plain_port, lane->earned = 0;
+    make_ready(lane, link, link->rank_s);
+}
+
+/* Lets go of the lock meanwhile. */
+static void call_from_lobby(Lane *lane) {
+    Arrival arrival;
+    if (!lane->lobby.length || !may_begin(lane)) return;
+    pthread_mutex_unlock(&lane->lock);
+    bool is_found = lobby_call(&lane->lobby, &arrival);
+    pthread_mutex_lock(&lane->lock);
+    if (is_found) begin(lane, arrival);
+}
+
 /* Without the lock. The kernel gives out the lowest free descriptor, so all below a new one are in use. */
 static void accept_some(Lane *lane, int listener, int mark) {
     for (int i = 0, fd; i < EVENTS; i++) {
-        if ((fd = accept4(listener, NULL, NULL, SOCK_NONBLOCK | SOCK_CLOEXEC)) < 0) {
+        struct sockaddr_storage from;
+        if ((fd = accept4(listener, (struct sockaddr *)&from, &(socklen_t){sizeof from}, SOCK_NONBLOCK | SOCK_CLOEXEC)) < 0) {
             if (errno != EAGAIN && errno != ECONNABORTED) usleep(10000); /* out of descriptors or memory */
             break;
         }
         pthread_mutex_lock(&lane->lock);
-        bool has_room = fd < lane->ceiling && lane->ready_count < 2 * CROWD * lane->thread_count;
-        Link *link = has_room && make_room(lane, fd) ? link_new(fd) : NULL;
-        if (link) {
-            link->job = GREET, link->wanted = 1, link->rank_s = now_s(), link->deadline_s = link->rank_s + lane->greeting_s;
-            link->is_from_plain_port = mark == PLAIN_LISTENER;
-            make_ready(lane, link, link->rank_s);
-        } else lane->refused++;
+        Arrival arrival = {fd, mark == PLAIN_LISTENER, mark == PLAIN_LISTENER || !lane->context, now_s()};
+        bool has_room = fd < lane->lobby.ceiling, must_wait = lane->lobby.length || !may_begin(lane);
+        if (!has_room) lane->refused++;
+        else if (!must_wait) begin(lane, arrival);
         pthread_mutex_unlock(&lane->lock);
-        if (!link) close(fd);
+        if (!has_room) close(fd);
+        else if (must_wait) lobby_join(&lane->lobby, arrival, &from);
     }
     watch(lane->poller, listener, EPOLLIN | EPOLLONESHOT, mark);
 }
@@ -180,7 +217,7 @@ static void accept_some(Lane *lane, int listener, int mark) {
 /* Without the lock, in the first thread, when nothing is ready. A lane that has been quiet hears at once. */
 static int rest(Lane *lane, struct epoll_event *events, double wait_s) {
     double began_s = now_s();
-    bool will_nap = lane->naps_after_work && lane->has_heard;
+    bool will_nap = (lane->naps_after_work && lane->has_heard) || lane->lobby.length; /* nothing says when those may begin */
     int count = will_nap || lane->napped_s ? epoll_wait(lane->poller, events, EVENTS, 0) : 0;
     if (!count) {
         lane->napped_s = will_nap ? began_s : 0;
@@ -225,9 +262,10 @@ static Queue *queue_for(Lane *lane, Link *link) {
 }
 
 /* Lets go of the lock meanwhile. A link that has said nothing gets no answer. */
-static void refuse(Lane *lane, Link *link) {
+static void refuse(Lane *lane, Link *link, int kind) {
     pthread_mutex_unlock(&lane->lock);
-    if (link->moved) link_say(link, PyBytes_AS_STRING(lane->refusal), PyBytes_GET_SIZE(lane->refusal));
+    PyObject *words = PyTuple_GET_ITEM(lane->refusals, kind);
+    if (link->moved) link_say(link, PyBytes_AS_STRING(words), PyBytes_GET_SIZE(words));
     link_close(link);
     pthread_mutex_lock(&lane->lock);
 }
@@ -237,14 +275,13 @@ static void join_queue(Lane *lane, Queue *queue, Link *link) {
     int kind = queue - lane->greeted;
     double oldest_s = lane->longest_wait_s[kind] ? now_s() - lane->longest_wait_s[kind] : -INFINITY;
     enqueue(lane, queue, link);
-    while (queue->length > 1 && queue->first->ready_s < oldest_s) lane->overdue[kind]++, refuse(lane, dequeue(queue));
+    while (queue->length > 1 && queue->first->ready_s < oldest_s) lane->overdue[kind]++, refuse(lane, dequeue(queue), kind);
 }
 
 /* Lets go of the lock meanwhile. */
 static void serve(Lane *lane, Link *link, bool is_by_loop) {
     double began_s = now_s();
     bool is_greeting = link->job == GREET, is_new = is_greeting && !link->has_begun;
-    bool is_shed = is_new && lane->ready_count > CROWD && began_s - link->ready_s > HANDSHAKE_WAIT_S;
     void *context = link->is_from_plain_port ? NULL : lane->context;
     lane->gathering_bytes -= link_held_bytes(link);
     int shares = link->job == SEND ? SENDING_SHARES : GATHERING_SHARES;
@@ -255,7 +292,7 @@ static void serve(Lane *lane, Link *link, bool is_by_loop) {
 
     Py_ssize_t before = link->moved;
     link->has_begun = true;
-    bool has_failed = is_shed || (is_new && !link_secure(link, context, true));
+    bool has_failed = is_new && !link_secure(link, context, true);
     Progress why = has_failed ? FINISHED : link_step(link);
     double ended_s = now_s();
     if (ended_s >= link->deadline_s) why = FINISHED;
@@ -271,7 +308,7 @@ static void serve(Lane *lane, Link *link, bool is_by_loop) {
     else if (why != FINISHED) make_wait(lane, link, why, is_by_loop && why == WANTS_READ ? lane->loops_poller : lane->poller);
     else if (!is_greeting) enqueue(lane, &lane->finished, link);
     else if (link->moved && queue_for(lane, link)->length < lane->queue_limit) join_queue(lane, queue_for(lane, link), link);
-    else lane->refused += is_shed || link->moved > 0, refuse(lane, link);
+    else lane->refused += link->moved > 0, refuse(lane, link, 0);
 }
 
 static void rouse(Lane *lane) {
@@ -290,6 +327,7 @@ static void *work(void *argument) {
     bool is_first = !lane->has_first;
     lane->has_first = true;
     while (!lane->is_stopping) {
+        call_from_lobby(lane);
         /* Under a flood of connections, accepting after every step would leave no time for handshakes. */
         if (lane->ready_count ? now_s() >= lane->heard_s + HEARING_S : is_first) hear(lane, is_first, !lane->ready_count);
         if (lane->ready_count > 1 && now_s() > Py_MAX(lane->rested_s + BEHIND_S, lane->called_s + CALLING_S))
@@ -333,6 +371,7 @@ static PyObject *Lane_stop(Lane *lane, PyObject *unused) {
     pthread_cond_broadcast(&lane->needed);
     pthread_mutex_unlock(&lane->lock);
     while (lane->thread_count) pthread_join(lane->threads[--lane->thread_count], NULL);
+    lobby_clear(&lane->lobby);
     sweep(lane, INFINITY);
     while (lane->ready_count) abandon(lane, take_oldest(lane));
     for (int kind = 0; kind < MAX_KINDS; kind++)
@@ -345,7 +384,7 @@ static void Lane_dealloc(Lane *lane) {
     while (lane->finished.length) Py_XDECREF(hand_back(dequeue(&lane->finished)));
     close(lane->poller), close(lane->loops_poller), close(lane->kick), close(lane->news);
     free(lane->waiting), free(lane->ready);
-    Py_XDECREF(lane->refusal);
+    Py_XDECREF(lane->refusals);
     Py_TYPE(lane)->tp_free(lane);
 }
 
@@ -357,8 +396,8 @@ static PyObject *Lane_create(PyTypeObject *type, PyObject *args, PyObject *keywo
     if (!PyArg_ParseTuple(args, "siin", &name, &threads, &niceness, &gathering_bytes)) return NULL;
     if (!(lane = (Lane *)type->tp_alloc(type, 0))) return NULL;
     snprintf(lane->name, sizeof lane->name, "%s", name);
-    lane->niceness = niceness, lane->sweep_s = INFINITY, lane->most_gathering_bytes = Py_MAX(0, gathering_bytes);
-    pthread_mutex_init(&lane->lock, NULL), pthread_cond_init(&lane->needed, NULL);
+    lane->niceness = niceness, lane->sweep_s = lane->behind_s = INFINITY, lane->most_gathering_bytes = Py_MAX(0, gathering_bytes);
+    pthread_mutex_init(&lane->lock, NULL), pthread_mutex_init(&lane->lobby.lock, NULL), pthread_cond_init(&lane->needed, NULL);
     pthread_attr_t attributes;
     pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, STACK_BYTES);
     lane->poller = epoll_create1(EPOLL_CLOEXEC), lane->loops_poller = epoll_create1(EPOLL_CLOEXEC);
@@ -421,7 +460,7 @@ static PyObject *Lane_answer(Lane *lane, PyObject *args) {
     int is_last, is_by_loop;
     double patience_s;
     if (!PyArg_ParseTuple(args, "O!y#dpp", &LinkType, &owner, &text, &size, &patience_s, &is_last, &is_by_loop)) return NULL;
-    if (owner->is_busy || !owner->link->has_begun || !lane->refusal)
+    if (owner->is_busy || !owner->link->has_begun || !lane->refusals)
         return PyErr_Format(PyExc_RuntimeError, "this needs a link that was greeted and is not in use");
     Link *link = owner->link, *husk = link_new(-1);
     if (!husk) return PyErr_NoMemory();
@@ -452,6 +491,7 @@ static Link *take(Lane *lane, Queue *queue) {
     if (!queue->length) return NULL; /* The lock's holder may have lost its core. A newcomer brings news. */
     pthread_mutex_lock(&lane->lock);
     Link *link = dequeue(queue);
+    lane->earned += queue != &lane->finished;
     pthread_mutex_unlock(&lane->lock);
     return link;
 }
@@ -494,17 +534,21 @@ static PyObject *Lane_take_overdue_count(Lane *lane, PyObject *kind) {
 }
 
 static PyObject *Lane_expect(Lane *lane, PyObject *args) {
-    PyObject *openings, *refusal, *text, *kind;
-    if (lane->refusal) return PyErr_Format(PyExc_RuntimeError, "this is set once");
-    if (!PyArg_ParseTuple(args, "O!nSdi", &PyDict_Type, &openings, &lane->queue_limit, &refusal, &lane->greeting_s, &lane->ceiling)) return NULL;
+    PyObject *openings, *refusals, *text, *kind;
+    if (lane->refusals) return PyErr_Format(PyExc_RuntimeError, "this is set once");
+    if (!PyArg_ParseTuple(args, "O!nO!diii", &PyDict_Type, &openings, &lane->queue_limit, &PyTuple_Type, &refusals, &lane->greeting_s,
+                          &lane->lobby.ceiling, &lane->lobby.capacity, &lane->lobby.floor)) return NULL;
+    Py_ssize_t kinds = 0;
+    while (kinds < Py_MIN(PyTuple_GET_SIZE(refusals), MAX_KINDS) && PyBytes_Check(PyTuple_GET_ITEM(refusals, kinds))) kinds++;
+    if (!kinds) return PyErr_Format(PyExc_ValueError, "each kind needs a refusal");
     for (Py_ssize_t place = 0; PyDict_Next(openings, &place, &text, &kind); lane->opening_count++) {
         long index = PyLong_AsLong(kind);
-        if (lane->opening_count == MAX_OPENINGS || !PyBytes_Check(text) || index < 0 || index >= MAX_KINDS)
+        if (lane->opening_count == MAX_OPENINGS || !PyBytes_Check(text) || index < 0 || index >= kinds)
             return PyErr_Format(PyExc_ValueError, "too many openings, or one that is wrong");
         snprintf(lane->openings[lane->opening_count].text, sizeof lane->openings[0].text, "%s", PyBytes_AS_STRING(text));
         lane->openings[lane->opening_count].kind = index;
     }
-    lane->refusal = Py_NewRef(refusal);
+    lane->refusals = Py_NewRef(refusals);
     Py_RETURN_NONE;
 }
 
@@ -528,6 +572,15 @@ static PyObject *Lane_limit(Lane *lane, PyObject *rate) {
     Py_RETURN_NONE;
 }
 
+static PyObject *Lane_give_way(Lane *lane, PyObject *wait) {
+    double behind_s = PyFloat_AsDouble(wait);
+    if (PyErr_Occurred()) return NULL;
+    pthread_mutex_lock(&lane->lock);
+    lane->behind_s = behind_s;
+    pthread_mutex_unlock(&lane->lock);
+    Py_RETURN_NONE;
+}
+
 static PyObject *Lane_nap_after_work(Lane *lane, PyObject *is_wanted) {
     lane->naps_after_work = is_wanted == Py_True;
     Py_RETURN_NONE;
@@ -539,7 +592,7 @@ static PyObject *Lane_listen(Lane *lane, PyObject *args) {
     PyObject *listener;
     int is_plain, fd;
     if (!PyArg_ParseTuple(args, "Op", &listener, &is_plain) || (fd = PyObject_AsFileDescriptor(listener)) < 0) return NULL;
-    if (!lane->refusal) return PyErr_Format(PyExc_RuntimeError, "call expect() first");
+    if (!lane->refusals) return PyErr_Format(PyExc_RuntimeError, "call expect() first");
     int mark = is_plain ? PLAIN_LISTENER : LISTENER;
     return watch(lane->poller, fd, EPOLLIN | EPOLLONESHOT, mark) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
 }
@@ -548,7 +601,7 @@ static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
     pthread_mutex_lock(&lane->lock);
     double at_s = now_s(), lag_s = 0;
     for (int i = 0; i < lane->ready_count; i++) lag_s = Py_MAX(lag_s, at_s - lane->ready[i]->ready_s);
-    Py_ssize_t moved = lane->moved, refused = lane->refused, gathering_bytes = lane->gathering_bytes;
+    Py_ssize_t moved = lane->moved, refused = lane->refused + lane->lobby.dropped, gathering_bytes = lane->gathering_bytes;
     pthread_mutex_unlock(&lane->lock);
     return Py_BuildValue("dnnn", lag_s, moved, refused, gathering_bytes);
 }
@@ -570,6 +623,7 @@ PyTypeObject LaneType = {
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},
         {"limit", (PyCFunction)Lane_limit, METH_O},
+        {"give_way", (PyCFunction)Lane_give_way, METH_O},
         {"nap_after_work", (PyCFunction)Lane_nap_after_work, METH_O},
         {"napped_s", (PyCFunction)Lane_napped_s, METH_NOARGS},
         {"listen", (PyCFunction)Lane_listen, METH_VARARGS},

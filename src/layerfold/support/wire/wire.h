@@ -1,4 +1,4 @@
-/* What link.c and lane.c share. Neither parses a byte: OpenSSL and records.c do TLS, and Python does HTTP.
+/* What link.c, lane.c and lobby.c share. OpenSSL and records.c do TLS, and Python does HTTP.
  *
  * A link is one connection. It is always in exactly one place, and only that place's holder may touch it or its
  * job's buffers. That is the whole theory of this package, and link_go() asserts every move against this table.
@@ -29,6 +29,7 @@
  * receive, since the peer may have said why it hung up. `unsent` is records that must leave before any other. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <pthread.h>
 
 #include "records.h"
 
@@ -95,6 +96,35 @@ typedef struct {
     Link *link;
     bool is_busy; /* Python's own note that the link is not IDLE, which it can read without a lane's lock */
 } LinkObject;
+
+/* An accepted connection that is no link yet. */
+typedef struct {
+    int fd;
+    bool is_from_plain_port, is_plain;
+    double since_s;
+} Arrival;
+
+enum { MAX_LINES = 256 };
+typedef struct Caller Caller;
+typedef struct {
+    uint64_t sort;
+    Caller *oldest, *newest;
+    int length;
+} Line;
+
+typedef struct {
+    pthread_mutex_t lock; /* its own, which the loop never waits for */
+    Line lines[MAX_LINES];
+    int line_count, turn, capacity;
+    int floor, ceiling; /* of its descriptors: those below are for phones that train, and those above for storage */
+    _Atomic int length;
+    _Atomic Py_ssize_t dropped;
+} Lobby;
+
+struct sockaddr_storage;
+void lobby_join(Lobby *lobby, Arrival arrival, const struct sockaddr_storage *from);
+bool lobby_call(Lobby *lobby, Arrival *next);
+void lobby_clear(Lobby *lobby);
 
 extern PyTypeObject LinkType, LaneType;
 
