@@ -7,7 +7,7 @@ import time
 
 from aiohttp import web
 
-from layerfold.aggregator.admission.load import Load
+from layerfold.aggregator.admission.load import Links, Load
 from layerfold.aggregator.http.queueing import MOST_AT_A_TIME, Lateness, Stride
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.settings import RoundSettings
@@ -48,8 +48,8 @@ def test_a_queue_stands_from_its_third_late_second_until_refusals_have_stopped()
 
 def paces_after(refused, taken):
     """Of two models that let in 30 and 10 uploads a second, and of one that has none."""
-    first = Load(SETTINGS)
-    loads = {first: 30, Load(SETTINGS, first): 10, Load(SETTINGS, first): 0}
+    first = Load(SETTINGS, links := Links())
+    loads = {first: 30, Load(SETTINGS, links): 10, Load(SETTINGS, links): 0}
     for load in loads:
         load.plan(RoundSettings())
     for at_s in range(60):
