@@ -131,6 +131,17 @@ async def test_a_node_that_returns_votes_again_by_itself(tmp_path, disk):
         assert (await value_at(returns, "x"), await value_at(second, "y")) == (b"1", b"2")
 
 
+async def test_a_second_suspension_of_one_node_is_noted_like_the_first(tmp_path):
+    async with rig_of(tmp_path, 3) as rig:
+        await suspend(rig, 1)
+        await rig.start(rig.nodes[-1])
+        await all_vote(rig)
+        alive = await suspend(rig, 1)
+        await rig.set({"x": b"1"})
+        await cut_the_power(rig, alive[:1])
+        assert await value_at(alive[0], "x") == b"1"
+
+
 @pytest.mark.parametrize(("size", "suspended"), [(3, 1), (5, 1), (6, 2)])
 async def test_half_of_the_voters_go_on_with_the_suspended_nodes_on_an_operators_word(
     tmp_path, size, suspended

@@ -28,8 +28,11 @@ CALM_POLL_S = 10.0
 """While no vote is about to go. A sound cluster then pays one call for each node."""
 STOP_POLL_S = 0.5
 TELL_S = 1.0
-PROVE_AGAIN_S = 300.0
-"""A learner that comes and goes between two looks leaves the same members, and one more removal."""
+PROVE_AGAIN_S = 30.0
+"""A learner that comes and goes between two looks leaves the same members, and one more removal.
+
+Only the log shows that, and it is too long to read at every look.
+"""
 
 
 class Suspender:
@@ -43,7 +46,8 @@ class Suspender:
 
     def _forget(self) -> None:
         self._silences = grace.Silences(self._state.settings.suspend_vote_after_s)
-        self._proven_for: object = None
+        self._members_seen: list[int] = []
+        self._proof_due_s = 0.0
         self._told_of: object = None
         self._is_all_well = False
 
@@ -138,11 +142,18 @@ class Suspender:
             if not self._is_all_well and self._told_of != (list(due_s), ids):
                 await self._tell(info.url for info in found.values() if info.serving)
             self._told_of = list(due_s), ids
-            if lacks_a_vote and self._proven_for != (seen := (ids, time.monotonic() // PROVE_AGAIN_S)):
+            if ids != self._members_seen or self._has_missed_a_proof(found):
+                self._members_seen, self._proof_due_s = ids, 0.0
+            if lacks_a_vote and time.monotonic() >= self._proof_due_s:
                 await self._note_a_commit(voters)
-                self._proven_for = seen
+                self._proof_due_s = time.monotonic() + PROVE_AGAIN_S
             soon = (name for name, at_s in due_s.items() if at_s <= time.monotonic() + soon_s)
             return any(self._may_go(name, voters, found) for name in soon)
+
+    def _has_missed_a_proof(self, found: Survey) -> bool:
+        memory = self._state.data.memory
+        reports = (info.report for info in found.values() if info.serving and info.follows == memory.follows)
+        return any(one and one.proven_removals > memory.proven_removals for one in reports)
 
     async def _survey(self) -> Survey:
         data, found = self._state.data, await self._peers.survey(others := self._others)
@@ -202,6 +213,7 @@ class Suspender:
         )
         if any(await asyncio.gather(*asked, return_exceptions=True)):
             return
+        self._proof_due_s = 0.0  # It may have come and gone since the last look.
         await self._own.remove(next(member for member in voters if member.name == name))
         logs.event(log, "vote_suspended", logging.WARNING, node=self._state.settings.name, of=name)
 
