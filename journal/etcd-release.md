@@ -21,7 +21,7 @@ The script asks the host's own Debian mirror for the newer suites, in a private 
 
 The review asked for 3.5.36, which no package has. A warning that the default install cannot end teaches people to ignore `status`, so the line is 3.5.28, the last of the fixes to everyday work. What 3.5.36 adds is, by the 3.6 changelog's words for the same fix, a forced new cluster on a database that is ahead of its log. A rescue already refuses to begin from such a disk (`can_stand_alone`). Later patches also sync two folders that 3.5.30 does not, which matters in a power cut just after a snapshot or a defragmentation. The start-up rule and the comparison of members are the cover for that. For 3.6 the line is 3.6.11, which etcd's guide asks for before 3.7.
 
-Releases below the line still start, with a warning. Refusing them would stop a cluster on a host that can get nothing better.
+Up to 0.7.0, releases below the line still started, with a warning, for the sake of a host that can get nothing better. [They are now refused](bugs/a-node-ran-an-etcd-that-can-corrupt.md).
 
 3.6 and 3.7 still need `untested_etcd`. They get the flag without its `experimental-` prefix, which 3.7 has dropped, but a node parses etcd's log and database and a rescue writes to the log. That should be run before it is trusted.
 

@@ -49,9 +49,9 @@ from_debian() {
 from_debian
 if is_older "${have:-0}" $least; then
   cat "$work/log" >&2 2>/dev/null || true
-  echo "${have:+WARNING: etcd $have has known bugs that corrupt data. }Could not get etcd $least or a later 3.5" \
+  echo "${have:+WARNING: etcd $have can corrupt data, so storage nodes refuse it. }Could not get etcd $least or a later 3.5" \
     "from Debian. Put the etcd project's own build at $target." >&2
   [ -n "$have" ] && [ "${2:-}" != --strict ]
 elif first=$(command -v etcd) && is_older "$(version_of "$first")" $least; then
-  echo "WARNING: the older $first is on PATH, and a node would take it. Put ${target%/*} before it." >&2
+  echo "WARNING: the older $first is on PATH, and a node would find it and refuse to start. Put ${target%/*} before it." >&2
 fi

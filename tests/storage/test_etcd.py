@@ -10,6 +10,7 @@ import pytest
 
 from layerfold.aggregator.reports import server_warnings
 from layerfold.errors import LayerfoldError
+from layerfold.protocol.operator import NodeHealth
 from layerfold.storage import connect
 from layerfold.storage.interfaces import Transaction
 from layerfold.storage.node.etcd import certificates, child, database, wal
@@ -41,22 +42,22 @@ def settings_in(folder, **more):
 
 
 def test_an_etcd_that_can_corrupt_data_is_refused(fake_etcd, tmp_path):
-    for version in ("3.4.22", "3.5.6", "3.5.21"):
+    for version in ("3.5.28", "3.5.36"):
         fake_etcd(f"echo etcd Version: {version}")
         child.require_safe_etcd(settings_in(tmp_path))
-    for version in ("3.6.0", "3.10.1"):
+    for version in ("3.6.11", "3.10.1"):
         fake_etcd(f"echo etcd Version: {version}")
         with pytest.raises(LayerfoldError, match="untested_etcd = true"):
             child.require_safe_etcd(settings_in(tmp_path))
         child.require_safe_etcd(settings_in(tmp_path, untested_etcd=True))
-    for version in ("3.3.27", "3.4.9", "3.4.21", "3.5.0", "3.5.2", "3.5.5"):
+    for version in ("3.3.27", "3.4.21", "3.4.22", "3.4.40", "3.5.0", "3.5.6", "3.5.27", "3.6.0", "3.6.10"):
         fake_etcd(f"echo etcd Version: {version}")
         with pytest.raises(LayerfoldError, match=f"etcd {version}, which can corrupt"):
             child.require_safe_etcd(settings_in(tmp_path, untested_etcd=True))
 
 
 def test_etcd_gets_its_variable_on_arm64(fake_etcd, monkeypatch, tmp_path):
-    fake_etcd('[ "$ETCD_UNSUPPORTED_ARCH" = arm64 ] && echo etcd Version: 3.4.23 || echo unsupported >&2')
+    fake_etcd('[ "$ETCD_UNSUPPORTED_ARCH" = arm64 ] && echo etcd Version: 3.5.30 || echo unsupported >&2')
     monkeypatch.setattr("platform.machine", lambda: "x86_64")
     with pytest.raises(LayerfoldError, match="does not say its version: unsupported"):
         child.require_safe_etcd(settings_in(tmp_path))
@@ -96,12 +97,9 @@ async def test_an_older_line_is_refused_before_it_touches_the_ledger(tmp_path, f
         assert "3.4.23, which cannot open this node's ledger" in node.log.read_text()
 
 
-@needs_etcd
 @pytest.mark.parametrize(("version", "is_named"), [("3.5.16", True), ("3.5.28", False)])
-async def test_status_names_an_etcd_with_known_bugs(tmp_path, fake_etcd, version, is_named):
-    fake_etcd(f'[ "$1" = --version ] && echo etcd Version: {version} || exec {child.find_etcd()} "$@"')
-    async with Rig(tmp_path, 1) as rig:
-        warnings = server_warnings.warnings([], [], await rig.blobs.health())
+def test_status_names_an_earlier_releases_node_whose_etcd_has_known_bugs(version, is_named):
+    warnings = server_warnings.warnings([], [], [NodeHealth("s0", "", True, "ready", etcd_version=version)])
     assert any(f"etcd {version}, on s0, has known bugs" in one for one in warnings) == is_named
 
 

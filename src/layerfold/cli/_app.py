@@ -91,11 +91,18 @@ def gathered() -> typer.Typer:
     return app
 
 
+def _require_the_gil() -> None:
+    """Unless it is forced off, a free-threaded Python turns it on for our C. See journal/one-machine.md."""
+    if getattr(sys.flags, "gil", None) == 0:
+        raise LayerfoldError("without Python's GIL, sums can be corrupted: unset PYTHON_GIL, and drop -X gil")
+
+
 def run() -> None:
     # Layers are reduced in parallel already, and OpenBLAS's idle threads spin.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = gathered()
     try:
+        _require_the_gil()
         for value in (argument.rpartition("=")[2] for argument in sys.argv[1:]):
             if numbers.ROUND_THOUSANDS.fullmatch(value):
                 numbers.refuse_ambiguous(value)

@@ -26,8 +26,6 @@ class Release(NamedTuple):
 
     def objection(self, allows_untested: bool, stored: "Release | None") -> str:
         """Why it must not be started, on a folder that the release `stored` has written."""
-        if self < (3, 4, 22) or (3, 5, 0) <= self < (3, 5, 6):
-            return f"can corrupt its data in a crash. {ADVICE}"
         if stored and stored[:2] >= _OLDEST_LINE:  # A cluster that is being founded notes 3.0.
             line = f"{stored.major}.{stored.minor}"
             if self[:2] < stored[:2]:
@@ -37,6 +35,9 @@ class Release(NamedTuple):
                     f"is too far ahead of this node's ledger, which is of etcd {line}. "
                     f"First run every node on {stored.major}.{stored.minor + 1} until all are ready"
                 )
+        if self.has_known_bugs:
+            is_bound = stored and stored >= (3, 6)  # A ledger cannot go back.
+            return f"can corrupt the ledger. {'Install 3.6.11 or a later 3.6' if is_bound else ADVICE}"
         # A node reads etcd's files itself, and in a rescue writes to its log.
         if self >= (3, 6) and not allows_untested:
             return (

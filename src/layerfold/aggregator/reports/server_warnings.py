@@ -96,6 +96,7 @@ def _wrong_clocks(aggregators: Sequence[AggregatorHealth], storage: Sequence[Nod
 
 
 def _old_etcd(storage: Sequence[NodeHealth]) -> Iterator[str]:
+    """Nodes of releases up to 0.7.0 run one. Later ones refuse to."""
     running = [node for node in storage if node.etcd_version and node.holds != "blobs"]
     for version in sorted({node.etcd_version for node in running}):
         if etcd_releases.Release.of(version).has_known_bugs:

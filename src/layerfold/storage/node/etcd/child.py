@@ -93,8 +93,6 @@ def require_safe_etcd(settings: StorageSettings) -> None:
             stored = Release.of(database.cluster_version(data.etcd / "member/snap/db"))
     if objection := installed().objection(settings.untested_etcd, stored):
         raise LayerfoldError(f"{find_etcd()} is etcd {installed()}, which {objection}")
-    if installed().has_known_bugs:
-        logs.event(log, "etcd_has_known_bugs", logging.WARNING, version=str(installed()), advice=ADVICE)
 
 
 def listen_urls(settings: StorageSettings) -> list[str]:
