@@ -1,15 +1,30 @@
 """Both ends of a line between two servers, on a pair of sockets."""
 
 import asyncio
+import math
 import socket
+from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.http.passing_on import PassingOn
+from layerfold.aggregator.http.taking_in import TakingIn
 from layerfold.aggregator.peers.exchange import OutOfReach
-from layerfold.aggregator.placement.lines import MOST_ASKS, Answering, Asking
-from layerfold.aggregator.placement.messages import HandOver, LookUp, Reply, giving
+from layerfold.aggregator.placement.lines import MOST_ASKS, Answering, Asking, Line
+from layerfold.aggregator.placement.messages import HandOver, LookUp, Reply, Upload, giving
 from layerfold.protocol.reasons import Refusal
+from layerfold.protocol.records import Member
+from layerfold.support.clock import now_s
 from layerfold.support.wire._wire import Link
+
+
+def linked():
+    links = []
+    for one in socket.socketpair():
+        one.setblocking(False)
+        one.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
+        links.append(Link(one.detach(), 0, False))
+    return links
 
 
 @pytest.fixture
@@ -17,11 +32,7 @@ async def line():
     ends = []
 
     def join(answer, silence_s=60):
-        links = []
-        for one in socket.socketpair():
-            one.setblocking(False)
-            one.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
-            links.append(Link(one.detach(), 0, False))
+        links = linked()
         ends.extend([Asking(links[0], silence_s), Answering(links[1], answer, silence_s)])
         return ends
 
@@ -65,6 +76,49 @@ async def test_an_ask_that_cannot_be_sent_takes_no_place(line):
         with pytest.raises(UnicodeError):
             await asking.ask(LookUp("de", "", "\ud800"))
     assert await asking.ask(LookUp("de", "", "")) == Reply()
+
+
+@pytest.fixture
+async def kept():
+    """A whole `Line`, and the far end of each tunnel that it has opened."""
+    far = []
+
+    async def open_tunnel(*_):
+        near, other = linked()
+        far.append(Answering(other, lambda ask: giving([]), 3))
+        return near
+
+    line = Line(mock.Mock(open=open_tunnel), "me", Member("other"), 3)
+    await line.require_up()
+    yield line, far
+    line.close()
+    await asyncio.sleep(0)
+    for end in far:
+        end.close()
+
+
+async def test_a_close_waits_for_the_phones_of_a_visitor_that_is_back_already(kept):
+    line, far = kept
+    host = mock.MagicMock(**{"settings.flush_s": 5})
+    out = mock.Mock(lines={"other": line}, lost_s={}, passages={})
+    taking_in, noted = TakingIn(host, {}, mock.AsyncMock(), mock.Mock(), out), host.served.get().orphans
+    await taking_in.hear_all("de")
+    noted.note_lost_visitor.assert_called_with(-math.inf)
+
+    crashed_s = now_s()
+    far[0].close()
+    while not (far[1:] and line.is_up):
+        await asyncio.sleep(0.01)
+    await taking_in.hear_all("de")
+    assert noted.note_lost_visitor.call_args.args[0] >= crashed_s
+
+
+async def test_a_tunnel_that_fails_leaves_a_sound_line_to_the_other_models(kept):
+    line, _ = kept
+    passing = PassingOn(mock.MagicMock(), mock.Mock(open=mock.AsyncMock(side_effect=OutOfReach("busy"))))
+    passing.silence_s = 3
+    assert await passing._accepted(line, Upload("de", "PUT", "", "", {}), None) is None
+    assert line.is_up
 
 
 async def test_silence_ends_a_line_and_a_long_task_does_not(line):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.admission.offers import Offered
 from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.aggregator.placement.messages import Rouse
+from layerfold.aggregator.uploads.path import RECEIPT_WAIT_S
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import model_ids, records
 from layerfold.protocol.messages import CheckIn, Profile
@@ -184,6 +185,23 @@ async def test_an_upload_that_is_cut_at_a_visitor_is_resumed_through_it(start):
     receipt = (await phones.insist("PATCH", upload.path, upload.ticket, de.visitor, **rest)).receipt
     others = await phones.count(await phones.cohort(*LAYERS[1:], prefix="q"), de.visitor)
     await phones.check_version(1, [(receipt, upload.deltas), *others])
+
+
+async def test_a_visitor_answers_a_phone_whose_home_has_fallen_silent_but_is_still_a_member(start):
+    de = await start()
+    phones, upload = de.phones, await de.phones.prepare("p", server=de.home)
+    frozen = [de.cluster.aggregators[de.home], *de.cluster.storage]  # With no ledger, nobody is fenced.
+    async with connect_to(phones, de.visitor) as connection:
+        headers = {"Content-Length": len(upload.body), "Expect": "100-continue", "Prefer": "wait=4"}
+        await connection.head("PUT", upload.path, upload.ticket, headers)
+        assert (await connection.answer()).status == 100
+        for one in frozen:
+            one.pause()
+        await connection.send(upload.body)
+        async with asyncio.timeout(RECEIPT_WAIT_S):  # The longest that any phone is promised.
+            assert (await connection.answer()).reason == "unavailable"
+    for one in frozen:
+        one.resume()
 
 
 async def test_a_close_counts_a_body_that_had_reached_a_visitor_which_had_not_read_it(start):

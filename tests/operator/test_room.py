@@ -1,18 +1,22 @@
 """A change is refused if an aggregator could not start again under it."""
 
+import asyncio
 import re
+from unittest import mock
 
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster
 from layerfold.models import tensor_files
-from layerfold.operator import kits
+from layerfold.operator import kits, new_model
 from layerfold.operator.client import OperatorClient
-from layerfold.protocol import tokens
+from layerfold.protocol import records, tokens
 from layerfold.protocol.reasons import Refusal
 from layerfold.sim import shapes
+from layerfold.storage import connect
 from tests.aggregator.phones import until
 
 
@@ -65,6 +69,33 @@ async def test_init_and_kit_say_what_an_aggregator_has_no_room_for(cli, start_cl
     tensor_files.save(path, {f"blocks.{n}.weight": np.ones((4, 4), np.float32) for n in range(2)}, {})
     assert "memory_gb" in await cli.error("init", path, "--name", "third", "--yes")
     assert "third" not in await cli.text("models", "list")
+
+
+async def test_inits_at_once_take_no_more_models_than_one_after_another(
+    start_cluster, tiny_checkpoint, tiny_settings
+):
+    cluster = await start_cluster(aggregator_settings={"memory_gb": 0.7, "fence_after_s": 60})
+    have_asked = asyncio.Barrier(len(names := "abcde"))
+
+    async def init(storage, name):
+        """None goes on with its first answer until all have one."""
+        answers = []
+
+        async def rooms(has_a_model):
+            answers.append(await cluster.operator.rooms(has_a_model))
+            if len(answers) == 1:
+                await have_asked.wait()
+            return answers[-1]
+
+        given = storage.ledger, storage.blobs, name, tiny_checkpoint, records.Config(settings=tiny_settings)
+        try:
+            return await new_model.load(*given, (), mock.Mock(wraps=cluster.operator, rooms=rooms))
+        except LayerfoldError as error:
+            assert "memory_gb" in str(error)
+
+    async with connect(cluster.storage_urls) as storage:
+        taken = list(filter(None, await asyncio.gather(*(init(storage, name) for name in names))))
+    assert 0 < len(taken) < len(names)
 
 
 async def test_a_first_model_that_is_too_large_is_refused_and_leaves_the_cluster_empty(cli, tmp_path):

@@ -4,10 +4,10 @@ from layerfold.protocol import records
 from tests.simulation.world import World
 
 
-async def beside_a_first_model(world):
+async def beside_a_first_model(world, **options):
     """The servers that `world` makes from now on are of such a model. Gives the first model's world."""
     first, make = World(world.rng), world.new_server
-    [server] = await first.start(servers=1, goal=1000)
+    [server] = await first.start(servers=1, goal=1000, **options)
     world.new_server = lambda index: make(index, beside=server.core)
     return first
 

@@ -120,3 +120,20 @@ def test_new_homes_invite_at_the_rounds_pace_though_the_former_ones_are_still_me
         assert 0.9 < (crowd.invited_by(35) - crowd.invited_by(20)) / (15 * 25) < 1.15
 
     simulate(main)
+
+
+@simulated
+async def test_a_visitor_that_is_back_before_its_earlier_life_is_fenced_is_not_missed(world):
+    await beside_a_first_model(world)
+    home, standby = await world.start(goal=100)
+    standby.crash()
+    world.new_server(1).core.residence.follow(records.Place((home.core.settings.name,)))
+    await world.until(lambda: world.history.landed["fence"])
+    await world.until(lambda: not any(key.startswith(records.ABSENT) for key in world.ledger.entries), 10)
+
+
+@simulated
+async def test_a_check_of_memory_counts_the_servers_that_only_visit_the_model(world):
+    await beside_a_first_model(world, aggregator={"memory_gb": 1})
+    [home] = await world.start(servers=1, aggregator={"memory_gb": 8})
+    assert home.core.tracker.budget.room(home.core.tracker.state.view.members.values()).memory_bytes == 1e9

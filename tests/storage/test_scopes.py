@@ -131,6 +131,19 @@ async def test_only_a_deleted_models_files_are_swept(pair):
         await models.delete(pair.storage.ledger, pair.storage.blobs, "")
 
 
+async def test_a_model_whose_rounds_are_shorter_than_one_try_is_deleted_all_the_same(pair, monkeypatch):
+    own, numbers = pair.of(pair.scope)[0], iter(range(1, 4))
+
+    async def publish_meanwhile(*_):
+        if not (await own.read(records.CONFIG)).required(records.CONFIG, records.Config).paused:
+            await pair.play(1, next(numbers))
+
+    monkeypatch.setattr(models.verdicts, "catch_up", publish_meanwhile)
+    mark = (await own.read(records.CONFIG)).revision
+    await models.delete(pair.storage.ledger, pair.storage.blobs, pair.scope, mark=mark)
+    assert pair.scope in (await models.read(pair.storage.ledger))[1].deleted
+
+
 async def test_a_node_that_leaves_takes_no_models_last_copy(pair):
     await pair.play(1, 1)
     await pair.hold_exactly(await pair.needed("") | await pair.needed(pair.scope))

@@ -1,7 +1,7 @@
 """The server, as each of its models sees it: what they share, and what it does for them."""
 
 import contextlib
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterable
 from typing import TYPE_CHECKING
 
 from layerfold.aggregator import memory
@@ -12,6 +12,8 @@ from layerfold.aggregator.rhythm import Tempo
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.holder.client import Acquaintance
+from layerfold.protocol.names import FIRST_SCOPE
+from layerfold.protocol.records import Member
 from layerfold.storage.interfaces import Snapshot
 from layerfold.support.fair_room import Stock
 
@@ -56,13 +58,18 @@ class Commons:
         """By scope."""
         self.front = Front()
         self.links = Links()
-        self.memory = memory.Pot()
+        self.memory = memory.Pot(self.servers)
         self.open_uploads = Stock(settings.max_open_uploads)
         self.tempo = Tempo(settings.commit_interval_s, settings.poll_s)
         self.closes: Queue = {}
         self.holders = Acquaintance()
         self.dozing_deeply = set[Tracker]()
         """The models that leave it to the first to notice an outage."""
+
+    def servers(self) -> Iterable[Member]:
+        """Every server joins the first model, and few join another."""
+        state = first.tracker.state if (first := self.served.get(FIRST_SCOPE)) else None
+        return state.view.members.values() if state else ()
 
     def known(self, name_or_id: str) -> str | None:
         """The scope of that model, if it is served."""

@@ -224,7 +224,7 @@ class Aggregator:
         """Follow the model without joining it, until this server is wanted."""
         tracker = self.tracker
         spacing_s = 0.0
-        await self._presence.qualify(self._seal_key.fingerprint)
+        had_a_namesake = self._is_listed(await self._presence.qualify(self._seal_key.fingerprint))
         await self._presence.move_out()
         self.fitness.note(Ailment.CANNOT_STORE, None)  # Only a member would find that it can again.
         tracker.is_visiting = True
@@ -233,6 +233,9 @@ class Aggregator:
             while not (self.residence.is_wanted(now_s()) or self._ledger.has_gone_back):
                 _keep_time(state := await tracker.fresh(spacing_s), was_absent=True)
                 self._report(None)
+                if had_a_namesake and not self._is_listed(state.view):  # Whoever fenced it misses it.
+                    await self._presence.move_out()
+                    had_a_namesake = False
                 self.residence.note_visit(state.view, now_s())
                 self.server.front.note_look(self._scope, self)
                 self.residence.note_need(is_needed := await self._would_do_better(state.view), now_s())
@@ -240,12 +243,18 @@ class Aggregator:
                 for clock in state.book.clock, state.book.served:
                     clock.wind(doze_s, now_s())
                 spacing_s = 0.0 if tracker.is_catching_up(state.view) else until_tick_s(doze_s)
+                if had_a_namesake:
+                    spacing_s = min(spacing_s, polling.doze_s(self.settings))
                 if is_needed:
                     spacing_s = min(spacing_s, _POLLS_A_LOOK * self.settings.poll_s)
         finally:
             tracker.is_visiting = False
             self.server.dozing_deeply.discard(tracker)
             tracker.rouse(0.0)
+
+    def _is_listed(self, view: View) -> bool:
+        """This server's name is among the members. For a visitor that is an earlier life of it."""
+        return any(one.name == self.settings.name for one in view.members.values())
 
     async def _would_do_better(self, view: View) -> bool:
         """Than the members of a model that this server visits."""

@@ -125,6 +125,13 @@ class Host(Commons):
         """A linearizable read of the list, which `served` then follows. Any number of callers share it."""
         return await self._read(self.settings.poll_s / 4)
 
+    async def budget_for_every_model(self) -> None:
+        """One that has just been added has yet to take its memory. One that is broken never will."""
+        await self.fresh()
+        until_s = now_s() + self.settings.fence_after_s
+        while now_s() < until_s and not all(one.tracker.budget.has_asked for one in self.served.values()):
+            await asyncio.sleep(self.settings.poll_s / 10)
+
     async def run(self, front: Front | None = None) -> None:
         """Until it is cancelled, or the first model's aggregator finds that this process must end."""
         self.front = front or self.front

@@ -264,7 +264,9 @@ def lack_in(room: Room, book: Book) -> str | None:
 class Pot:
     """The process's memory, as its models have shared it out."""
 
-    def __init__(self) -> None:
+    def __init__(self, servers: Callable[[], Iterable[Member]] = tuple) -> None:
+        self.servers = servers
+        """The whole cluster's. Any may have to take any model."""
         self.taken: dict[Budget, Plan] = {}
         self.line: list[asyncio.Event] = []
         """Of the models that have yet to ask for their parts, the oldest first."""
@@ -286,7 +288,7 @@ class Budget:
         on_change: Callable[[Plan], None] = lambda _: None,
     ) -> None:
         self._settings = settings
-        self._taken, self._line = pot.taken, pot.line
+        self._taken, self._line, self._servers = pot.taken, pot.line, pot.servers
         self._is_lending = False
         self._has_asked = asyncio.Event()
         self._line.append(self._has_asked)
@@ -303,6 +305,10 @@ class Budget:
         while self._has_asked in self._line[1:] and now_s() < until_s:
             await wait_for_event(self._line[self._line.index(self._has_asked) - 1], until_s - now_s())
         self._leave_the_line()
+
+    @property
+    def has_asked(self) -> bool:
+        return self._has_asked.is_set()
 
     def _leave_the_line(self) -> None:
         if not self._has_asked.is_set():
@@ -345,7 +351,7 @@ class Budget:
 
     def _smallest(self, members: Iterable[Member]) -> AggregatorSettings:
         settings = self._settings
-        for one in members:
+        for one in (*members, *self._servers()):
             if 0 < one.memory_bytes < settings.memory_bytes:
                 settings = replace(settings, name=one.name, memory_gb=one.memory_bytes / 1e9)
         return settings

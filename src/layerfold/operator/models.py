@@ -80,17 +80,24 @@ async def delete(
     `mark` is the ledger's revision when the command began. Any change to the model since then overtakes it.
     """
     keys = [scopes.key_in(scope, key) for key in (*_REMEMBERED, records.RELEASE)]
+    its_round, tried_at, has_paused = scopes.key_in(scope, records.ROUND), None, False
     for _ in range(ATTEMPTS):
         seen, listed = await read(ledger, records.STORAGE, *keys)
-        if scope in listed.deleted or (if_unfinished and scopes.key_in(scope, records.ROUND) in seen.entries):
+        if scope in listed.deleted or (if_unfinished and its_round in seen.entries):
             return
         if scope not in (*listed.scopes.values(), *listed.lost):
             raise LayerfoldError(f"no model that can be deleted has the scope {scope!r}")
         if mark is not None and any(seen.revision_of(scopes.key_in(scope, key)) > mark for key in _COMMANDED):
+            if has_paused:
+                raise LayerfoldError("another change to that model came first, so it was only paused")
             raise commands.overtaken("another change to that model")
+        own, is_outrun = scopes.narrowed(seen, scope), tried_at not in (None, seen.revision_of(its_round))
+        tried_at = seen.revision_of(its_round)
+        if is_outrun and (paused_at := await _pause(scopes.ledger_of(ledger, scope), own)):
+            mark, has_paused = None if mark is None else paused_at, True
+            continue
         blobs.use(seen.required(records.STORAGE, records.StorageMap))
         await verdicts.catch_up(*scopes.of(ledger, blobs, scope))
-        own = scopes.narrowed(seen, scope)
         own_blobs = scopes.of(ledger, blobs, scope)[1]
         spent = await _account(own, own_blobs, is_ending=True)
         known = across_models.merged(listed, spent, await _tokenizer(own, own_blobs))
@@ -104,6 +111,14 @@ async def delete(
         )
         await ledger.write(transactions.models(seen, shorter, scope, keys))
     raise Unavailable(CHANGING)
+
+
+async def _pause(ledger: Ledger, own: Snapshot) -> int | None:
+    """Its last account rests on its round, so no delete lands while rounds are shorter than one try."""
+    if not (config := own.decoded(records.CONFIG, records.Config)) or config.paused:
+        return None
+    uncommanded = transactions.unchanged(own, *_COMMANDED)
+    return await ledger.write(transactions.configure(own, replace(config, paused=True), uncommanded))
 
 
 async def _tokenizer(own: Snapshot, blobs: Blobs) -> records.Models:

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec import json
@@ -34,6 +34,9 @@ class ModelExists(LayerfoldError):
     """An earlier try may have added it, although it heard no answer."""
 
 
+AskForRooms = Callable[[], Awaitable[Sequence[records.Room]]]
+
+
 class Loaded(NamedTuple):
     ref: VersionRef
     config: records.Config
@@ -54,10 +57,13 @@ async def load(
 ) -> Loaded:
     """As the first model, or beside it. `named_keys` are makers' keys that it must trust."""
     first, notes = (await ledger.read(records.CONFIG)).decoded(records.CONFIG, records.Config), []
-    try:
-        rooms = await aggregators.rooms(has_a_model=bool(first)) if name or not first else []
-    except LayerfoldError:
-        rooms = []  # It asks again at the end, and tells of a failure then.
+
+    async def ask_for_rooms() -> Sequence[records.Room]:
+        try:
+            return await aggregators.rooms(has_a_model=bool(first)) if name or not first else []
+        except LayerfoldError:
+            return []  # It asks again at the end, and tells of a failure then.
+
     if first and name:
         if unknown := [maker for maker, key in named_keys if key not in first.makers.get(maker, {}).values()]:
             raise LayerfoldError(
@@ -67,7 +73,7 @@ async def load(
             return Loaded(*revived, ["It keeps its own settings, and has no kit until `layerfold kit`."])
         if not has_new_tokenizer:
             await _require_the_names_tokenizer(ledger, blobs, name, source)
-        ref = await add_model(ledger, blobs, name, source, config, rooms=rooms)
+        ref = await add_model(ledger, blobs, name, source, config, rooms=ask_for_rooms)
         own_ledger, own_blobs = scopes.of(ledger, blobs, model_ids.scope_of(ref.model))
         if isinstance(source, Source) and (kit := source.config.kit):
             try:
@@ -84,6 +90,7 @@ async def load(
         assert isinstance(source, Checkpoint)
         check_seated(config.settings, len(config.holders))
         own_ledger, own_blobs, model = ledger, blobs, model_ids.of(name or "", "")
+        rooms = await ask_for_rooms()
         ref = await initialise(ledger, blobs, source, _held_unless_chosen(config), model=model, rooms=rooms)
     if why := await _lack_of_memory(aggregators, 0):
         notes.append(f"Warning: an aggregator without the memory for this model does not serve it. {why}.")
@@ -139,7 +146,7 @@ async def add_model(
     config: records.Config,
     *,
     patience_s: float = 10.0,
-    rooms: Sequence[records.Room] = (),
+    rooms: AskForRooms | None = None,
 ) -> VersionRef:
     """Publish its version 0, and open its round 1. Safe to run again.
 
@@ -222,7 +229,7 @@ class _Adding:
         """By the storage epoch that was read before its files were written."""
         self._ref: VersionRef | None = None
 
-    async def attempt(self, rooms: Sequence[records.Room]) -> VersionRef | None:
+    async def attempt(self, rooms: AskForRooms | None) -> VersionRef | None:
         """None if something that it rested on has changed."""
         if self._scope is None:
             seen, _ = await models.read(self._ledger, records.CONFIG)
@@ -256,7 +263,10 @@ class _Adding:
             raise LayerfoldError(why)
         self._ref, _ = weights.sign_manifest(manifest, secrets)
         puts = first_records(config, secrets, self._ref, ledger_format.to_write(seen))
-        await room.require(rooms, *scopes.of(self._ledger, self._blobs, scope), seen, puts)
+        # Asked after the read, so the write fails if another model has taken some of that room since.
+        await room.require(
+            await rooms() if rooms else (), *scopes.of(self._ledger, self._blobs, scope), seen, puts
+        )
         if held := listed.holds.get(self._name):
             puts[records.CHANNELS] = json.encode(dict.fromkeys(held, Channel(is_held=True)))
         change = transactions.add_model(seen, scope, puts)

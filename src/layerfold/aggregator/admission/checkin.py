@@ -232,7 +232,8 @@ class Desk:
         phone = tickets.phone_key(caller.maker, caller.subject) if caller else None
         view, book = state = await self._tracker.fresh_in_time(phone)
         self._require_fit(view)
-        if caller is None or caller.key_id not in view.config.makers.get(caller.maker, ()):
+        # Another of the offered models may have found it genuine, by rules that are less strict.
+        if caller is None or request.models or caller.key_id not in view.config.makers.get(caller.maker, ()):
             caller = authenticate(state, token, "phone")
         require_version(state, request.seen_version)
         applicant = Applicant.of(

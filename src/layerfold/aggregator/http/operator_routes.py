@@ -253,6 +253,7 @@ class OperatorRoutes:
 
     async def room_left(self, request: web.Request) -> web.Response:
         await bare_caller(request, "operator")
+        await request.app[HOST].budget_for_every_model()
         return json_answer(self._aggregator.tracker.budget.room(_every_member(request)))
 
     async def makers(self, request: web.Request) -> web.Response:

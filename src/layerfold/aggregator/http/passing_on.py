@@ -18,7 +18,7 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import WithHeaders
-from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work
+from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work, patience_s
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement import handing_over
@@ -42,6 +42,8 @@ _MOST_OF_A_PHONE = 4
 """Open at once. A phone whose link was cut silently leaves one behind for a moment."""
 _ROOMY_BODIES, _ROOMY_BYTES, _LEAST_ROOM_BYTES = 64, 1 << 20, 1 << 18
 _ROUSE_EVERY_S, _CALL_EVERY_S = 30.0, 5.0
+_ANSWER_EARLY_S, _LONGEST_CUT_S = 1.0, 6.0
+"""The phone must send again while a close still waits for it."""
 
 
 def _value(reply: Reply, kind: object) -> object:
@@ -50,6 +52,14 @@ def _value(reply: Reply, kind: object) -> object:
         refusal.problem = problem
         raise refusal
     return reply.as_a(cast(type[object], kind))
+
+
+def _has_gone(line: Line, head: Upload, waited_s: float) -> bool:
+    """A home that can be reached keeps the phone's patience itself. For any other, this server must."""
+    if waited_s >= line.silence_s / 2:
+        line.probe()
+    is_due = waited_s + _ANSWER_EARLY_S >= min(patience_s(head.headers), _LONGEST_CUT_S)
+    return (is_due and not line.is_up) or waited_s >= 2 * RECEIPT_WAIT_S
 
 
 class PassingOn:
@@ -305,7 +315,7 @@ class PassingOn:
                 room_bytes = _ROOMY_BYTES if self.open_bodies <= _ROOMY_BODIES else _LEAST_ROOM_BYTES
                 try:
                     async with line.while_it_lasts():
-                        return await passage.carry(tunnel, room_bytes, 2 * RECEIPT_WAIT_S)
+                        return await passage.carry(tunnel, room_bytes, partial(_has_gone, line, head))
                 except OutOfReach:
                     raise Refusal(Reason.UNAVAILABLE, "the server that had this update has gone", 0) from None
                 finally:
@@ -316,14 +326,15 @@ class PassingOn:
         with contextlib.suppress(OutOfReach), contextlib.ExitStack() as unless_taken:
             await line.require_up()
             hello = Hello(self._steward.name, line.server.name, head)
+            probing = asyncio.get_running_loop().call_later(self.silence_s / 6, line.probe)
             try:
                 tunnel = self._tunnels.connection(
                     await self._tunnels.open(line.server, hello, self.silence_s)
                 )
                 unless_taken.callback(tunnel.close)
-                if await passage.is_accepted(tunnel, self.silence_s):
+                if await passage.is_accepted(tunnel, lambda waited_s: waited_s >= self.silence_s):
                     unless_taken.pop_all()
                     return tunnel
-            except OutOfReach:
-                line.suspect()
+            finally:
+                probing.cancel()
         return None

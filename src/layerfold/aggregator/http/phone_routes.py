@@ -1,7 +1,8 @@
 """What one model answers to phones. `switchboard.py` has the table of their routes."""
 
+import math
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from typing import TypeVar
 
@@ -37,6 +38,10 @@ _Placed = TypeVar("_Placed", Release, ServerInfo)
 _WAIT = re.compile(rb"wait=([0-9]{1,4})")
 
 
+def patience_s(headers: Mapping[bytes, bytes]) -> float:
+    return int(wait[1]) if (wait := _WAIT.fullmatch(headers.get(b"prefer", b""))) else math.inf
+
+
 class PhoneRoutes:
     def __init__(self, aggregator: Aggregator, bodies: Bodies, downloads: Downloads) -> None:
         self._aggregator, self.bodies, self.downloads = aggregator, bodies, downloads
@@ -60,8 +65,7 @@ class PhoneRoutes:
         reader = BodyReader(self.bodies, connection, int(length) if length else None, call.body, waits)
         offset = headers.get(b"upload-offset", b"").decode("latin-1") if call.method == "PATCH" else None
         attempt = Attempt(call.token, digest, offset, reader, now_s())
-        if wait := _WAIT.fullmatch(headers.get(b"prefer", b"")):
-            attempt.patience_s = int(wait[1])
+        attempt.patience_s = patience_s(headers)
         return partial(self._take, attempt, reader)
 
     async def _take(self, attempt: Attempt, reader: BodyReader) -> Receipt:

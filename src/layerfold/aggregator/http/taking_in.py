@@ -177,6 +177,7 @@ class TakingIn:
             try:
                 reply = await line.ask(messages.HandOver(scope))
                 given_up = [] if reply.problem else reply.as_a(list[GivenUp])
+                lost_s = now_s() if reply.problem else max(lost_s, line.ended_s)
             except OutOfReach:
                 has_passed = now_s() - self._passers_s[scope].get(name, -math.inf) < _PASSER_S
                 lost_s = now_s() if has_passed else line.down_since_s

@@ -77,16 +77,16 @@ class Passage:
         """What the phone has yet to send, for this server to judge whether it had the whole body."""
         return BodyReader(bodies, self.phone, self._left_bytes, b"", self._waits and not self._early)
 
-    async def is_accepted(self, tunnel: Connection, patience_s: float) -> bool:
+    async def is_accepted(self, tunnel: Connection, is_over: Callable[[float], bool]) -> bool:
         """If not, nothing of the body has been used."""
         self._frames = []
         self._rest = b""
-        return not (await self._next(tunnel, patience_s)).is_unfit
+        return not (await self._next(tunnel, is_over)).is_unfit
 
-    async def carry(self, tunnel: Connection, room_bytes: int, patience_s: float) -> Reply:
-        """`patience_s` is for each of the home's frames."""
+    async def carry(self, tunnel: Connection, room_bytes: int, is_over: Callable[[float], bool]) -> Reply:
+        """`is_over` says whether to give up on a frame of the home's that has been awaited for so long."""
         if self._waits:
-            if (reply := await self._next(tunnel, patience_s)) != Reply():
+            if (reply := await self._next(tunnel, is_over)) != Reply():
                 return reply
             if self.phone:
                 self.phone.write(CONTINUE)
@@ -97,7 +97,7 @@ class Passage:
             await tunnel.send([early])
         if self._left_bytes:
             await self._pump(tunnel, memoryview(bytearray(min(room_bytes, self._left_bytes))))
-        return await self._next(tunnel, patience_s)
+        return await self._next(tunnel, is_over)
 
     async def _pump(self, tunnel: Connection, room: memoryview) -> None:
         """Until the body is whole or the home has replied. The home judges a phone that is too slow."""
@@ -127,12 +127,12 @@ class Passage:
         self._frames += frames
         tunnel.held = b""
 
-    async def _next(self, tunnel: Connection, patience_s: float) -> Reply:
-        until_s = now_s() + patience_s
+    async def _next(self, tunnel: Connection, is_over: Callable[[float], bool]) -> Reply:
+        began_s = now_s()
         while not self._has_a_frame(tunnel):
-            if now_s() >= until_s:
+            if is_over(now_s() - began_s):
                 raise OutOfReach("the home is silent")
-            await tunnel.read_more(min(until_s - now_s(), 4 * _LOOK_S))
+            await tunnel.read_more(2 * _LOOK_S)
             self._take_frames(tunnel)
         return _replies.decode(self._frames.pop(0))
 

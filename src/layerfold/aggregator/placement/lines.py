@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import os
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -11,7 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 import msgspec
 
 from layerfold.aggregator.peers.exchange import OutOfReach
-from layerfold.aggregator.placement.messages import Ask, HandOver, Hello, Reply
+from layerfold.aggregator.placement.messages import Ask, HandOver, Hello, Reply, Rouse
 from layerfold.aggregator.placement.tunnels import Tunnels, framed, split_frames
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Member
@@ -26,6 +27,7 @@ Answerer = Callable[[Ask], Reply | Awaitable[Reply]]
 _asks = msgspec.msgpack.Decoder(tuple[int, Ask])
 _replies = msgspec.msgpack.Decoder(tuple[int, Reply])
 _STILL_HERE = 0, Reply()
+_ARE_YOU_THERE = Rouse("no model", 0.0)
 MOST_ASKS = 512
 """Of one model, on one line."""
 _INBOX = memoryview(bytearray(32 << 10))
@@ -184,6 +186,10 @@ class Line:
         self._end: Asking | None = None
         self._was_tried = asyncio.Event()
         self.down_since_s = now_s()
+        self.ended_s = -math.inf
+        """When it last went down. The server may have restarted, and lost the bodies that it held."""
+        self._probe: asyncio.Task[Reply] | None = None
+        self._probed_s = -math.inf
         self._limits = set[asyncio.Timeout]()
         self._keeping = logs.context_with().run(spawn, self._keep())
 
@@ -202,10 +208,11 @@ class Line:
         assert self._end
         return await self._end.ask(ask)
 
-    def suspect(self) -> None:
-        """A new tunnel got no answer."""
-        if self._end:
-            self._end.close()
+    def probe(self) -> None:
+        """A tunnel is slow. Every model uses this line, so it goes down only if it is silent itself."""
+        is_due = now_s() - self._probed_s >= self.silence_s / _SIGNS_A_SILENCE
+        if is_due and self.is_up and (not self._probe or self._probe.done()):
+            self._probe, self._probed_s = spawn(self.ask(_ARE_YOU_THERE)), now_s()
 
     def close(self) -> None:
         self._keeping.cancel()
@@ -243,7 +250,7 @@ class Line:
                 self._end = end
                 self._was_tried.set()
                 await end.has_ended.wait()
-                self.down_since_s = now_s()
+                self.down_since_s = self.ended_s = now_s()
                 logs.event(logger, "line_lost", logging.WARNING, name=self.server.name)
         finally:
             self._end = None
