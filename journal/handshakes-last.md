@@ -53,6 +53,7 @@ The host's noise is as large as the effect of the phones' pause, so we have not 
 | A port for probes | Not built. Every deployment would have to change before it was safe. |
 | The lowest priority for the handshakes' threads | Not built. It does nothing under a container's limit, and a process cannot take it back. |
 | Operators that offer no DHE ciphers | This Python offers none either, so they shared the phones' line. A test caught it. |
+| A line for every private address | Phones that each had one would have filled the table, and put the probes in with them. A library now has lines for eight hosts, and the rest share one. |
 | A crowded visitor that passes no check-in on | Better at 4× in one run. But real phones offer several models, and behind a balancer a visitor must pass everything on. It would have been one more rule beside the 23 that govern load. |
 
 ## The wall

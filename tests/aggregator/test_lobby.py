@@ -65,8 +65,8 @@ class Scene:
         phone.sendall(f"{opening} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
         return phone
 
-    def fall_behind(self):
-        for _ in range(10):
+    def fall_behind(self, requests=10):
+        for _ in range(requests):
             self.ask("GET /v1/info")
         wait_for(lambda: heard([self.lane]))
         self.lane.give_way(0.0)
@@ -116,6 +116,17 @@ async def test_a_probe_is_next_but_one_however_many_phones_came_before_and_after
         scene.take(4)
         wait_for(lambda handshakes=handshakes: len(heard([*crowd, probe])) == handshakes)
     assert probe.recv(1) and len(heard(crowd)) == 1
+
+
+async def test_phones_that_each_have_a_private_address_take_only_a_few_lines(scene):
+    scene.fall_behind(requests=50)
+    crowd = [scene.say_hello(source=f"127.0.1.{host}") for host in range(1, 100)]
+    probe = scene.say_hello(scene.monitors)
+    scene.settle()
+    for handshakes in range(1, 11):
+        scene.take(4)
+        wait_for(lambda handshakes=handshakes: len(heard([*crowd, probe])) == handshakes)
+    assert heard([probe])
 
 
 async def test_a_full_lobby_drops_the_oldest_of_its_longest_line(scene):

@@ -13,7 +13,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-enum { LIBRARIES = 61, HELLO_BYTES = 256, SESSION_AT = 43 };
+enum { HELLO_BYTES = 256, SESSION_AT = 43 };
 static const double FRESH_S = 0.5; /* a line that is longer than this goes newest first, whose callers are still there */
 static const double HELD_S = 10.0; /* by then a phone has left */
 
@@ -58,22 +58,33 @@ static int renumbered(int fd, int least, int ceiling) {
 
 /* The functions from here to `lobby_join` are called with the lock held. */
 
-static Line *line_for(Lobby *lobby, uint64_t sort) {
-    for (int i = 0; i < lobby->line_count; i++)
-        if (lobby->lines[i].sort == sort) return &lobby->lines[i];
-    if (lobby->line_count == MAX_LINES) return &lobby->lines[sort % (MAX_LINES - 1)];
-    lobby->lines[lobby->line_count] = (Line){.sort = sort};
+/* A library's callers from more hosts than a few are phones after all, and share its public line. */
+static Line *line_for(Lobby *lobby, uint32_t library, uint32_t host) {
+    int hosts = 0;
+    for (Line *line = lobby->lines; line < lobby->lines + lobby->line_count; line++) {
+        if (line->library == library && line->host == host) return line;
+        hosts += line->library == library && line->host;
+    }
+    if (host && hosts == HOSTS_A_LIBRARY) return line_for(lobby, library, 0);
+    REQUIRE(lobby->line_count < MAX_LINES);
+    lobby->lines[lobby->line_count] = (Line){library, host};
     return &lobby->lines[lobby->line_count++];
 }
 
-/* A line goes with its last caller, and the last line takes its place. */
+/* A line goes with its last caller. The others keep their order. */
 static Arrival leave(Lobby *lobby, Line *line, Caller *caller) {
     Arrival arrival = caller->arrival;
     *(caller->older ? &caller->older->newer : &line->oldest) = caller->newer;
     *(caller->newer ? &caller->newer->older : &line->newest) = caller->older;
     free(caller), lobby->length--;
-    if (!--line->length) *line = lobby->lines[--lobby->line_count];
+    if (!--line->length) memmove(line, line + 1, (lobby->lines + --lobby->line_count - line) * sizeof(Line));
     return arrival;
+}
+
+static void send_to_the_back(Lobby *lobby) {
+    Line first = lobby->lines[0];
+    memmove(lobby->lines, lobby->lines + 1, (lobby->line_count - 1) * sizeof(Line));
+    lobby->lines[lobby->line_count - 1] = first;
 }
 
 static void drop_oldest(Lobby *lobby, Line *line) {
@@ -82,12 +93,12 @@ static void drop_oldest(Lobby *lobby, Line *line) {
 
 /* It takes the descriptor. A full lobby makes room in its longest line. */
 void lobby_join(Lobby *lobby, Arrival arrival, const struct sockaddr_storage *from) {
-    uint64_t sort = (uint64_t)host_of(from) << 8 | library_of(arrival.fd);
+    uint32_t library = library_of(arrival.fd), host = host_of(from);
     Caller *caller = calloc(1, sizeof(Caller));
     if (!caller) return (void)close(arrival.fd);
     if (arrival.fd < lobby->floor) arrival.fd = renumbered(arrival.fd, lobby->floor, lobby->ceiling);
     pthread_mutex_lock(&lobby->lock);
-    Line *line = line_for(lobby, sort), *longest = line;
+    Line *line = line_for(lobby, library, host), *longest = line;
     caller->arrival = arrival, caller->older = line->newest;
     *(line->newest ? &line->newest->newer : &line->oldest) = caller;
     line->newest = caller, line->length++;
@@ -104,16 +115,17 @@ bool lobby_call(Lobby *lobby, Arrival *next) {
     bool is_found = false;
     pthread_mutex_lock(&lobby->lock);
     for (double at_s = now_s(); lobby->line_count && !is_found;) {
-        Line *line = &lobby->lines[lobby->turn %= lobby->line_count];
+        Line *line = lobby->lines;
         double waited_s = at_s - line->oldest->arrival.since_s;
         if (waited_s > HELD_S) {
             drop_oldest(lobby, line);
             continue;
         }
+        bool is_last = line->length == 1;
         *next = leave(lobby, line, waited_s < FRESH_S ? line->oldest : line->newest);
         is_found = next->is_plain || poll(&(struct pollfd){next->fd, POLLRDHUP}, 1, 0) <= 0;
-        if (is_found) lobby->turn++;
-        else close(next->fd), lobby->dropped++;
+        if (!is_found) close(next->fd), lobby->dropped++;
+        else if (!is_last) send_to_the_back(lobby);
     }
     pthread_mutex_unlock(&lobby->lock);
     if (is_found) next->fd = renumbered(next->fd, 0, next->fd);

@@ -104,18 +104,18 @@ typedef struct {
     double since_s;
 } Arrival;
 
-enum { MAX_LINES = 256 };
+enum { LIBRARIES = 61, HOSTS_A_LIBRARY = 8, MAX_LINES = LIBRARIES * (HOSTS_A_LIBRARY + 1) };
 typedef struct Caller Caller;
 typedef struct {
-    uint64_t sort;
+    uint32_t library, host;
     Caller *oldest, *newest;
     int length;
 } Line;
 
 typedef struct {
     pthread_mutex_t lock; /* its own, which the loop never waits for */
-    Line lines[MAX_LINES];
-    int line_count, turn, capacity;
+    Line lines[MAX_LINES]; /* in the order of their turns */
+    int line_count, capacity;
     int floor, ceiling; /* of its descriptors: those below are for phones that train, and those above for storage */
     _Atomic int length;
     _Atomic Py_ssize_t dropped;
