@@ -11,3 +11,5 @@
 **Test.** `test_an_ask_that_cannot_be_sent_takes_no_place`, and `test_odd_requests_get_the_homes_answers_at_a_visitor_and_a_strangers_are_not_passed_on`.
 
 **Cost.** One more check of a signature for each check-in that is passed on. A `seen_version` over 10^18 is now `bad_request`, where a home said `behind`.
+
+**Tries and wrong guesses.** The bound alone made a new hole: a visitor of 0.7.0 passes such numbers on, and the home ended the line on an ask that it could not decode. It now refuses that ask alone.

@@ -11,7 +11,8 @@ from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.aggregator.http.taking_in import TakingIn
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement.lines import MOST_ASKS, Answering, Asking, Line
-from layerfold.aggregator.placement.messages import HandOver, LookUp, Reply, Upload, giving
+from layerfold.aggregator.placement.messages import Admit, HandOver, LookUp, Reply, Upload, giving
+from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.records import Member
 from layerfold.support.clock import now_s
@@ -75,6 +76,13 @@ async def test_an_ask_that_cannot_be_sent_takes_no_place(line):
     for _ in range(MOST_ASKS):
         with pytest.raises(UnicodeError):
             await asking.ask(LookUp("de", "", "\ud800"))
+    assert await asking.ask(LookUp("de", "", "")) == Reply()
+
+
+async def test_an_ask_that_an_earlier_release_did_not_check_is_refused_and_the_line_goes_on(line):
+    asking, _ = line(lambda ask: Reply())
+    reply = await asking.ask(Admit("de", "", CheckIn(Profile(2), terms_format=-1), None))
+    assert reply.problem.reason == "bad_request"
     assert await asking.ask(LookUp("de", "", "")) == Reply()
 
 

@@ -106,7 +106,11 @@ class Answering(_End):
         self.send(_STILL_HERE)
 
     def take(self, frame: bytes) -> None:
-        number, ask = _asks.decode(frame)
+        try:
+            number, ask = _asks.decode(frame)
+        except msgspec.ValidationError as error:  # Another release may pass on what this one would not.
+            number, _ = msgspec.msgpack.decode(frame, type=tuple[int, msgspec.Raw])
+            return self.send((number, Reply(problem=Refusal(Reason.BAD_REQUEST, str(error)).problem)))
         if isinstance(reply := self._answer(ask), Reply):
             return self.send((number, reply))
         self._owed.add(task := spawn(self._reply_later(number, reply)))
