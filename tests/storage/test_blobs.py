@@ -1,3 +1,4 @@
+import contextlib
 import gc
 import os
 import signal
@@ -211,6 +212,18 @@ def test_a_nearly_full_disk_leaves_room_for_the_ledger(tmp_path, monkeypatch):
     with pytest.raises(OSError, match="full"):
         store.write([(a_sum(b"x"), 1)], None)
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+async def test_a_node_that_hears_no_other_refuses_a_copy_so_that_the_writer_sends_it(tmp_path):
+    async with Rig(tmp_path, 3) as rig:
+        lone, *others = rig.nodes
+        asked = messages.Copying([names.version_file(7, "weights", b"any").name], others[0].url, patience_s=1)
+        with contextlib.ExitStack() as frozen:
+            for node in others:
+                node.process.send_signal(signal.SIGSTOP)
+                frozen.callback(node.process.send_signal, signal.SIGCONT)
+            with pytest.raises(Unavailable, match="no other node answers"):
+                await rig.peers.call(lone.url + messages.COPY, asked, bool, 60)
 
 
 async def test_nodes_copy_a_version_from_each_other_and_only_from_listed_nodes(tmp_path, monkeypatch):

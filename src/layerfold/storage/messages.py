@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
 
 from layerfold.protocol.operator import Cause, Expiry, Fault
 from layerfold.protocol.records import StorageMap
@@ -185,6 +185,8 @@ class Copying(Struct, frozen=True):
     """The URL of a node that has them whole. It is asked first, if it is a listed one."""
     size_bytes: int = 0
     """Of them all."""
+    patience_s: float | UnsetType = UNSET
+    """About how long the writer waits. It is only a hint, which release 0.7.0 neither sends nor reads."""
 
 
 class NodeInfo(Struct, frozen=True, kw_only=True):

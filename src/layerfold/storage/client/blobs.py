@@ -100,18 +100,16 @@ class BlobClient:
         self._close(batch)
         size_bytes = sum(map(len, batch.values()))
         paces = self._version_paces
-        passing_on = None
+        passing_on, hop_s = None, max(PATIENCE_S, LATE * paces.usual_s(size_bytes))
 
         def copy(to: Peer, source: Peer) -> Awaitable[bool]:
             limit_s = _COPY_S + size_bytes / _SLOWEST_COPY_BYTES_PER_S
-            return self._peers.call(
-                to.url + messages.COPY, messages.Copying(list(batch), source.url, size_bytes), bool, limit_s
-            )
+            asked = messages.Copying(list(batch), source.url, size_bytes, hop_s)
+            return self._peers.call(to.url + messages.COPY, asked, bool, limit_s)
 
         free_lane = functools.cache(self._version_lanes.release)
         try:
             if relay.is_worthwhile(peers):
-                hop_s = max(PATIENCE_S, LATE * paces.usual_s(size_bytes))
                 passing_on = relay.Relay(copy, hop_s, free_lane, relay.far_among(peers, size_bytes))
             await spread(batch, peers, True, paces, True, passing_on)
         finally:

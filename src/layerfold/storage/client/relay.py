@@ -96,7 +96,7 @@ class _Tree:
 
     async def put(self, transfer: Transfer, send: Send) -> None:
         source = await self._next_source(transfer)
-        hops = [spawn(self._hop(transfer.peer, source, send))]
+        hops = [spawn(self._hop(transfer, source, send))]
         try:
             await asyncio.wait(hops, timeout=self._patience_s)
             if source and not (
@@ -126,17 +126,18 @@ class _Tree:
 
     async def _hop_again(self, transfer: Transfer, doubted: Peer, send: Send) -> None:
         source = await self._next_source(transfer)
-        await self._hop(transfer.peer, None if source is doubted else source, send)
+        await self._hop(transfer, None if source is doubted else source, send)
 
-    async def _hop(self, peer: Peer, source: Peer | None, send: Send) -> None:
-        """A node may reach no other, and still take the writer's own bytes."""
+    async def _hop(self, transfer: Transfer, source: Peer | None, send: Send) -> None:
+        """A node may reach no other, and still take the writer's own bytes. Its time then begins afresh."""
         if source:
             with contextlib.suppress(Unavailable):
-                await self._copy(peer, source)
+                await self._copy(transfer.peer, source)
                 if source is self._outsider:
-                    return self._proven.append(peer)
+                    return self._proven.append(transfer.peer)
                 self._proven.append(source)
                 return self._sources.put_nowait(source)
+            transfer.began_s = time.monotonic()
         try:
             await send()
         except Unavailable:
