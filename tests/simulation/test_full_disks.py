@@ -49,6 +49,7 @@ async def test_replays_that_the_nodes_have_no_room_for_are_made_in_memory(world)
         await put(blobs, storage)
 
     servers = await world.start(servers=6, goal=5, deadline_s=600)
+    world.log_chance = 1
     for server in servers:
         server.link.put = partial(refusing, server.link.put)
     for number, server in enumerate(servers[2:]):
