@@ -146,7 +146,7 @@ class Rule:
 
     def __init__(self, layer):
         self.layer, self.state, self.rates = layer, {}, []
-        self.trace, self.squares = np.zeros(size_of(layer), F32), 0.0
+        self.trace, self.recent, self.squares = np.zeros(size_of(layer), F32), 0, 0.0
         longest = max(side for tensor in layer["tensors"] for side in tensor["shape"])
         is_block = layer["kind"] == "block"
         self.first = min(3 / longest, 0.03) if is_block else min(0.25 / size_of(layer) ** 0.75, 0.00025)
@@ -177,7 +177,7 @@ class Rule:
         return self.rates[-1] * math.exp(v * min(max(2.5 * abs(v) / n, 0.15), 0.7))
 
     def steady(self, g, allowed=0.2):
-        momentum, g = self.state["m"].astype(np.float64), g.astype(np.float64)
+        momentum, g = self.recent.astype(np.float64), g.astype(np.float64)
         cosine = g @ momentum / np.linalg.norm(g) / np.linalg.norm(momentum)
         return max(self.first, self.rates[-1] * math.exp(allowed + cosine))
 
@@ -205,8 +205,11 @@ class Rule:
         )
         report.seen["rates"] += 1
         self.rates.append(stated["rate"])
+        factors = stated["damping"], stated.get("shrinking", 1), stated.get("rising", 1)
+        whitening, b = stated.get("whitening", 0), min(max(10 / len(self.rates), 0.05), 0.2)
         direction, self.state = formats.direction(
-            "muon", self.layer, mean, self.state, len(self.rates), stated["damping"]
+            "muon", self.layer, mean, self.state, len(self.rates), *factors, whitening
         )
+        self.recent = (1 - b) * self.recent + b * g if whitening else self.state["m"]
         new = 0.02 if len(self.rates) > 100 else 0.01
         self.trace = formats.widen(formats.bfloat16_bits((1 - new) * self.trace + new * direction))
