@@ -30,6 +30,7 @@ class Server:
         self.state = initial_state(layout)
         self.rates = [0.0] * len(weights)
         """What each layer last stepped with."""
+        self.last_rules: dict[int, Rule] = {}
         self.shipped = list(weights)
         """What a release would have."""
         self.optimiser_states = [{} for _ in weights]
@@ -75,6 +76,7 @@ class Server:
         """`each` may be a pool's `map`."""
         self.receipts = receipts
         means, rules = self.means(), self.rules()
+        self.last_rules = {index: rules[index] for index in means}
 
         def step(index: int):
             weights, self.optimiser_states[index], self.rates[index], pace = optimiser.step(

@@ -182,6 +182,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Why rates tuned on a small model were too high](rates-at-full-size.md)
 - [Letting each layer find its rate](feedback-rates.md)
 - [Limiting what one maker's faults can do](one-vote-a-maker.md)
+- [A rule for makers that are not alike](unequal-makers.md)
 - [Scoring versions on the phones](scores-on-phones.md)
 - [Text as it was typed, and words that the vocabulary lacks](text-as-typed.md)
 - [Scoring whole words](whole-words.md)

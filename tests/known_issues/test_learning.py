@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from benchmarks.fleets.course import breaches, with_twin
+from benchmarks.fleets.grid import FLEETS
 from benchmarks.private_server import PrivateServer
 from layerfold.protocol.privacy import Budget
 from tests.kit.private_steps import rebound
@@ -58,3 +60,17 @@ def test_no_makers_loss_rises_by_over_two_hundredths_late_in_a_long_run_of_thin_
 
     thin = run.Run(**suite.NARROW | {"phones": 256, "rounds": suite.LONG, "score_every": 100})
     assert rounds.Training(thin).train().rises(suite.SHORT).max() <= 0.02
+
+
+@pytest.mark.xfail(reason="the rise was 0.03 to 0.09", raises=AssertionError)
+@pytest.mark.parametrize("name", ["large pusher", "large pusher, masked", "fewer steps", "shorter windows"])
+def test_no_sudden_change_raises_the_shipped_loss_by_over_three_hundredths(name):
+    assert breaches(FLEETS[name], *with_twin(FLEETS[name], seed=0)) == []
+
+
+@pytest.mark.xfail(reason="it leans hard while the model first learns its text", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("name", "seed"), [("two small cheap makers", 2), ("cheap makers reach only the head", 1)]
+)
+def test_no_honest_maker_is_named_in_a_models_first_rounds(name, seed):
+    assert breaches(FLEETS[name], *with_twin(FLEETS[name], seed)) == []

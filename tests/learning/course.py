@@ -30,11 +30,11 @@ class Course:
         self.rng = np.random.default_rng(seed)
         self.worst_lag = 0.0
         """The most by which what shipped has been worse than the trained weights."""
-        self.now = {"optimiser": "muon", "rate": 3e-5, "steps": 4, "phones": phones("abc", 2)}
+        self.now = {"optimiser": "muon", "rate": 3e-5, "steps": 4, "window": 128, "phones": phones("abc", 2)}
 
     def play(self, rounds, **changes):
         now = self.now = self.now | changes
-        recipe, server = {"rate": now["rate"], "steps": now["steps"]}, self.server
+        recipe, server = {name: now[name] for name in ("rate", "steps", "window")}, self.server
         settings = {"quorum": 2, "recipe": recipe, "learning": {"optimiser": now["optimiser"]}}
         server.settings = msgspec.convert(settings, RoundSettings)
         server.open()

@@ -11,7 +11,8 @@ from layerfold.protocol.messages import Profile
 from tests.kit.seeds import SHIFT
 from tests.learning.course import CHEAP, Course, phones
 
-RECIPES = [{"rate": 1e-3}, {"rate": 1e-6}, {"steps": 512}, {"steps": 1}]
+RECIPES = [{"rate": 1e-3}, {"rate": 1e-6}, {"steps": 512}, {"steps": 1, "window": 2048}]
+"""None gives a phone less text than 16 steps of 128 tokens do."""
 
 
 @pytest.mark.parametrize("change", RECIPES, ids=str)
@@ -19,7 +20,7 @@ def test_another_recipe_leaves_whitened_steps_about_as_long_unless_it_ends_the_w
     changed, twin = (Course().play(100, steps=16) for _ in range(2))
     assert max(changed.play(1, **change).loss() / twin.play(1).loss() for _ in range(30)) < 1.5
     shares = [each.server.state.paces[0].whitening for each in (changed, twin)]
-    assert shares == [change != {"steps": 1}, 1]
+    assert shares == [change.get("steps") != 1, 1]
     due = twin.step_lengths(20) / (1 if shares[0] else [3, 3, 1])  # Muon's are a third as long.
     assert changed.step_lengths(20) == pytest.approx(due, rel=0.4)
 

@@ -73,13 +73,14 @@ def test_a_layer_that_only_the_faulty_maker_trains_keeps_a_sane_clip():
     assert story.server.rates[THIN] <= first
 
 
-def test_a_large_makers_reach_slows_nobody_else():
-    honest, lying = Story(), Story()
+def test_one_makers_reach_counts_for_its_phones_and_no_more_and_that_maker_is_named():
+    honest, short = Story(), Story()
     for _ in range(12):
         honest.round(100, layer=2)
-        lying.round(100, layer=2, profile=Profile(1, 2))
-    assert lying.server.rates == pytest.approx(honest.server.rates) and honest.server.rates[1] > 0.01
-    assert [concern.kind for concern in lying.server.policy.concerns()] == ["reach"]
+        short.round(100, layer=2, profile=Profile(1, 2))
+    top = honest.server.rates[2]
+    assert short.server.rates == pytest.approx([top * (2 / 3) ** 6] * 2 + [top]) and top > 0.01
+    assert short.server.policy.concerns() == [Concern("odd", "reach", (0, 1))]
 
 
 @pytest.mark.parametrize("honest_rounds", [0, 10])

@@ -102,7 +102,8 @@ class Pushes:
             off = means - _median(means, present)
             if cohort.is_pooled:  # One phone's luck then shows only in how far the makers scatter.
                 apart = np.abs(off) * weights / np.sqrt(np.maximum(squares, 1))
-                spread = _DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0))
+                # Of three makers, one is the median and one may push. So the lower of two is believed.
+                spread = _DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0), is_lower=True)
             else:
                 spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, len(layers))
             return means, present * limits * off, present * (limits * spread) ** 2 * squares / weights**2
@@ -132,6 +133,9 @@ class Pushes:
 
 
 def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:
+    """A round with too few makers to judge clears none, or a pusher is back while a third is away."""
+    if not (new_leans.any() or new_variances.any()):
+        return leans, variances
     return MEMORY * leans + (1 - MEMORY) * new_leans, MEMORY**2 * variances + (
         1 - MEMORY
     ) ** 2 * new_variances
@@ -265,6 +269,6 @@ def _trimmed_least(values: Reals, counted: NDArray[np.bool_]) -> Reals:
     return np.asarray(np.where(is_next & np.isfinite(ranked), ranked, 0).sum(axis=0))
 
 
-def _median(values: Reals, counted: NDArray[np.bool_]) -> Reals:
+def _median(values: Reals, counted: NDArray[np.bool_], is_lower: bool = False) -> Reals:
     """Over makers, for each layer. 0 where none is counted."""
-    return medians(np.nonzero(counted)[1], values[counted], values.shape[1], is_lower=False)
+    return medians(np.nonzero(counted)[1], values[counted], values.shape[1], is_lower)

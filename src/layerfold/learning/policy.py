@@ -6,8 +6,8 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from layerfold.learning import grid, rates, steering, votes, weighting, whitening
-from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts
+from layerfold.learning import grid, old_reach, rates, steering, votes, weighting, whitening
+from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts, tally
 from layerfold.learning.gathering import Crowd, unheld
 from layerfold.learning.leans import Pushes
 from layerfold.learning.optimiser import method
@@ -22,22 +22,28 @@ from layerfold.protocol.settings import RoundSettings
 
 LATE_DISCOUNT = 30.0
 """Enough to outweigh any price and any plausible difference in gradients."""
-EXAMPLES_OVER_MEDIAN = 4
-"""No phone weighs more than this many usual ones, whatever its examples and its device class."""
 WEIGHT_PER_EXAMPLE = 16
 LEAST_USUAL_WEIGHT = 256
 """No weight is below 1, so this bounds how far a maker can be cut."""
 NAMED_ROUNDS = 3
+NAMED_FREEDOM = 0.9
+"""Of the top block. No block may then rise over nine times its first rate, which few do in any case."""
 OUTGROWN_CLIP = 0.95
 """Deltas that fill so much of it, on average, will grow as it does."""
-TAKEN_OVER = 1.5
-"""A maker above its cap has taken a layer over if it also has this many times its share of the phones."""
+LAST_OLD_FORMAT = 7
+"""Of the ledger. Release 0.7.0 may take part in such a round, so a pace gets no field that it would drop."""
 
 
 class Policy:
     """Build one for each round. The calls made for each phone only look things up."""
 
-    def __init__(self, state: LearningState, layout: Layout, settings: RoundSettings) -> None:
+    def __init__(
+        self,
+        state: LearningState,
+        layout: Layout,
+        settings: RoundSettings,
+        ledger_format: int = LAST_OLD_FORMAT + 1,
+    ) -> None:
         makers = votes.at_rate(state.makers, state.last_phone_rate, settings.recipe.rate)
         self._state = state = replace(state, makers=makers)
         self._layers = layout.layers
@@ -49,6 +55,8 @@ class Policy:
         self._max_share, self._most_layers = settings.max_maker_share, settings.max_layers
         self._learning = learning = settings.learning
         self._paces = paces_for(state, learning, layout.layers)
+        self._is_old = ledger_format <= LAST_OLD_FORMAT
+        self._text = self._examples * settings.recipe.window
 
         self._controllers = state.controllers if learning.steering_gain else {}
         zeros = [0.0] * len(layout.layers)
@@ -57,7 +65,7 @@ class Policy:
 
         # Until the usual number is known all weigh alike, unless release 0.1 may have weighed some already.
         unknown = learning.max_examples if state.format == 1 else 1
-        most = EXAMPLES_OVER_MEDIAN * state.median_examples or unknown
+        most = weighting.MOST_USUAL_PHONES * state.median_examples or unknown
         self._max_examples = min(learning.max_examples, most)
         least = (
             LEAST_USUAL_WEIGHT / state.median_examples if state.format > 2 and state.median_examples else 0
@@ -155,27 +163,52 @@ class Policy:
         limits = np.array([rates.held_back(freedom[i], self._paces.get(i) or Pace(0.0)) for i in layers])
         return Pushes.of(cohort, np.array(self._state.median_norms), clips, self._meters, limits)
 
+    def _excess(self, cohort: Cohort) -> Reals:
+        """`weighting.excess`. Its sums are of integers, so their order does not matter."""
+        layers, shape = range(len(self._layers)), (len(cohort.makers), len(self._layers))
+        factors = np.reshape(
+            [self.factors(m, at) for m in cohort.makers for at in layers], (*shape, DEVICE_CLASSES)
+        )
+        cells, most = (cohort.maker[cohort.phone], cohort.layer), self._max_examples
+        factor, examples = factors[*cells, cohort.device_class[cohort.phone]], cohort.examples[cohort.phone]
+        uncut, usual = (
+            tally(
+                shape,
+                cells,
+                np.ceil(LEAST_USUAL_WEIGHT * np.minimum(np.minimum(each, most) * factor, most)).astype(
+                    np.int64
+                ),
+            )
+            for each in (examples, self._state.median_examples or most)
+        )
+        is_open = np.reshape([~np.isin(layers, self.closed_layers(maker)) for maker in cohort.makers], shape)
+        return weighting.excess(cohort, uncut, usual, is_open)
+
     def _observe(self, cohort: Cohort, pushes: Pushes) -> tuple[dict[str, votes.Maker], list[float]]:
         """The makers and the usual norms, with this round added."""
         state = self._state
         known = votes.without_stale_norms(state.makers, state.coverage)
-        seen = votes.observe(known, cohort, pushes, state.rounds + 1)
+        seen = votes.observe(known, cohort, pushes, self._excess(cohort), state.rounds + 1)
         return seen, votes.usual_norms(state.median_norms, known, seen, self._phone_rate, self._quorum)
 
     def concerns(self) -> list[votes.Concern]:
         """For `status`. A maker that has fallen silent is soon left out."""
         state = self._state
         found = votes.concerns(state.makers, self._sound_norms, state.median_examples)
-        return [each for each in found if state.rounds - state.makers[each.maker].last_round < NAMED_ROUNDS]
+        found = [each for each in found if state.rounds - state.makers[each.maker].last_round < NAMED_ROUNDS]
+        is_held = self._top_freedom(state.makers) < NAMED_FREEDOM and self._learning.optimiser != "mean"
+        return found + [votes.Concern("", "head only")] * is_held
 
     def rules(self, receipts: Receipts) -> list[rates.Rule]:
         """How `optimiser.step` is to set each layer's rate."""
         cohort = Cohort.of(receipts, len(self._layers))
         weights = cohort.by_maker_and_layer(cohort.weight)
         shares = weights / np.maximum(weights.sum(axis=0), 1)
-        # A maker may have as much of a layer as it has of the round, so silent makers slow nobody.
+        # A maker may have as much of a layer as it has of the round, so silent and cut makers slow nobody.
         phones = cohort.by_maker_and_reach().sum(axis=1, keepdims=True) / max(1, len(receipts))
-        over_cap = (shares / np.maximum(self._max_share, phones)).max(axis=0, initial=1)
+        credits = [self.credit(maker, at) for maker in cohort.makers for at in range(len(self._layers))]
+        due = phones * np.reshape(credits, shares.shape)
+        over_cap = (shares / np.maximum(self._max_share, due / due.sum(axis=0))).max(axis=0, initial=1)
         factors = (self._learning.rate / over_cap).tolist()
         if self._learning.optimiser == "mean":
             return [rates.Rule(factor) for factor in factors]
@@ -185,30 +218,29 @@ class Policy:
         sound = votes.sound_norms(seen, usual, self._lag)
         faulty = np.array([votes.outsized(each, sound) for each in cohort.median_norms()], bool)
         faulty &= self._learning.weights != "examples"  # No cut would ever end the wait.
-        allowed = np.where(
-            faulty.reshape(shares.shape), phones / 10, np.maximum(self._max_share, TAKEN_OVER * phones)
-        )
-        taken_over = (shares > allowed).any(axis=0)
+        is_held = (faulty.reshape(shares.shape) & (shares > phones / 10)).any(axis=0)
         ranges = [rates.range_of(method(self._learning.optimiser, layer), layer) for layer in self._layers]
         paces = [
             rates.anchored(self._paces.get(i) or Pace(each.first), each) for i, each in enumerate(ranges)
         ]
+        if not self._is_old:
+            paces = [rates.suited(pace, self._learning.rate, self._text) for pace in paces]
         units, is_linear = self._units(cohort, paces, usual), self._learning.optimiser == "momentum"
         current = [rates.converted(pace, *unit, is_linear) for pace, unit in zip(paces, units, strict=True)]
         trainers = weighting.usual_trainers(self._state.coverage, cohort)
         whitened = self._most_whitening(trainers)
-        freedom = self._freedom(seen)
         floors = self._floors(cohort, trainers, current, ranges)
-        fastest = max((current[index].rate for index in self._blocks), default=0.0)
+        within_reach = self._most_by_reach(seen, trainers, current, ranges)
+        ample = float(trainers[self._blocks].max(initial=0)) / steering.AMPLE_PHONES
         return [
             rates.Rule(
-                factors[index],
+                factors[index] * rates.fullness(pace, len(cohort), self._text, ample),
                 paces[index],
                 least=max(within.least, floors[index]),
                 most=min(
                     within.most,
-                    max(pace.rate, within.least, floors[index]) if taken_over[index] else math.inf,
-                    fastest * rates.most_over_fastest(freedom[index], pace) if fastest else math.inf,
+                    max(pace.rate, within.least, floors[index]) if is_held[index] else math.inf,
+                    within_reach[index],
                 ),
                 believed=(lowest, highest),
                 damping=float(pushes.damping[index]),
@@ -254,9 +286,6 @@ class Policy:
         supply = steering.supply(trainers[blocks])
         for index, share in zip(blocks, supply.tolist(), strict=True):
             anchors[index] = share * max(anchors[index], min(top, ranges[index].first))
-        ample = min(1.0, float(trainers[blocks].max(initial=0)) / steering.AMPLE_PHONES)
-        for index, pace in enumerate(paces):
-            anchors[index] *= max(ample, rates.fullness(pace, len(cohort)))
         plenty = self._plenty(cohort, rates.FLOOR_ROUNDS)
         whitened = sum(paces[index].whitening for index in blocks) / max(1, len(blocks))
         by_kind = {"block": plenty, "head": max(plenty, rates.WHITENED_PLENTY * whitened)}
@@ -265,12 +294,34 @@ class Policy:
             for layer, pace, anchor in zip(self._layers, paces, anchors, strict=True)
         ]
 
+    def _most_by_reach(
+        self,
+        makers: Mapping[str, votes.Maker],
+        trainers: Reals,
+        paces: Sequence[Pace],
+        ranges: Sequence[rates.Range],
+    ) -> list[float]:
+        """A block that has too few phones to step is no measure for the others."""
+        moving = [index for index in self._blocks if 2 * trainers[index] >= self._quorum] or self._blocks
+        fastest = max((paces[index].rate for index in moving), default=0.0)
+        freedom, over_first = self._freedom(makers), rates.most_over_first(self._top_freedom(makers))
+        most = [math.inf] * len(paces)
+        for index in self._blocks:
+            over_fastest = rates.most_over_fastest(freedom[index], paces[index])
+            most[index] = min(fastest * over_fastest, ranges[index].first * over_first)
+        return most
+
+    def _top_freedom(self, makers: Mapping[str, votes.Maker]) -> float:
+        reach = votes.reach(makers, len(self._layers))[self._blocks[-1]] if self._blocks else 1.0
+        return float(reach**self._learning.reach_power)
+
     def _freedom(self, makers: Mapping[str, votes.Maker]) -> Reals:
         """Each layer's most rate, as a share of the fastest block's.
 
         The mean of a block that some phones cannot reach is biased, and feedback cannot see a bias.
         """
-        reach, freedom = votes.reach(makers, len(self._layers)), np.ones(len(self._layers))
+        reach = (old_reach.reach if self._is_old else votes.reach)(makers, len(self._layers))
+        freedom = np.ones(len(self._layers))
         for index in self._blocks:
             if reach[index] < reach[self._blocks[-1]]:
                 freedom[index] = (reach[index] / reach[self._blocks[-1]]) ** self._learning.reach_power

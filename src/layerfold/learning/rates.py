@@ -60,7 +60,9 @@ SMALLEST_RATE = 1e-30
 FADE_POWER = 2.0
 """From then on, the limit of a block that few phones reach falls as this power of its steps."""
 FULL_ROUND = 0.8
-"""Of the search's rounds. In smaller ones the floor falls as the mean's noise grows."""
+"""Of the search's rounds. In smaller ones the step shrinks as the mean's noise grows."""
+AMPLE_TEXT = 100
+"""In tokens. With so much from `steering.AMPLE_PHONES`, noise is not what limits a search."""
 RELEASE_POWER = 16
 """The limit then passes the fastest rate where 98% of phones reach a block, and hardly changes under 95%."""
 HELD_ANCHOR = 0.25
@@ -135,9 +137,38 @@ def floor(layer: Layer, pace: Pace, anchor: float, plenty: float) -> float:
     return anchor * multiple * min(1, steps / FLOOR_STEPS) if steps > SEARCH_STEPS else 0.0
 
 
-def fullness(pace: Pace, phones: int) -> float:
-    """How much of its floor a layer can bear in a round of this size. The anchor suits the search's noise."""
-    return min(1.0, math.sqrt(phones / (FULL_ROUND * pace.phones))) if pace.phones else 1.0
+def suited(pace: Pace, setting: float, text: float) -> Pace:
+    """The pace under this `learning.rate`. It also notes the most `text` that its anchor was found with.
+
+    A search makes up for the setting that it ran under. So going from that one towards 1 changes no step.
+    Going further, or the other way, is what the operator asks for, and is undone by going back.
+    """
+    if not pace.anchor:
+        return pace
+    old, is_searching = pace.setting or setting, pace.steps < SEARCH_STEPS
+    new = setting if is_searching else statistics.median((1.0, old, setting))
+    return replace(
+        pace,
+        rate=pace.rate * (old / new),
+        anchor=pace.anchor * (old / new),
+        setting=new,
+        text=max(text, pace.text) if is_searching else pace.text or text,
+    )
+
+
+def fullness(pace: Pace, phones: int, text: float, ample: float) -> float:
+    """The share of its step that a layer takes on so many phones, each with that text.
+
+    Its anchor suits the search's noise. A lower floor would take many rounds to slow it.
+    `ample` is the share that it can bear whatever the search had, if each phone has AMPLE_TEXT.
+    """
+    if pace.steps < SEARCH_STEPS or not pace.phones:
+        return 1.0
+    crowd = phones / (FULL_ROUND * pace.phones)
+    by_text = (
+        max(ample * text / AMPLE_TEXT, math.sqrt(crowd * text / pace.text)) if text and pace.text else 1.0
+    )
+    return min(1.0, max(ample, math.sqrt(crowd)), by_text)
 
 
 def held_back(freedom: float, pace: Pace) -> float:
@@ -153,6 +184,14 @@ def most_over_fastest(freedom: float, pace: Pace) -> float:
     """`held_back`, but with no limit as that nears 1. The block may itself be the fastest, and must rise."""
     share = held_back(freedom, pace)
     return share / (1 - share**RELEASE_POWER) if share < 1 else math.inf
+
+
+def most_over_first(freedom: float) -> float:
+    """Any block's most rate over its first one, where some phones reach no block at all.
+
+    No block is then a sound measure for the others. This does not fade, or only the head would learn.
+    """
+    return freedom / (1 - freedom) if freedom < 1 else math.inf
 
 
 def usual_anchor(paces: Sequence[Pace]) -> float:

@@ -33,8 +33,6 @@ OUTSIZED = 1000.0
 """Norms or examples this many times the usual are a fault, and not just an app with a recipe of its own."""
 MAX_EXCESS = 3.0
 """How many times its fair part of a layer's weight a maker may have."""
-CHANCE_PHONES = 4.0
-"""So many phones too many on a layer are only the luck of the draw."""
 LEAST_CREDIT = 1e-4
 LEAST_PHONE_RATE = 1e-50
 """Any lower one gives deltas of 0 in float32."""
@@ -44,8 +42,6 @@ SHOWN_PHONES, SHOWN_MAKERS = 5, 3
 """Phones are shown only a median of so many. One phone's norms would let them test a guess at its text."""
 SHOWN_STEPS = 8
 """To a doubling. A median's own noise must blur these, or each maker would keep a bias of its own."""
-CROWD_PHONES, CROWD_SHARE = 20.0, 0.02
-"""A whole vote on reach needs so many recent phones, and such a share of all makers'."""
 ABSENT_ROUNDS = 7
 """A maker that has missed so many has no say on what is usual. The recipe or the model may have changed."""
 
@@ -80,21 +76,22 @@ class Maker(Struct, frozen=True):
 
 class Concern(Struct, frozen=True):
     maker: str
-    kind: Literal["outsized", "heavy", "steering", "examples", "reach"]
+    """Empty for "head only", which is of all phones together."""
+    kind: Literal["outsized", "heavy", "steering", "examples", "reach", "head only"]
     layers: tuple[int, ...] = ()
 
 
 def observe(
-    known: Mapping[str, Maker], cohort: Cohort, pushes: leans.Pushes, number: int
+    known: Mapping[str, Maker], cohort: Cohort, pushes: leans.Pushes, excess: Reals, number: int
 ) -> dict[str, Maker]:
-    """Add a round. Makers that have long been absent are dropped."""
+    """Add a round, with its `weighting.excess`. Makers that have long been absent are dropped."""
     zeros, ones = [0.0] * cohort.layer_count, [1.0] * cohort.layer_count
     makers = {name: replace(old, reaching=[MEMORY * n for n in old.reaching]) for name, old in known.items()}
     norms, reaching = cohort.median_norms(), cohort.by_maker_and_reach().cumsum(axis=1)
-    excess, senders = _excess(cohort), cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64))
+    senders = cohort.by_maker_and_layer((cohort.norm > 0).astype(np.int64))
     for index, name in enumerate(cohort.makers):
         old = makers.get(name) or Maker(0, 0.0, zeros, zeros, ones, first_round=number)
-        owed = np.array(old.credits) / np.maximum(excess[index] / MAX_EXCESS, 1 / MAX_RISE)
+        owed = np.minimum(MAX_RISE * np.array(old.credits), MAX_EXCESS / np.maximum(excess[index], 1))
         makers[name] = Maker(
             first_round=old.first_round,
             last_round=number,
@@ -158,24 +155,14 @@ def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
     return leans.trust(*_leans(makers)) ** 2
 
 
-def _excess(cohort: Cohort) -> Reals:
-    """Each maker's weight on each layer, over what the others' weight there says that it should have."""
-    weights, trainers = cohort.by_maker_and_layer(cohort.weight), cohort.by_maker_and_layer()
-    phones = np.bincount(cohort.maker, minlength=len(cohort.makers))[:, None]
-    others, other_trainers = weights.sum(axis=0) - weights, trainers.sum(axis=0) - trainers
-    fair = others * phones / np.maximum(phones.sum() - phones, 1)
-    chance = CHANCE_PHONES * others / np.maximum(other_trainers, 1)
-    return np.asarray(weights / np.where(others > 0, fair + chance, np.inf))
-
-
-def _absences(makers: Mapping[str, Maker]) -> dict[str, int]:
+def absences(makers: Mapping[str, Maker]) -> dict[str, int]:
     """In rounds, up to the last that had any phone."""
     last = max((maker.last_round for maker in makers.values()), default=0)
     return {name: last - maker.last_round for name, maker in makers.items()}
 
 
 def _present(makers: Mapping[str, Maker]) -> dict[str, Maker]:
-    return {name: makers[name] for name, rounds in _absences(makers).items() if rounds < ABSENT_ROUNDS}
+    return {name: makers[name] for name, rounds in absences(makers).items() if rounds < ABSENT_ROUNDS}
 
 
 def _lower_median(values: Sequence[float]) -> float:
@@ -319,41 +306,26 @@ def credits(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, li
     }
 
 
-def _says(makers: Mapping[str, Maker]) -> Reals:
-    """How much of a vote each has: less without a crowd, and less for each round that it has missed."""
-    phones = np.array([maker.reaching[-1] for maker in makers.values()])
-    crowd = max(CROWD_PHONES, CROWD_SHARE * phones.sum())
-    says = np.minimum(1, phones / crowd) * MEMORY ** np.array(list(_absences(makers).values()))
-    return np.asarray(says / says.max())
-
-
 def reach(makers: Mapping[str, Maker], layer_count: int) -> Reals:
-    """The share of phones that can reach each layer: the makers' mean, without the highest and lowest vote.
+    """The share of the recent phones that can reach each layer, whoever made them.
 
-    Of fewer than three whole votes, only what exceeds two is left out at each end.
-    Where the highest is alone, or nearly, that would be nothing. So it keeps its own part of the plain mean.
+    This is no vote. A block's mean lacks those phones' text, even if they are all one maker's.
     """
-    if not makers:
-        return np.ones(layer_count)
-    shares = np.array([np.divide(maker.reaching, maker.reaching[-1]) for maker in makers.values()])
-    order, says = np.argsort(shares, axis=0, kind="stable"), _says(makers)
-    ranked, total = np.take_along_axis(shares, order, axis=0), says.sum()
-    left_out = np.clip(total - 2, 0, 1)
-    counted = np.diff(
-        np.clip(says[order].cumsum(axis=0), left_out, total - left_out), axis=0, prepend=left_out
-    )
-    trimmed = (counted * ranked).sum(axis=0) / counted.sum(axis=0)
-    return np.asarray(np.maximum(trimmed, (says[:, None] * shares).max(axis=0) / total))
+    present, missed = _present(makers), absences(makers)
+    reaching = [np.multiply(maker.reaching, MEMORY ** missed[name]) for name, maker in present.items()]
+    total = np.sum(reaching or [np.ones(layer_count)], axis=0)
+    return np.asarray(total / total[-1])
 
 
 def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: float) -> list[Concern]:
     """The makers that learning is being shielded from."""
     found = []
-    top = max(0, len(norms) - 2)
-    usual_reach = reach(makers, len(norms))[top]
+    shares = np.reshape(
+        [np.divide(each.reaching, each.reaching[-1]) for each in makers.values()], (-1, len(norms))
+    )
     steers = (_steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
     steers |= leans.is_reversing(_reversals(makers), _swings(makers))
-    for (name, maker), is_steering in zip(makers.items(), steers, strict=True):
+    for (name, maker), is_steering, share in zip(makers.items(), steers, shares, strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():
             found.append(Concern(name, "outsized", tuple(layers)))
         if layers := np.flatnonzero(np.less(maker.credits, NAMED_CREDIT)).tolist():
@@ -362,6 +334,6 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
             found.append(Concern(name, "steering", (int(np.abs(maker.leans).argmax()),)))
         if 0 < OUTSIZED * examples < maker.examples:
             found.append(Concern(name, "examples"))
-        if maker.reaching[top] < maker.reaching[-1] * usual_reach / 2:
-            found.append(Concern(name, "reach", (top,)))
+        if layers := np.flatnonzero(share < np.median(shares, axis=0) / 2).tolist():
+            found.append(Concern(name, "reach", tuple(layers)))
     return found

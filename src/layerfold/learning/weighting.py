@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, tally
 
@@ -12,6 +13,10 @@ MEMORY = 0.9
 PRIOR_TRAINERS = 4.0
 """A group's coverage is taken to be its parent's until it has shown about this many trainers."""
 FORGOTTEN_PHONES = 0.01
+MOST_USUAL_PHONES = 4
+"""No phone weighs more than this many usual ones, whatever its examples and its device class."""
+CHANCE_PHONES = 4.0
+"""So many phones too many on a layer are only the luck of the draw."""
 
 
 class Coverage(Struct, frozen=True):
@@ -59,21 +64,39 @@ def usual_phones(coverage: Mapping[str, Coverage], cohort: Cohort) -> Reals:
 
 
 def factors(coverage: Mapping[str, Coverage], by_device: bool) -> dict[str, list[list[float]]]:
-    """For each maker, device class and layer: the population's coverage over that group's."""
+    """For each maker, device class and layer: the population's coverage over that group's.
+
+    They average 1 over a layer's trainers, even if most phones cannot reach it, as limits on weights assume.
+    """
     if not coverage:
         return {}
     phones = np.array([maker.phones for maker in coverage.values()])[:, :, None]
     trainers = np.array([maker.trainers for maker in coverage.values()])
     expected = phones * trainers.sum(axis=(0, 1)) / phones.sum()
-    excess = _excess(trainers, expected, axis=1) * np.ones_like(trainers)
+    excess = _over(trainers, expected, axis=1) * np.ones_like(trainers)
     if by_device:
         # A maker's device class is a small group. What that class does in all makers is known better.
-        excess *= _excess(trainers, expected * excess, axis=0)
-        excess *= _excess(trainers, expected * excess, axis=())
+        excess *= _over(trainers, expected * excess, axis=0)
+        excess *= _over(trainers, expected * excess, axis=())
+    weights, counts = (each.sum(axis=(0, 1)) for each in (trainers / excess, trainers))
+    excess *= np.divide(weights, counts, out=np.ones_like(counts), where=counts > 0)
     return dict(zip(coverage, np.clip(1 / excess, 1 / MAX_FACTOR, MAX_FACTOR).tolist(), strict=True))
 
 
-def _excess(trainers: Reals, expected: Reals, axis: int | tuple[()]) -> Reals:
+def _over(trainers: Reals, expected: Reals, axis: int | tuple[()]) -> Reals:
     seen: Reals = trainers.sum(axis=axis, keepdims=True) + PRIOR_TRAINERS
     due: Reals = expected.sum(axis=axis, keepdims=True) + PRIOR_TRAINERS
     return seen / due
+
+
+def excess(cohort: Cohort, uncut: Reals, usual: Reals, is_open: NDArray[np.bool_]) -> Reals:
+    """Each maker's weight on each layer, over what the others' weight there says that it should have.
+
+    `uncut` has the weights before any cut, or cutting one maker would make the rest look heavy. So would one
+    with little text, but that `usual` has them at the usual examples. All are by maker and layer.
+    """
+    reaching, trainers = cohort.by_maker_and_reach().cumsum(axis=1), cohort.by_maker_and_layer()
+    stood_for = np.minimum(reaching[:, -1:], MOST_USUAL_PHONES * np.where(is_open, reaching, trainers))
+    weight, phones, others = (each.sum(axis=0) - each for each in (usual, stood_for, trainers))
+    fair = weight * (stood_for / np.maximum(phones, 1) + CHANCE_PHONES / np.maximum(others, 1))
+    return np.asarray(uncut / np.where(others > 0, fair, np.inf))

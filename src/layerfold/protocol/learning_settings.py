@@ -18,8 +18,8 @@ class LearningSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     others, each layer finds its own rate."""
     rate: Annotated[float, Meta(gt=0, le=1000)] = 1.0
     """Multiplies every rate. Feedback undoes that, so except under `mean` it only moves the first rate, the
-    floor and the bounds. An untrained model can start at 10. After round 50, a value under 1 calms the
-    weights that phones train from."""
+    floor and the bounds. An untrained model can start at 10. Setting it back towards 1 after round 26
+    changes no step. After round 50, a value under 1 calms the weights that phones train from."""
     reach_power: Annotated[float, Meta(ge=0, le=16)] = 6.0
     """A block's rate is at most the fastest block's times the share that can reach it, to this power."""
 

@@ -31,3 +31,7 @@ class Pace(Struct, frozen=True, omit_defaults=True):
     """Its `steps` when another optimiser last took over. Its trace and its variance are no older."""
     whitening: float = 0.0
     """The share of its last step that was whitened. 0 up to release 0.6.0."""
+    setting: float = 0.0
+    """The `learning.rate` that `rate` and `anchor` make up for. 0 up to release 0.7.0."""
+    text: float = 0.0
+    """The usual phone's tokens when `anchor` was found. 0 up to release 0.7.0."""

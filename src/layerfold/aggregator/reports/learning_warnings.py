@@ -19,7 +19,14 @@ _WORDS = {
         "its phones train on, and what its app adds to updates."
     ),
     "examples": "claim over {times:g} times the other makers' examples. Their weights are limited.",
-    "reach": "mostly say that they cannot reach {layers}, which the other makers' can.",
+    "reach": (
+        "mostly say that they cannot reach {layers}, which the other makers' can. A block learns more slowly "
+        "for each phone that it lacks. Ask the maker whether its app recomputes blocks."
+    ),
+    "head only": (
+        "in recent rounds include some that can train only the head. Every block's rate is limited, or the "
+        "model would drift. Ask the makers to give such phones the memory for one block."
+    ),
 }
 
 
@@ -30,7 +37,7 @@ def _named(indices: Sequence[int], layers: Sequence[str]) -> str:
 
 def warnings(concerns: Sequence[Concern], layers: Sequence[str]) -> list[str]:
     return [
-        f"The phones of {each.maker} "
+        (f"The phones of {each.maker} " if each.maker else "The phones ")
         + _WORDS[each.kind].format(times=OUTSIZED, layers=_named(each.layers, layers))
         for each in concerns
     ]

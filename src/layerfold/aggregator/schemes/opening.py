@@ -50,19 +50,21 @@ class Schemes:
         turns = await self.turn_files.read(base.privacy.turns if settings.budget and base.privacy else ())
         make, learning = partial(self._make, view, turns), initial_state(base.layout)
         try:
-            return make(Start(settings, base, learning := decode_state(stored)))
+            return make(Start(settings, base, learning := decode_state(stored), view.round.format))
         except (MemoryError, LayerfoldError):
             raise
         except Exception as error:  # With no scheme, no aggregator could take the command that gets past it.
             logger.exception("step_failed")
             failure = f"reading the learning state failed with {words_for(error)}"
-            return make(Start(settings, base, _only_the_clips(learning, base), failure))
+            return make(Start(settings, base, _only_the_clips(learning, base), view.round.format, failure))
 
     def sketch(self, view: View, config: Config, base: Manifest) -> AnyScheme:
         """It has the sizes of a round under that config, and is of no other use."""
         (view := copy.copy(view)).config = config
         base = replace(base, privacy=base.privacy and replace(base.privacy, turns=()))
-        return self._make(view, {}, Start(config.settings, base, initial_state(base.layout)))
+        return self._make(
+            view, {}, Start(config.settings, base, initial_state(base.layout), view.round.format)
+        )
 
     def _make(self, view: View, turns: Mapping[str, Entries], start: Start) -> AnyScheme:
         budget, masks = start.settings.budget, start.settings.masking

@@ -90,6 +90,8 @@ class Start(NamedTuple):
     settings: RoundSettings
     base: Manifest
     learning: LearningState
+    ledger_format: int
+    """The round's."""
     failure: str = ""
     """Why the base's learning state is of no use. `learning` then stands in, only to end the round."""
 
@@ -139,9 +141,9 @@ class Scheme(ABC, Generic[TotalT]):
     """What it asks of phones is fixed as it opens, a comparison included."""
 
     def __init__(self, start: Start) -> None:
-        self.settings, self.base, self.learning, self.failure = start
+        self.settings, self.base, self.learning, ledger_format, self.failure = start
         self.number = self.base.version + 1
-        self.policy = Policy(self.learning, self.base.layout, self.settings)
+        self.policy = Policy(self.learning, self.base.layout, self.settings, ledger_format)
         self.format: BodyFormat = UpdateFormat(self.base.layout, self.settings.max_layers)
         self.layers = range(len(self.base.layers))
         """Those that phones may train."""
