@@ -42,7 +42,16 @@ A caller without a handshake can be reset, or left waiting. An app of 0.7.0 asks
 | **Now** | 15.3 | 8.5 | 6.5 |
 | [A crowded visitor passes no check-in on](experiments/crowded_visitor_sends_phones_home.patch) | 13.1 | 9.2 | 10.7 |
 
-The host's noise is as large as the effect of the phones' pause, so we have not shown that it gains anything by itself. By arithmetic it cuts 8 tries to about 6, and 35 to about 22. The come-back was seldom given in these runs, since it is for servers with spare cores.
+The host's noise is as large as the effect of the phones' pause, so we have not shown that it gains anything by itself. By arithmetic it cuts 8 tries to about 6, and 35 to about 22.
+
+The come-back is for servers with spare cores. To see it, [only the loops were slowed](experiments/slow_loops/sitecustomize.py), 15 times, with `--unpinned --share 8 --capacity 30`. One run each, and the loops' speed wandered with the host:
+
+| | 1× | 2× | 4× | 8× | At 8×: connections a second, cores, phones under way |
+|---|---|---|---|---|---|
+| 0.7.0 | 30.1 | 38.2 | 38.7 | 37.6 | 1,427, 0.89, 10,559 |
+| **Now** | 31.5 | 34.9 | 53.5 | 42.7 | 319, 0.39, 1,050 |
+
+So spare cores had always kept the count up. What the come-back removes is the backlog: it was gone 20 s after the load fell, when 0.7.0 still had 8,593 phones under way.
 
 ## What failed, and what we left
 
