@@ -180,7 +180,7 @@ class Operator:
 
         async def command(above=None):
             while not ledger.get(records.RESCUE, records.Rescue).is_finished:
-                seen = ledger.read(under(records.LIVE))
+                seen = ledger.read(under(records.LIVE), records.FORMAT)
                 holdings = Holdings(storage, self.link)
                 await rescue.finish(self.link, self.link, holdings, seen, OPERATOR, above=above)
 
