@@ -93,14 +93,16 @@ def name_in(seen: Snapshot) -> str:
     return model_ids.name_of(open_round(seen).base.model)
 
 
+def parts(every: EveryModel, changes: Mapping[str, Transaction]) -> list[Mapping[str, Transaction]]:
+    """One, if that fits in a transaction. Otherwise one for each model, and the first model's last."""
+    if changes and fits(every.as_one(changes)):
+        return [changes]
+    return [{scope: changes[scope]} for scope in reversed([*changes])]
+
+
 async def write(ledger: Ledger, every: EveryModel, changes: Mapping[str, Transaction]) -> bool:
-    """In one transaction if that fits. Otherwise the first model goes last, and False may leave some done."""
-    parts = (
-        [changes]
-        if changes and fits(every.as_one(changes))
-        else [{s: changes[s]} for s in reversed([*changes])]
-    )
-    for part in parts:
+    """False may leave some of the `parts` done."""
+    for part in parts(every, changes):
         if not await ledger.write(every.as_one(part)):
             return False
     return True
