@@ -172,6 +172,24 @@ async def test_a_restore_brings_it_back(cli, start_cluster, train_round, tmp_pat
     assert await shipped(new) == data
 
 
+@pytest.mark.parametrize("how", ["restore", "rescue"])
+async def test_the_number_that_a_loss_gives_the_released_weights_ships_it_too(cli, start_cluster, how):
+    cli.use(old := await start_cluster())
+    data, cluster = await add(old, 0, b"zero"), old
+    await old.operator.release(0)
+    if how == "rescue":
+        await rescue(cli, old)
+    else:
+        await cli.text("backup", "backup")
+        cli.use(cluster := await start_cluster(checkpoint=None))
+        await cli.text("restore", "backup")
+        await cluster.ready()
+        cluster.maker_keys = old.maker_keys
+    await cli.text("resume", "--last-version=0", "--without-privacy")
+    await cli.text("release", (await cluster.operator.version()).version)
+    assert await shipped(cluster) == data
+
+
 @pytest.mark.parametrize("is_lost", [False, True])
 async def test_a_lost_one_stops_no_backup_or_rescue_and_can_be_made_again(
     cli, start_cluster, train_round, is_lost

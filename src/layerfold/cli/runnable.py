@@ -67,6 +67,19 @@ def provided(model: OneModel, config: Path | None, version: int, source: Path | 
     return bytes(data)
 
 
+def inherited(model: OneModel, config: Path | None, version: int, earlier: int) -> bool:
+    """Whether the `earlier` version has a runnable model. `version` gets it too, if it has those weights."""
+    from layerfold.operator import runnables
+
+    settings = load(config)
+    if not settings.storage:
+        return False
+    data = with_storage(settings, partial(runnables.stored, version=earlier), model.id)
+    if data and runnables.is_for(data, manifest := model.ask(lambda client: client.manifest(version))):
+        with_storage(settings, partial(runnables.publish, manifest=manifest, data=bytes(data)), model.id)
+    return bool(data)
+
+
 def _made(model: OneModel, config: Path | None, version: int) -> bytes:
     for needed in ("torch", "transformers", "onnxscript", "onnxruntime", "sentencepiece"):
         if importlib.util.find_spec(needed) is None:

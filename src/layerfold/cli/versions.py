@@ -9,7 +9,7 @@ import typer
 
 from layerfold.cli._operator import OneModel, confirm, say, show
 from layerfold.cli._options import ConfigOption, JsonOption, NameOption, YesOption
-from layerfold.cli.runnable import provided
+from layerfold.cli.runnable import inherited, provided
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.recipe import ReleasePrecision
 
@@ -79,7 +79,7 @@ def release(
         bool | None,
         typer.Option(
             help="First make the version's runnable model, as `runnable` does. "
-            "Default: if the release has one. A version that has one always ships with it."
+            "Default: if the last release has one. A version that has one always ships with it."
         ),
     ] = None,
     yes: YesOption = False,
@@ -104,6 +104,8 @@ def release(
     if version is not None:
         shipping = model.ask(lambda client: client.shipping())
         _confirm_shipping(model, shipping, version, precision, not makers and fraction == 1, yes)
+        if runnable is None and not shipping.target and shipping.earlier:  # A loss has withdrawn it.
+            runnable = inherited(model, config, version, shipping.earlier[-1])
         if runnable or (runnable is None and shipping.target and shipping.target.runnable):
             from layerfold.operator import runnables
 

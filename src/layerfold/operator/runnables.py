@@ -33,6 +33,10 @@ def noted(data: bytes, agreement: float, manifest: Manifest) -> bytes:
     return data + names.digest(data).encode()
 
 
+def is_for(data: names.Bytes, manifest: Manifest) -> bool:
+    return bytes(data[-_NOTE_BYTES:]).startswith(_mark(manifest).encode())
+
+
 def read(path: Path, manifest: Manifest) -> bytes:
     """What `noted` gave for these weights."""
     try:
@@ -41,7 +45,7 @@ def read(path: Path, manifest: Manifest) -> bytes:
         raise LayerfoldError(f"cannot read a runnable model from {path}: {error}") from None
     if data[-_DIGEST_BYTES:] != names.digest(memoryview(data)[:-_DIGEST_BYTES]).encode():
         raise LayerfoldError(f"{path} is damaged, or is not from `layerfold runnable VERSION --out FILE`")
-    if not data[-_NOTE_BYTES:].startswith(_mark(manifest).encode()):
+    if not is_for(data, manifest):
         raise LayerfoldError(f"{path} was made from other weights than those of version {manifest.version}")
     return data
 
