@@ -73,7 +73,8 @@ def advice(loss: Loss, budget: Budget | None, doubts_masks: bool = False) -> str
     if _is_enough_to_count_rounds(loss, budget):
         return (
             f"{begun} Run `layerfold resume --last-version N{off}`, with the highest version that was ever "
-            f"published. If the privacy settings were changed after {known}, run {by_epsilon}."
+            f"published. If the privacy settings were changed after {known}, or there was an `adopt` or a "
+            f"`revert`, run {by_epsilon}."
         )
     if last:
         begun += " N is the highest version that was ever published, so that no number is used twice."
