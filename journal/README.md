@@ -58,6 +58,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A stalled chaos run checks its receipts](stalled-runs.md)
 - [A second reading of the checks that were loosened](loosened-checks.md)
 - [What comes back after a loss](what-comes-back.md)
+- [Whose word counts, among backups](whose-word-counts.md)
 - [A rescue is a fact in the ledger](rescue-as-a-fact.md)
 - [A rescue begins with one voter](rescue-from-one-voter.md)
 - [A restart in good order is a pause](farewell.md)

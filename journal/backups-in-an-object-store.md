@@ -40,3 +40,15 @@ A sealed box does not say who made it. Whoever has the public key and can write 
 It found one bug. When every try of a download is cut, boto3's helper raises an error of a third package, which reached the user as a traceback.
 
 No other store was tried, and no speed was measured. An object is sent in one request, so a file can be 5 GB at most on Amazon's store.
+
+## What may be removed there
+
+At first the store followed the folder, and [lost every backup to a cut fetch](bugs/backup-emptied-the-store.md). Now a prune notes each index under `pruned/` before it removes it, and only a noted index goes from the store.
+The sender cannot read the store's indexes. So files go only while every index there is either noted, or known to the folder and whole. Expired receipts go regardless, on their own note.
+
+| Weighed and not built | Why not |
+|---|---|
+| Note every file too | A prune cannot tell whether a backup that only the store has needs the file, so the check above is needed anyway. |
+| Clear a note once the store has obeyed | A second store would keep that backup for good. The newest 10,000 notes stay. |
+| Refuse to send while the store has unknown backups | The newest backup would then have no copy, just after a disk was lost. |
+| A list of each index's files in the clear | It would let the sender prune files, but not judge safeguards or last copies. |

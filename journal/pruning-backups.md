@@ -16,6 +16,7 @@ A restore reads every index in the folder, and comes back as strict as the stric
 | It shows more than the kept ones do: spending, a higher number, a hold on a deleted model's name, or that a kept backup's key was replaced | A rescue takes a cluster back, so a later backup can know less than an earlier one. |
 
 On one line of history the newest backup knows all that the earlier ones did, so neither rule keeps anything. An index that cannot be read stops all pruning, since it may name any file.
+The list has since grown by released versions and every safeguard, [under one rule](whose-word-counts.md).
 
 | Weighed and not built | Why not |
 |---|---|

@@ -1,6 +1,10 @@
 #!/usr/bin/env bash
-# Puts the object store that the tests of backups drive in .tools/seaweedfs, from conda-forge. Needs micromamba.
+# Puts the two object stores that the tests of backups drive in .tools/, from conda-forge. Needs micromamba.
 set -euo pipefail
-target=$(cd "$(dirname "$0")/.." && pwd)/.tools/seaweedfs
-[ -x "$target/bin/weed" ] || micromamba create --quiet --yes --prefix "$target" --override-channels --channel conda-forge \
-  seaweedfs=4.18
+tools=$(cd "$(dirname "$0")/.." && pwd)/.tools
+install() {
+  [ -x "$tools/$1/bin/$2" ] || micromamba create --quiet --yes --prefix "$tools/$1" --override-channels \
+    --channel conda-forge "$1=$3"
+}
+install seaweedfs weed 4.18
+install rclone rclone 1.73.3

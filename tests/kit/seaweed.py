@@ -1,10 +1,11 @@
-"""A real object store on loopback, behind a link that can cut transfers."""
+"""Real object stores on loopback, and a link that can cut transfers."""
 
 import asyncio
 import contextlib
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import boto3
@@ -14,6 +15,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 from layerfold.local.ports import Ports
 
 WEED = Path(__file__).parents[2] / ".tools/seaweedfs/bin/weed"
+RCLONE = Path(__file__).parents[2] / ".tools/rclone/bin/rclone"
 BUCKET, USER, PASSWORD = "vault", "test-user", "test-password"
 
 
@@ -52,24 +54,52 @@ def seaweed(folder):
     command = [WEED, "server", *(f"-{flag}={value}" for flag, value in flags.items())]
     with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log, cwd=folder) as process:
         try:
-            config = Config(retries={"mode": "standard"}, proxies={}, defaults_mode="legacy")
-            client = boto3.Session(USER, PASSWORD, region_name="us-east-1").client(
-                "s3", endpoint_url=f"http://127.0.0.1:{first}", config=config
-            )
-            _until_writable(client, process)
-            yield first, client
+            _until_writable(_client(first, attempts=1), process)
+            yield first, _client(first)
         finally:
             process.kill()
             ports.release()
 
 
+@contextlib.contextmanager
+def rclone(folder):
+    """The same of a store that knows no checksums in trailers."""
+    ports = Ports()
+    port = ports.reserve()
+    (folder / "objects").mkdir()
+    flags = "--config=/dev/null", f"--auth-key={USER},{PASSWORD}", f"--addr=127.0.0.1:{port}"
+    command = [RCLONE, "serve", "s3", folder / "objects", f"--cache-dir={folder}", *flags]
+    with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            _until_writable(_client(port, attempts=1), process)
+            yield port, _client(port)
+        finally:
+            process.kill()
+            ports.release()
+
+
+def _client(port, attempts=5):
+    retries = {"mode": "standard", "total_max_attempts": attempts}
+    return boto3.Session(USER, PASSWORD, region_name="us-east-1").client(
+        "s3",
+        endpoint_url=f"http://127.0.0.1:{port}",
+        config=Config(retries=retries, proxies={}, defaults_mode="legacy"),
+    )
+
+
 def _until_writable(client, process):
+    """Just after its start, SeaweedFS fails some writes that come together."""
+
+    def put(number):
+        client.put_object(Bucket=BUCKET, Key=f"ready/{number}", Body=bytes(10_000))
+
     while True:
-        assert process.poll() is None, "SeaweedFS has exited"
+        assert process.poll() is None, "the store has exited"
         with contextlib.suppress(BotoCoreError, ClientError):
             client.create_bucket(Bucket=BUCKET)
-        with contextlib.suppress(BotoCoreError, ClientError):
-            return client.put_object(Bucket=BUCKET, Key="ready", Body=bytes(10_000))
+        with contextlib.suppress(BotoCoreError, ClientError), ThreadPoolExecutor(8) as threads:
+            put(0)
+            return list(threads.map(put, range(64)))
         time.sleep(0.2)
 
 

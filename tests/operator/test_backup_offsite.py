@@ -4,13 +4,18 @@ import asyncio
 import re
 import secrets
 import shutil
+import ssl
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from layerfold.errors import LayerfoldError
 from layerfold.operator.backup import Backup
+from layerfold.operator.object_store import ObjectStore
+from layerfold.trust.authority import Authority
 from tests.kit.coming_back import pair
-from tests.kit.seaweed import BUCKET, WEED, Link, environment, seaweed
+from tests.kit.seaweed import BUCKET, RCLONE, WEED, Link, environment, rclone, seaweed
 from tests.kit.several import play
 
 __all__ = ["pair"]
@@ -53,7 +58,7 @@ async def vault(server, cli, monkeypatch):
 
 def held(folder):
     paths = (path for path in Path(folder).rglob("*") if path.is_file() and path.name not in ("lock", "id"))
-    return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
+    return {str(one.relative_to(folder)): one.read_bytes() for one in paths if one.parent.name != "pruned"}
 
 
 def names_in(vault):
@@ -147,3 +152,95 @@ async def test_damage_on_either_side_never_spreads_to_the_other(cli, pair, vault
     )
     await cli.text("restore", "new", "--check")
     assert not Path("new", name).exists()
+
+
+def backups_in(vault):
+    return sorted(name for name in vault.objects() if name.startswith("backup-"))
+
+
+@pytest.mark.skipif(not RCLONE.exists(), reason="run scripts/install-seaweedfs.sh")
+@pytest.mark.parametrize("start", [seaweed, rclone])
+async def test_over_https_a_store_keeps_a_copy_that_can_be_read(cli, pair, start, tmp_path, monkeypatch):
+    own = Authority.open_or_create(tmp_path / "authority").issue("store", ["127.0.0.1"])
+    (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(own.cert, own.key)
+    (place := tmp_path / "store").mkdir()
+    with start(place) as (port, client):
+        vault = Vault(client, Link(port))
+        listener = await asyncio.start_server(vault.link.relay, "127.0.0.1", 0, ssl=context)
+        url = f"https://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
+        for name, value in (environment(url) | {"AWS_CA_BUNDLE": str(own.ca)}).items():
+            monkeypatch.setenv(name, value)
+        await cli.text("keys", "generate", "backup.pem")
+        for _ in range(2):
+            await play(pair, "de")
+            await cli.text("backup", "safe", "--versions=1", "--keep=1", *vault.to)
+        await cli.text("restore", "new", "--check", *vault.back)
+        listener.close()
+    assert held("new") == held("safe")
+
+
+async def test_no_index_follows_files_that_the_store_did_not_keep_as_they_were(cli, pair, vault):
+    def put(store, name, data, sound=ObjectStore.put):
+        sound(store, name, data + b"framing" * ("-weights" in name))
+
+    with mock.patch.object(ObjectStore, "put", put):
+        assert "as it was sent" in await cli.error("backup", "safe", *vault.to)
+    assert not any("backup-" in name for name in vault.objects())
+    await cli.text("backup", "safe", *vault.to)
+    await cli.text("restore", "new", "--check", *vault.back)
+
+
+async def test_files_behind_links_are_sent(cli, pair, vault):
+    await cli.text("backup", "safe")
+    for name in "files", "models":
+        Path("safe", name).symlink_to(Path("safe", name).rename(f"larger-{name}").absolute())
+    await cli.text("backup", "safe", *vault.to)
+    await cli.text("restore", "new", "--check", *vault.back)
+
+
+@pytest.mark.parametrize("how", ["cut fetch", "old folder"])
+async def test_backups_that_the_folder_lacks_stay_until_a_prune_has_seen_them(cli, pair, vault, how):
+    timed = "backup", "safe", "--versions=1", "--keep=2", *vault.to
+    await cli.text(*timed)
+    shutil.copytree("safe", "snapshot")
+    await play(pair, "default")
+    await cli.text(*timed)
+    before, older = names_in(vault), backups_in(vault)
+    shutil.rmtree("safe")
+    if how == "old folder":
+        Path("snapshot").rename("safe")
+    else:
+        with mock.patch.object(ObjectStore, "get", side_effect=LayerfoldError("cut")):
+            await cli.error("restore", "safe", "--check", *vault.back)
+    await play(pair, "default")
+    for _ in range(2):
+        assert "and in the object store, but no backup is removed" in await cli.error(*timed)
+    assert before <= names_in(vault) and len(backups_in(vault)) == 4
+    if how == "cut fetch":
+        assert "was cut short" in await cli.error("restore", "safe")
+
+    await cli.text("restore", "safe", "--check", *vault.back)
+    said = await cli.text(*timed)
+    assert all(f"Removed {name} from {place}." in said for name in older for place in ("safe", vault.address))
+    assert len(backups_in(vault)) == 2 and names_in(vault) == held("safe").keys()
+
+
+async def test_a_store_that_refuses_removals_is_not_said_to_lack_the_backup(cli, pair, vault):
+    timed = "backup", "safe", "--keep=1", *vault.to
+    await cli.text(*timed)
+    with mock.patch.object(ObjectStore, "delete", side_effect=LayerfoldError("denied")):
+        assert "and in the object store, but older backups" in await cli.error(*timed)
+    await cli.text(*timed)
+    assert names_in(vault) == held("safe").keys()
+
+
+@pytest.mark.parametrize("damaged", ["backup-*", "files/v1-weights*"])
+async def test_an_old_backups_damage_keeps_no_newer_one_out_of_the_store(cli, pair, vault, damaged):
+    await play(pair, "default")
+    await cli.text("backup", "safe")
+    await play(pair, "default")
+    for path in Path("safe").glob(damaged):
+        path.write_bytes(b"rot")
+    assert "is damaged" in await cli.error("backup", "safe", "--versions=1", "--keep=8", *vault.to)
+    assert (await cli.json("restore", "new", "--check", *vault.back))["version"] == 2
+    assert len(backups_in(vault)) == 1

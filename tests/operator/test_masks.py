@@ -152,6 +152,24 @@ async def test_masks_outlast_a_rescue_and_a_restore(cli, start_cluster, maskable
     await train(cluster, restored)
 
 
+async def test_a_restored_cluster_opens_masked_rounds_beside_a_holder_that_is_down(
+    cli, start_cluster, maskable_settings
+):
+    cli.use(
+        cluster := await start_cluster(replace(maskable_settings, goal=100, masks=MaskSettings()), holders=5)
+    )
+    await train(cluster, cluster)
+    await cluster.holders[-1].kill()
+    await cli.text("backup", "safe")
+    await cluster.aggregators[0].kill()
+    cli.use(restored := await start_cluster(checkpoint=None))
+    await cli.text("restore", "safe")
+    await restored.ready()
+    await cli.text("resume", "--without-privacy")
+    async with asyncio.timeout(120):
+        await train(cluster, restored)
+
+
 @pytest.mark.parametrize("is_wanted", [True, False])
 async def test_a_restore_from_before_the_switch_to_masks_asks(
     cli, start_cluster, maskable_settings, is_wanted

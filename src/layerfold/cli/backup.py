@@ -3,7 +3,7 @@
 import asyncio
 import shlex
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,7 +11,7 @@ import typer
 
 from layerfold.cli._operator import load, show
 from layerfold.cli._options import ConfigOption, JsonOption
-from layerfold.errors import LayerfoldError, Missing
+from layerfold.errors import LayerfoldError
 
 if TYPE_CHECKING:
     from layerfold.operator.backup_folder import Index, Summary
@@ -76,15 +76,31 @@ def backup(
     from layerfold.storage import connect
     from layerfold.trust import keys
 
+    def removal_from(place: object) -> Callable[[str], None]:
+        return lambda name: print(f"Removed {name} from {place}.", file=sys.stderr if as_json else sys.stdout)
+
     async def work() -> "Summary":
         async with connect(settings.storage, settings.cluster_tls) as cluster:
-            return await back_up(cluster.ledger, cluster.blobs, folder, versions, limits, cluster=cluster)
+            return await back_up(
+                cluster.ledger,
+                cluster.blobs,
+                folder,
+                versions,
+                limits,
+                cluster=cluster,
+                on_removal=removal_from(folder),
+            )
 
     def send() -> backup_offsite.Sent | None:
+        if not offsite:
+            return None
         try:
-            return asyncio.run(backup_offsite.send(Folder(folder), *offsite)) if offsite else None
+            sent = asyncio.run(backup_offsite.send(Folder(folder), *offsite, removal_from(to)))
         except LayerfoldError as error:
             raise LayerfoldError(f"the backup is in {folder}, but not in the object store: {error}") from None
+        if sent.trouble:
+            raise LayerfoldError(f"the backup is in {folder} and in the object store, but {sent.trouble}")
+        return sent
 
     if bool(to) != bool(encrypt_to):
         raise LayerfoldError(
@@ -94,10 +110,15 @@ def backup(
     offsite = (ObjectStore(to), recipient) if to and recipient else None
     settings = load(config)
     limits = Keep(keep or 1, keep_days or 0) if keep or keep_days else None
+    before = Folder(folder).index_paths()
     try:
         summary = asyncio.run(work())
-    except Missing:  # What storage still had has been saved, and may be its last copy.
-        send()
+    except LayerfoldError as error:
+        if Folder(folder).index_paths() - before:  # What was saved may be a last copy.
+            try:
+                send()
+            except LayerfoldError as also:
+                raise LayerfoldError(f"{error}. Also, {also}") from None
         raise
     sent = send()
     for name in summary.lost_kits:
@@ -114,9 +135,9 @@ def backup(
         msgspec.structs.asdict(summary) | {"sent": sent} if sent else summary,
         f"Backed up {_describe(summary)}.",
         *([f"Sent {sent.files:,} files, {decimal(sent.size_bytes)}, to {sent.address}."] if sent else []),
-        *[f"Older backups removed: {summary.removed:,}."] * bool(summary.removed),
+        *([f"Removed {sent.removed:,} files that no backup needs there."] if sent and sent.removed else []),
         *(
-            f"Kept {name} too: no later backup has all of its models, spending, holds or replaced keys."
+            f"Kept {name} too: no later backup has all of its models, releases and safeguards."
             for name in summary.spared
         ),
         *(
@@ -177,6 +198,7 @@ def restore(
         raise LayerfoldError(f"the newest backup lacks {lacking}: name an older one, or {found.path}")
     if check:
         summary = asyncio.run(found.verify())
+        found.folder.verify_lost()
         show(as_json, summary, f"The backup is {'sound' if lacking else 'whole'}: {_describe(summary)}.")
         return
     settings = load(config)
@@ -188,7 +210,7 @@ def restore(
 
     ref = asyncio.run(fill())
     try:
-        found.folder.note("restored", ref.version)
+        found.note_restored(ref.version)
     except OSError as error:
         print(f"Warning: the new number is not noted beside the backups: {error}", file=sys.stderr)
     index, old = found.index, found.index.base.ref.version
@@ -246,14 +268,14 @@ def _came_back(index: "Index", settings: "RoundSettings", makers: dict[str, dict
     lines = [
         *(f"Keys of {maker}: {', '.join(sorted(known))}" for maker, known in sorted(makers.items())),
         *(
-            f"NOT the key {key_id} of {maker}, which a newer backup shows revoked"
+            f"NOT the key {key_id} of {maker}, which another backup shows revoked, or lacks"
             for maker, known in sorted(config.makers.items())
             for key_id in sorted(known.keys() - makers.get(maker, ()))
         ),
         f"The ticket key, and the manifest key {tokens.public_hex(weights.signing_key(index.secrets))}",
     ]
     return [
-        f"These came back as they were at {shipping_report.utc(index.taken_at)} UTC:",
+        f"These came back from {shipping_report.utc(index.taken_at)} UTC, with all backups' safeguards:",
         *(f"  {line}" for line in lines),
         *_terms(index, settings),
     ]

@@ -11,11 +11,21 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator import backup_keeping, forgotten, lost_models, models, tokenizers
-from layerfold.operator.backup_folder import Folder, Index, Listing, Part, Summary, read_index, summary
+from layerfold.operator import backup_keeping, backup_safeguards, forgotten, lost_models, models, tokenizers
+from layerfold.operator.backup_folder import (
+    Folder,
+    Index,
+    Listing,
+    Part,
+    Summary,
+    read_index,
+    readable_part,
+    summary,
+)
+from layerfold.operator.backup_history import History
 from layerfold.operator.backup_keeping import Keep
 from layerfold.operator.backup_model import back_up_model
-from layerfold.operator.backup_pruning import prune
+from layerfold.operator.backup_pruning import Pruned, prune
 from layerfold.privacy import across_models
 from layerfold.protocol import model_ids, records, weights
 from layerfold.protocol.operator import LastBackup
@@ -35,12 +45,19 @@ class Backup:
         if path.is_dir():
             if damaged := listing.damaged_newer():
                 raise LayerfoldError(f"{listing.damaged[damaged[-1]]}. To take an older backup, name it")
+            if (newest := next(reversed(listing.evidence), None)) in listing.later and newest:
+                try:
+                    read_index(newest)
+                except LayerfoldError as error:
+                    raise LayerfoldError(f"{error}. To take an older backup, name it") from None
             if not listing.indexes:
                 raise LayerfoldError(f"{path} holds no finished backup")
             if len({index.secrets.first_key for index in listing.indexes.values()}) > 1:
                 raise LayerfoldError(f"{path} holds the backups of more than one cluster: name one")
             path = next(reversed(listing.indexes))
         self.path, index = path, read_index(path)
+        if index.files == backup_safeguards.NO_FILES:
+            raise LayerfoldError(f"{path} has only the safeguards of a backup: name another")
         try:
             self.index = self.folder.without_expired(index)
         except OSError as error:
@@ -52,10 +69,23 @@ class Backup:
         parts = self.index.models.items()
         return {name: Backup(self.folder.of_model(part.scope).path / part.index) for name, part in parts}
 
+    @functools.cached_property
+    def history(self) -> History:
+        """Of all of this cluster's backups in the folder, those of a later format too."""
+        key = self.index.secrets.first_key
+        own = {path: one for path, one in self.listing.evidence.items() if one.secrets.first_key == key}
+        return History(own if self.path in own else own | {self.path: self.index}, self.folder.heeded())
+
     def of_this_cluster(self) -> list[Index]:
-        """All in the folder, oldest first."""
-        key, listed = self.index.secrets.first_key, self.listing.indexes.values()
-        return [index for index in listed if index.secrets.first_key == key] or [self.index]
+        """Oldest first."""
+        return list(self.history.backups.values())
+
+    def ends(self) -> list[Index]:
+        """The last of each line of history, oldest first."""
+        return [self.history.backups[path] for path in self.history.ends]
+
+    def note_restored(self, number: int) -> None:
+        self.folder.note("restored", number, (path.name for path in self.history.backups))
 
     @property
     def is_broken(self) -> bool:
@@ -67,49 +97,57 @@ class Backup:
         return not forgotten.as_whole(base, manifest, set(self.index.files)).has_weights
 
     def verdicts(self) -> dict[str, list[Judged]]:
-        """With those that the newest backup has. They are about weights, and so hold for an older one's."""
-        newest = self.of_this_cluster()[-1]
-        paths = [path for path, one in self.listing.indexes.items() if one is newest]
-        return self.index.verdicts | (read_index(paths[0]).verdicts if paths else {})
+        """With those of the newest backups. They are about weights, and so hold for an older one's."""
+        found = dict(self.index.verdicts)
+        for path in self.history.ends:
+            found |= readable_part(path).verdicts
+        return found
 
     @functools.cached_property
-    def _strays(self) -> list[Index]:
-        """The last of each model that only backups which were cut short have saved."""
+    def _others(self) -> dict[str, History]:
+        """By scope, of every model beside the first that the folder has."""
+        key, found = self.index.secrets.first_key, {}
+        for scope in self.folder.scopes():
+            listed = (folder := self.folder.of_model(scope)).listing().evidence
+            if own := {path: one for path, one in listed.items() if one.secrets.first_key == key}:
+                found[scope] = History(own, folder.heeded())
+        return found
+
+    @functools.cached_property
+    def _strays(self) -> dict[str, Index]:
+        """By scope, the last of each model that no finished backup names."""
         named = {model_ids.scope_of(model) for one in self.of_this_cluster() for model in one.accounts.spent}
         for index in self.of_this_cluster():
             named.update(index.deleted, (part.scope for part in index.models.values()))
-        listings = (
-            self.folder.of_model(scope).listing() for scope in self.folder.scopes() if scope not in named
-        )
-        found = (list(one.indexes.values())[-1] for one in listings if one.indexes)
-        return [index for index in found if index.secrets.first_key == self.index.secrets.first_key]
+        return {its: one.backups[one.ends[-1]] for its, one in self._others.items() if its not in named}
 
-    def last_called(self, name: str) -> Index | None:
-        """The newest backup of whichever model beside the first had that name last."""
-        if strays := [one for one in self._strays if model_ids.name_of(one.versions[-1].ref.model) == name]:
-            return max(strays, key=lambda one: one.taken_at)
-        for part in (one.models[name] for one in reversed(self.of_this_cluster()) if name in one.models):
-            if indexes := list(self.folder.of_model(part.scope).listing().indexes.values()):
-                return indexes[-1]
-        return None
+    def last_called(self, name: str) -> dict[str, History]:
+        """By scope: the models beside the first that had that name last, on any line of history."""
+        naming = [one for one in self.of_this_cluster() if name in one.models][-1:]
+        found = [one.models[name].scope for one in (*naming, *self.ends()) if name in one.models]
+        found += [its for its, one in self._strays.items() if model_ids.name_of(one.base.ref.model) == name]
+        return {scope: self._others[scope] for scope in found if scope in self._others}
 
     def absent_models(self) -> dict[str, records.Models]:
-        """By id, as in `Index.if_lost`: those that the folder knows to be newer than this backup."""
-        own, known = (
-            {part.scope for part in self.index.models.values()},
-            dict(self.of_this_cluster()[-1].if_lost),
-        )
-        for index in self._strays:
+        """By id, as in `Index.if_lost`: those that the folder knows, and this backup lacks."""
+        known, deleted = dict[str, records.Models](), self.ends()[-1].deleted
+        for index in self.ends():
+            for model, account in index.if_lost.items():
+                if model_ids.scope_of(model) not in deleted:
+                    known[model] = across_models.merged(known.get(model, account), account)
+        for scope, index in self._strays.items():
             model, budgets = index.versions[-1].ref.model, [index.config.settings.budget]
             budgets.append((index.open_settings or index.config.settings).budget)
             whole = max(across_models.all_of(*budgets), across_models.declared(None, index.config))
-            account = across_models.unknown(model, whole)
+            known[model] = across_models.unknown(model, whole)
             if all(budgets):
                 with contextlib.suppress(LayerfoldError):  # It then counts as unprotected too.
-                    manifest = self.folder.of_model(model_ids.scope_of(model)).manifest(index)
-                    account = tokenizers.noting(across_models.account(manifest, whole), manifest)
-            held = tuple(maker for maker, channel in index.channels.items() if channel.is_held)
-            known[model] = replace(account, holds={model_ids.name_of(model): held} if held else {})
+                    manifest = self.folder.of_model(scope).manifest(index)
+                    known[model] = tokenizers.noting(across_models.account(manifest, whole), manifest)
+        for model, account in known.items():
+            if (history := self._others.get(model_ids.scope_of(model))) and (held := history.held()):
+                known[model] = replace(account, holds={model_ids.name_of(model): tuple(held)})
+        own = {part.scope for part in self.index.models.values()}
         return {model: one for model, one in known.items() if model_ids.scope_of(model) not in own}
 
     def batches(self) -> list[list[str]]:
@@ -153,28 +191,47 @@ async def back_up(
     keep: Keep | None = None,
     *,
     cluster: Cluster | None = None,
+    on_removal: Callable[[str], object] = bool,
 ) -> Summary:
     """`newest` limits how many versions keep their weights. Those that no retention takes always do.
 
     Without `keep`, earlier backups stay while the disk has room. `cluster` is for `lost_models.save`.
+    `on_removal` gets the name of each older backup that goes.
     """
+    folder = Folder(path)
+
+    async def pruned(limits: Keep, sound: Path) -> Pruned:
+        return await asyncio.to_thread(prune, folder, limits, time.time(), sound, on_removal)
+
     try:
-        with (folder := Folder(path)).writing():
-            done = await _with_room(
-                folder, keep, lambda: _back_up_all(ledger, blobs, folder, newest, cluster)
-            )
+        with folder.writing():
+            before = folder.index_paths()
+            try:
+                done = await _with_room(
+                    folder, keep, lambda: _back_up_all(ledger, blobs, folder, newest, cluster), pruned
+                )
+            except Missing:  # The limits hold even then, and the last whole backup is spared.
+                if keep and (new := folder.listing().indexes.keys() - before):
+                    with contextlib.suppress(LayerfoldError, OSError):
+                        await pruned(keep, max(new))
+                raise
             if not keep:
                 return done
             try:
-                pruned = await asyncio.to_thread(prune, folder, keep, time.time(), Path(done.index))
+                last = await pruned(keep, Path(done.index))
             except (LayerfoldError, OSError) as error:
                 raise LayerfoldError(f"backed up, but older backups may stay: {error}") from None
-            return replace(done, removed=done.removed + pruned.removed, spared=pruned.spared)
+            return replace(done, removed=done.removed + last.removed, spared=last.spared)
     except OSError as error:
         raise LayerfoldError(f"cannot write the backup in {path}: {error}") from None
 
 
-async def _with_room(folder: Folder, keep: Keep | None, write: Callable[[], Awaitable[Summary]]) -> Summary:
+async def _with_room(
+    folder: Folder,
+    keep: Keep | None,
+    write: Callable[[], Awaitable[Summary]],
+    pruned: Callable[[Keep, Path], Awaitable[Pruned]],
+) -> Summary:
     """On a full disk, remove the oldest backups that may go, and write again."""
     steps = backup_keeping.to_make_room(keep, len(folder.listing().indexes))
     sound = None
@@ -190,7 +247,7 @@ async def _with_room(folder: Folder, keep: Keep | None, write: Callable[[], Awai
                     f"cannot write the backup in {folder.path}: {error.strerror}, after {removed:,} older "
                     "backups were removed. Use a larger disk, or lower --keep, --keep-days or --versions"
                 ) from None
-        removed += (await asyncio.to_thread(prune, folder, steps.pop(0), time.time(), sound)).removed
+        removed += (await pruned(steps.pop(0), sound)).removed
 
 
 async def _newest_sound(folder: Folder) -> Path | None:
@@ -210,12 +267,13 @@ async def _back_up_all(
     listing = folder.listing()
     if secrets := seen.decoded(records.SECRETS, records.Secrets):
         _require_own(folder, listing, secrets)
+    can_go_back = any(one.ledger_format <= backup_safeguards.FORMAT for one in listing.indexes.values())
     parts = dict[str, Part]()
     others = list[Summary]()
     broken = dict[str, Missing]()
     for name, scope in scopes.models(seen).scopes.items():
         try:
-            if done := await _back_up_another(ledger, blobs, folder, newest, scope):
+            if done := await _back_up_another(ledger, blobs, folder, newest, can_go_back, scope):
                 parts[name] = Part(scope, Path(done.index).name)
                 others = [*others, done]
         except Missing as error:
@@ -242,7 +300,7 @@ async def _back_up_all(
             deleted=deleted,
         )
 
-    first = await back_up_model(ledger, blobs, folder, listing, newest, with_others)
+    first = await back_up_model(ledger, blobs, folder, listing, newest, can_go_back, with_others)
     unexpired = [await asyncio.to_thread(_expire_by_date, folder.of_model(one), began_at) for one in deleted]
     if broken:
         raise Missing(f"backed up every model but {', '.join(broken)}: {next(iter(broken.values()))}")
@@ -282,13 +340,13 @@ def _expire_by_date(folder: Folder, date_s: float) -> str | None:
 
 
 def _require_own(folder: Folder, listing: Listing, secrets: records.Secrets) -> None:
-    others = listing.indexes.values()
+    others = listing.evidence.values()
     if others and all(other.secrets.first_key != secrets.first_key for other in others):
         raise LayerfoldError(f"{folder.path} holds the backups of another cluster")
 
 
 async def _back_up_another(
-    ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | None, scope: str
+    ledger: Ledger, blobs: Blobs, folder: Folder, newest: int | None, can_go_back: bool, scope: str
 ) -> Summary | None:
     """None for a model that is still being added, or has been deleted meanwhile."""
     own_ledger, own_blobs = scopes.of(ledger, blobs, scope)
@@ -296,7 +354,9 @@ async def _back_up_another(
         return None
     try:
         with (own_folder := folder.of_model(scope)).writing():
-            return await back_up_model(own_ledger, own_blobs, own_folder, own_folder.listing(), newest)
+            return await back_up_model(
+                own_ledger, own_blobs, own_folder, own_folder.listing(), newest, can_go_back
+            )
     except LayerfoldError:
         if scope in scopes.models(await ledger.read(records.MODELS)).deleted:
             return None

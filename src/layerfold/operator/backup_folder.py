@@ -1,11 +1,13 @@
-"""A folder of one cluster's backups. Every file but `id` either has its hash in its name, or is empty.
+"""A folder of one cluster's backups. No file ever changes under its name.
 
 | Name | What it is |
 |---|---|
 | `files/` | The blobs, which all backups share. |
 | `backup-TIME.HASH` | One backup's index. It is written last, so one that was cut short is no backup. |
 | `expired/N` | Excuses the absence of round N's receipts, which the cluster's retention had ended. |
-| `restored/N` | A restore from here has used the number N. |
+| `restored/N` | A restore from here has used the number N. It lists the backups that it heeded. |
+| `pruned/backup-TIME.HASH` | That backup was removed on purpose, so a copy of it may go too. |
+| `fetching` | A fetch has not ended, so the newest backups may be missing. |
 | `models/SCOPE/` | Such a folder for each model beside the first. |
 | `lost/` | The newest weights of lost models, laid out as on a node's disk. |
 | `id` | Tells this folder from others, for its copy in an object store. |
@@ -24,10 +26,11 @@ from pathlib import Path
 from typing import Annotated, NamedTuple
 
 import msgspec
-from msgspec import Meta, Struct, json
+from msgspec import UNSET, Meta, Struct, UnsetType, json
 from msgspec.structs import replace
 
 from layerfold.errors import LayerfoldError
+from layerfold.operator import backup_safeguards
 from layerfold.protocol import formats, names, numbering, records, scored, weights
 from layerfold.protocol.channels import Channel
 from layerfold.protocol.messages import Manifest
@@ -42,6 +45,7 @@ from layerfold.support.tasks import each
 
 BACKUP_FORMAT = 3
 _FILES_A_TRIP = 12
+_MOST_PRUNED = 10_000
 
 
 class Part(Struct, frozen=True):
@@ -85,6 +89,8 @@ class Index(Struct, frozen=True, kw_only=True):
     """The models of which storage had lost every manifest."""
     lost_files: tuple[str, ...] = ()
     """Storage had lost these. `versions` says what is whole without them, unless no version's weights are."""
+    terms: str | UnsetType = UNSET
+    """Of the last masked round. They have the offers that keep the places of key holders that are down."""
 
     @property
     def newness(self) -> tuple[int, int]:
@@ -99,6 +105,13 @@ class Index(Struct, frozen=True, kw_only=True):
 
 class _Stated(Struct):
     ledger_format: int = 0
+
+
+class _Lasting(Struct):
+    """What every release from 0.8.0 on can read of any index."""
+
+    safeguards: Index
+    files: list[str]
 
 
 class Summary(Struct, frozen=True):
@@ -142,6 +155,17 @@ class Listing(NamedTuple):
     damaged: dict[Path, LayerfoldError]
     published_at: dict[int, float]
     """By version."""
+    later: dict[Path, Index]
+    """The safeguards of those of a later format."""
+    stubs: dict[Path, Index]
+    """The files that have safeguards alone."""
+
+    @property
+    def evidence(self) -> dict[Path, Index]:
+        """All that can be read, oldest first, and each backup once."""
+        whole = self.indexes | self.later
+        dates = {index.taken_at for index in whole.values()}
+        return _oldest_first(whole | {p: one for p, one in self.stubs.items() if one.taken_at not in dates})
 
     def damaged_newer(self) -> list[Path]:
         """Only its name says how new an unreadable one is."""
@@ -149,11 +173,17 @@ class Listing(NamedTuple):
         return [path for path in self.damaged if newest is None or path.name > newest.name]
 
 
+def _oldest_first(indexes: Mapping[Path, Index]) -> dict[Path, Index]:
+    return dict(sorted(indexes.items(), key=lambda one: (one[1].newness, one[0])))
+
+
 class Folder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.files = path / "files"
         self.lost = path / "lost"
+        self.id = path / "id"
+        self.fetching = path / "fetching"
 
     def of_model(self, scope: str) -> "Folder":
         return Folder(self.path / "models" / scope)
@@ -161,20 +191,26 @@ class Folder:
     def scopes(self) -> list[str]:
         return sorted(path.name for path in self.path.glob("models/*/"))
 
+    def index_paths(self) -> set[Path]:
+        return set(self.path.glob("backup-*Z.*"))
+
     def listing(self) -> Listing:
-        found, damaged, dates = {}, {}, dict[int, float]()
-        for path in sorted(self.path.glob("backup-*Z.*")):
+        found = Listing({}, {}, {}, {}, {})
+        for path in sorted(self.index_paths()):
             try:
                 index = read_index(path)
+                kind = found.stubs if index.files == backup_safeguards.NO_FILES else found.indexes
             except LayerfoldError as error:
-                damaged[path] = error
-            else:
-                found[path] = replace(
-                    index, versions=index.versions[-1:], evaluations=[], files=[], verdicts={}
-                )
-                dates = {entry.ref.version: entry.published_at for entry in index.versions} | dates
-        ordered = sorted(found.items(), key=lambda one: one[1].newness)
-        return Listing(dict(ordered), damaged, dates)
+                if not (lasting := _lasting(path)):
+                    found.damaged[path] = error
+                    continue
+                index, kind = lasting.safeguards, found.later
+            kind[path] = replace(
+                index, versions=index.versions[-1:], evaluations=[], files=[], verdicts={}, terms=UNSET
+            )
+            for entry in index.versions:
+                found.published_at.setdefault(entry.ref.version, entry.published_at)
+        return found._replace(indexes=_oldest_first(found.indexes))
 
     def read(self, name: str) -> bytes:
         return read_checked(self.files / name)
@@ -210,22 +246,75 @@ class Folder:
             drafts.clear(self.files)
             yield
 
+    def spent_rho(self, index: Index) -> float:
+        """What its last manifest states, if that can be read."""
+        with suppress(LayerfoldError):
+            return spent.rho if (spent := self.manifest(index).privacy) else 0.0
+        return 0.0
+
     def write_index(self, index: Index) -> Path:
+        return self._write(
+            index.taken_at, msgspec.to_builtins(index) | {"safeguards": self._safeguards(index)}
+        )
+
+    def write_stub(self, index: Index) -> None:
+        """It is dated just before its backup, so that release 0.7.0 never takes it for the newest."""
+        with suppress(FileExistsError):
+            self._write(index.taken_at - 0.001, self._safeguards(index))
+
+    def _safeguards(self, index: Index) -> dict[str, object]:
+        """With its account, since an earlier release may not read its manifest."""
+        config = replace(index.config, declared_rho=max(index.config.declared_rho, self.spent_rho(index)))
+        short = replace(index, config=config, versions=index.versions[-1:], evaluations=[], files=[])
+        return backup_safeguards.of(json.decode(json.encode(short)))
+
+    def _write(self, date_s: float, index: Mapping[str, object]) -> Path:
         data = json.encode(index)
-        stamp = datetime.fromtimestamp(index.taken_at, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
+        stamp = datetime.fromtimestamp(date_s, UTC).strftime("%Y%m%dT%H%M%S.%fZ")
         files.write(path := self.path / f"backup-{stamp}.{names.digest(data)}", data, secret=True)
         return path
 
     def numbers_under(self, kind: str) -> set[int]:
         return {int(path.name) for path in self.path.glob(f"{kind}/*") if path.name.isdecimal()}
 
-    def note(self, kind: str, number: int) -> None:
-        files.write(self.path / kind / str(number), b"")
+    def note(self, kind: str, number: int, words: Iterable[str] = ()) -> None:
+        files.write(self.path / kind / str(number), "\n".join(words).encode())
+
+    def heeded(self) -> dict[int, set[str]]:
+        """By each restore's number: the names of the backups whose safeguards it took in."""
+        found = {}
+        for number in self.numbers_under("restored"):
+            with suppress(OSError, ValueError):  # Without it, the stricter wins.
+                found[number] = set((self.path / "restored" / str(number)).read_text().split())
+        return found
+
+    def pruned(self) -> set[str]:
+        """The names of the indexes, of any model, that were removed on purpose."""
+        return {path.name for path in self.path.glob("pruned/*")}
+
+    def note_pruned(self, indexes: Collection[Path]) -> None:
+        """Only a folder that has a copy needs it. An old note goes, and a copy then keeps that backup."""
+        if indexes and self.id.exists():
+            for name in sorted(self.pruned())[:-_MOST_PRUNED]:
+                self.unnote_pruned(name)
+            for path in indexes:
+                files.write(self.path / "pruned" / path.name, b"", syncs_name=False)
+            files.sync_directory(self.path / "pruned")
+
+    def unnote_pruned(self, name: str) -> None:
+        (self.path / "pruned" / name).unlink(missing_ok=True)
+
+    def needs(self, path: Path) -> list[str]:
+        """The files of that index, whatever its format, but for receipts that have expired."""
+        listed = named_files(path)
+        receipts, held = by_version(listed, "receipts"), {one.name for one in self.files.glob("*-receipts.*")}
+        dropped = {name for version in self._excused(receipts, held) for name in receipts[version]}
+        return [name for name in listed if name not in dropped]
 
     def expire_receipts(self, index: Index, published_at: Mapping[int, float]) -> None:
         """Receipts name phones, so earlier backups lose those that the cluster of `index` has let go."""
         held = os.listdir(self.files)
-        manifests, receipts = _by_version(held, "manifest"), _by_version(held, "receipts")
+        manifests, receipts = by_version(held, "manifest"), by_version(held, "receipts")
         listed = {entry.ref.version for entry in index.versions}
         first = min((e.ref.version for e in index.versions if e.has_receipts), default=max(listed) + 1)
 
@@ -242,18 +331,26 @@ class Folder:
                 for name in receipts[version]:
                     (self.files / name).unlink()
 
+    def verify_lost(self) -> None:
+        for path in self.lost.glob("*/*/v*.*"):
+            read_checked(path)
+
     def forget_expired(self, named: Iterable[str]) -> None:
         """Remove the excuses for receipts that are not among the `named` files of any backup."""
-        for version in self.numbers_under("expired") - _by_version(named, "receipts").keys():
+        for version in self.numbers_under("expired") - by_version(named, "receipts").keys():
             (self.path / "expired" / str(version)).unlink()
 
-    def without_expired(self, index: Index) -> Index:
+    def _excused(self, receipts: Mapping[int, list[str]], held: set[str]) -> set[int]:
         """An excuse counts only for files that are gone, so a false one hides nothing."""
-        receipts, held = _by_version(index.files, "receipts"), set(os.listdir(self.files))
         gone = {version for version, own in receipts.items() if not held.issuperset(own)}
         if unexcused := gone - self.numbers_under("expired"):
             first = self._receipts_from()
             gone -= {version for version in unexcused if version >= first}
+        return gone
+
+    def without_expired(self, index: Index) -> Index:
+        receipts = by_version(index.files, "receipts")
+        gone = self._excused(receipts, set(os.listdir(self.files)))
         versions = (replace(e, has_receipts=False) if e.ref.version in gone else e for e in index.versions)
         dropped = {name for version in gone for name in receipts[version]}
         return replace(
@@ -285,7 +382,7 @@ def _line_of(listed: Collection[int], held: Collection[int], parent: Callable[[i
     return line
 
 
-def _by_version(listed: Iterable[str], kind: str) -> dict[int, list[str]]:
+def by_version(listed: Iterable[str], kind: str) -> dict[int, list[str]]:
     found = defaultdict(list)
     for name in listed:
         if isinstance(file := names.parse(name), names.VersionFileName) and file.kind == kind:
@@ -300,6 +397,27 @@ def read_index(path: Path) -> Index:
         return formats.decode(data, Index, BACKUP_FORMAT, str(path))
     except msgspec.DecodeError as error:
         raise LayerfoldError(f"{path} is not a backup's index: {error}") from None
+
+
+def _lasting(path: Path) -> _Lasting | None:
+    with suppress(LayerfoldError, msgspec.DecodeError):
+        return json.decode(read_checked(path), type=_Lasting)
+    return None
+
+
+def readable_part(path: Path) -> Index:
+    """The whole index, or the safeguards of one of a later format."""
+    try:
+        return read_index(path)
+    except LayerfoldError:
+        if lasting := _lasting(path):
+            return lasting.safeguards
+        raise
+
+
+def named_files(path: Path) -> list[str]:
+    listed = (_lasting(path) or read_index(path)).files
+    return [] if listed == backup_safeguards.NO_FILES else listed
 
 
 def read_checked(path: Path) -> bytes:

@@ -7,11 +7,12 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from msgspec import UNSET, json
+from msgspec import UNSET, json, msgpack
 from msgspec.structs import replace
 
+from layerfold.aggregator.masking.drawing import Drawn
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.operator import catalogue, forgotten
+from layerfold.operator import backup_safeguards, catalogue, forgotten
 from layerfold.operator.backup_folder import Folder, Index, Listing, Summary, summary
 from layerfold.protocol import channels, model_ids, names, records, scored, weights
 from layerfold.protocol.messages import FileRef, Manifest
@@ -31,11 +32,14 @@ async def back_up_model(
     folder: Folder,
     listing: Listing,
     newest: int | None,
+    can_go_back: bool,
     finish: Callable[[Index], Index] = lambda index: index,
 ) -> Summary:
+    """`can_go_back` says that release 0.7.0 could restore some backup in the whole folder."""
     copier = _Copier(blobs, folder)
     missed = set[str]()
-    sequence = 1 + max((other.sequence for other in listing.indexes.values()), default=0)
+    # The date helps only a folder that was put back, and whose copy has later backups.
+    sequence = 1 + max([int(time.time() * 1000), *(other.sequence for other in listing.evidence.values())])
     for attempts_left in reversed(range(_ATTEMPTS)):
         if (index := await _read_ledger(ledger, newest)) is None:
             continue
@@ -57,6 +61,8 @@ async def back_up_model(
         else:
             # The other models can be restored only beside the first, however broken.
             copied = replace(copied, versions=copied.versions or index.versions[-1:])
+            if can_go_back and copied.ledger_format > backup_safeguards.FORMAT:
+                folder.write_stub(copied)
             done = summary(folder.write_index(copied), copied, copier.size_bytes(copied))
             await asyncio.to_thread(folder.expire_receipts, index, listing.published_at)
             return replace(
@@ -100,6 +106,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index | None:
     if not {ref.manifest for ref in needed} <= {e.ref.manifest for e in versions if e.has_weights}:
         return None
     config = snapshot.required(records.CONFIG, records.Config)
+    drawn = (await ledger.read(records.TERMS)).entries.get(records.TERMS)
     return Index(
         ledger_format=ledger_format.stated(await ledger.read(records.FORMAT)),  # Last, so none is later.
         taken_at=time.time(),
@@ -109,6 +116,7 @@ async def _read_ledger(ledger: Ledger, newest: int | None) -> Index | None:
         release=release,
         channels=makers,
         open_settings=current.settings,
+        terms=msgpack.decode(drawn.value, type=Drawn).terms.decode() if drawn else UNSET,
         versions=list(scored.listed({e.ref.version: e for e in versions}, config.comparison).values()),
         evaluations=[
             json.decode(s.value, type=Evaluation) for version, s in scores.items() if version <= latest

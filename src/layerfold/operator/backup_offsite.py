@@ -6,13 +6,14 @@ See journal/backups-in-an-object-store.md.
 """
 
 import asyncio
+import contextlib
 import itertools
 import os
 import re
 import secrets
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path, PurePosixPath
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
@@ -22,7 +23,7 @@ from nacl.public import SealedBox
 from nacl.signing import SigningKey, VerifyKey
 
 from layerfold.errors import LayerfoldError
-from layerfold.operator.backup_folder import Folder, read_checked, read_index
+from layerfold.operator.backup_folder import Folder, by_version, read_checked
 from layerfold.operator.object_store import ObjectStore
 from layerfold.protocol import names, tokens
 from layerfold.support import files
@@ -38,7 +39,9 @@ _OWN = re.compile(
 """Nothing else is sent, fetched or deleted."""
 _MARK = re.compile(r"copy-of-([0-9a-f]{16})-for-([0-9a-f]{16})")
 """An empty object that names the folder and the key."""
-_ID_FILE = "id"
+_OWN_FOLDER = re.compile(
+    r"models|(models/[0-9a-f]{16}/)?(files|expired|restored)|models/[0-9a-f]{16}|lost(/[^/]+){0,4}"
+)
 
 
 class Sent(Struct, frozen=True):
@@ -46,6 +49,18 @@ class Sent(Struct, frozen=True):
     files: int
     size_bytes: int
     removed: int
+    trouble: str = ""
+    """What is amiss, although the newest backup is whole in the store."""
+
+
+class _Contents(NamedTuple):
+    """What the folder knows of its backups, by the names of their objects."""
+
+    needs: dict[str, set[str]]
+    """Of each index that can be read: its files, and the other models' indexes that it names."""
+    newest: str | None
+    deleted: set[str]
+    """The scopes of the models that every backup shows deleted."""
 
 
 class Recipient:
@@ -62,28 +77,125 @@ def _name_of(public_hex: str) -> str:
     return names.digest(public_hex.encode())[:16]
 
 
-async def send(folder: Folder, store: ObjectStore, recipient: Recipient) -> Sent:
-    """Make the store hold what the folder does. If this is cut short, every index there is still whole."""
+async def send(
+    folder: Folder, store: ObjectStore, recipient: Recipient, on_removal: Callable[[str], object] = bool
+) -> Sent:
+    """Add the folder's backups to the store, and remove there those that were pruned.
 
-    def put(name: str) -> int:
+    It fails if the newest backup is not whole there. If this is cut short, every index there is still whole.
+    """
+    sizes, unread = list[int](), dict[str, str]()
+
+    def put(name: str) -> None:
         path = folder.path / name
-        data = read_checked(path) if _has_a_hash(name) else path.read_bytes()
+        try:
+            data = read_checked(path) if _has_a_hash(name) else path.read_bytes()
+        except LayerfoldError as error:  # It may be of an old backup, and must not keep out the others.
+            unread[name] = str(error)
+            return
         store.put(name, recipient.box.encrypt(data))
-        return len(data)
+        sizes.append(len(data))
+
+    def is_held(name: str) -> bool:
+        if name not in here or name in unread:
+            return name in there
+        return there.get(name) == here[name] + crypto_box_SEALBYTES
+
+    def lacking(index: str) -> Iterable[str]:
+        for name in sorted(contents.needs[index]):
+            if not is_held(name) or (_is_index(name) and name not in contents.needs):
+                yield name
+            elif _is_index(name):
+                yield from lacking(name)
 
     try:
         with folder.writing():
             there = await asyncio.to_thread(store.sizes)
             await asyncio.to_thread(_claim, folder, store, there, recipient)
-            here = await asyncio.to_thread(_sizes, folder)
-            wanted = [name for name, size in here.items() if there.get(name) != size + crypto_box_SEALBYTES]
-            sizes = await _in_turn(wanted, put)
-            gone = set(filter(_OWN.fullmatch, there)) - here.keys()
-            gone -= await asyncio.to_thread(_still_needed, folder, gone)
-            await _in_turn(gone, store.delete, indexes_first=True)
+            here, contents = await asyncio.to_thread(_sizes, folder), await asyncio.to_thread(_read, folder)
+            for _, group in itertools.groupby(sorted(here, key=_rank), _rank):
+                wanted = [name for name in group if not is_held(name)]
+                wanted = [one for one in wanted if one not in contents.needs or not any(lacking(one))]
+                await _in_turn(wanted, put)
+                there = await asyncio.to_thread(store.sizes) if wanted else there
+                if wrong := [name for name in wanted if name not in unread and not is_held(name)]:
+                    raise LayerfoldError(f"{store.address} does not list {wrong[0]} as it was sent")
+            unwhole = {
+                index: unread.get(name, f"neither it nor the folder has {name}")
+                for index in filter(_is_index, here)
+                if (name := next(iter(lacking(index)), None) if index in contents.needs else index)
+            }
+            if contents.newest in unwhole:
+                raise LayerfoldError(unwhole[contents.newest])
+            removed, trouble = await _remove(folder, store, contents, here, there, unwhole, on_removal)
     except OSError as error:
         raise LayerfoldError(f"cannot copy {folder.path} to {store.address}: {error}") from None
-    return Sent(store.address, len(sizes), sum(sizes), len(gone))
+    return Sent(store.address, len(sizes), sum(sizes), removed, trouble or next(iter(unread.values()), ""))
+
+
+async def _remove(
+    folder: Folder,
+    store: ObjectStore,
+    contents: _Contents,
+    here: Collection[str],
+    there: Collection[str],
+    unwhole: Mapping[str, str],
+    on_removal: Callable[[str], object],
+) -> tuple[int, str]:
+    """Returns how many objects went, and why others stay.
+
+    A prune goes by the backups that the folder has. So its word holds for the store only if those are whole
+    there, and the store has no others, which may need any file, and which the sender cannot read.
+    """
+    absent, pruned = {name for name in there if _OWN.fullmatch(name) and name not in here}, folder.pruned()
+    gone, removed, trouble = _expired(absent, here), list[str](), ""
+    if unknown := sorted(one for one in absent if _is_index(one) and PurePosixPath(one).name not in pruned):
+        trouble = (
+            f"no backup is removed there, since it has some that the folder lacks, such as {unknown[0]}. "
+            f"Fetch them with `layerfold restore {folder.path} --from {store.address} --key KEY --check`"
+        )
+    elif unwhole:
+        trouble = f"no backup is removed there, since {min(unwhole)} is not whole: {unwhole[min(unwhole)]}"
+    elif pruned:
+        gone |= _unneeded(absent, contents)
+
+    def delete(name: str) -> None:
+        store.delete(name)
+        removed.append(name)
+        if name.startswith("backup-"):
+            on_removal(name)
+
+    try:
+        await _in_turn(gone, delete, indexes_first=True)
+    except LayerfoldError as error:
+        trouble = f"older backups and expired receipts stay there: {error}"
+    return len(removed), trouble
+
+
+def _excuse_of(name: str) -> str | None:
+    """The name of the note that would excuse the absence of these receipts."""
+    path = PurePosixPath(name)
+    versions = by_version([path.name], "receipts") if path.parent.name == "files" else ()
+    return next((str(path.parent.parent / "expired" / str(version)) for version in versions), None)
+
+
+def _expired(absent: Iterable[str], here: Collection[str]) -> set[str]:
+    return {name for name in absent if _excuse_of(name) in here}
+
+
+def _unneeded(absent: Collection[str], contents: _Contents) -> set[str]:
+    """The store may have the last copy of a file that the folder's disk has lost."""
+    needed = set[str]().union(*contents.needs.values())
+    needed.update(filter(None, map(_excuse_of, needed.copy())))
+
+    def may_go(name: str) -> bool:
+        path = PurePosixPath(name)
+        if name.startswith("lost/"):
+            return path.parent.name.rpartition("_")[2] in contents.deleted
+        is_of_a_gone_model = name.startswith("models/") and path.parts[1] in contents.deleted
+        return is_of_a_gone_model or _is_index(name) or path.parent.name in ("files", "expired")
+
+    return set(filter(may_go, absent)) - needed
 
 
 async def fetch(store: ObjectStore, folder: Folder, key: Ed25519PrivateKey) -> None:
@@ -92,6 +204,8 @@ async def fetch(store: ObjectStore, folder: Folder, key: Ed25519PrivateKey) -> N
 
     def get(name: str) -> None:
         path = folder.path / name
+        if _is_index(name):  # The next prune decides anew, with all that the store has.
+            folder.unnote_pruned(path.name)
         if path.exists() and (not _has_a_hash(name) or names.matches(path.name, path.read_bytes())):
             return
         try:
@@ -117,7 +231,9 @@ async def fetch(store: ObjectStore, folder: Folder, key: Ed25519PrivateKey) -> N
                 raise LayerfoldError(
                     f"{folder.path} holds other backups than {store.address}: give a new folder"
                 )
+            files.write(folder.fetching, b"")
             await _in_turn(filter(_OWN.fullmatch, there), get)
+            folder.fetching.unlink()
     except OSError as error:
         raise LayerfoldError(f"cannot write in {folder.path}: {error}") from None
     if damaged:
@@ -128,7 +244,7 @@ async def fetch(store: ObjectStore, folder: Folder, key: Ed25519PrivateKey) -> N
 
 
 def _claim(folder: Folder, store: ObjectStore, there: Collection[str], recipient: Recipient) -> None:
-    """A new folder, as after the loss of its disk, would otherwise have all the older backups deleted."""
+    """A prefix takes one folder, so that one prune can see all of its backups."""
     own_id = _id_of(folder)
     if not (mark := _mark_in(store, there)):
         if any(map(_OWN.fullmatch, there)):
@@ -150,32 +266,52 @@ def _mark_in(store: ObjectStore, there: Collection[str]) -> re.Match[str] | None
 
 
 def _id_of(folder: Folder, if_new: str = "") -> str:
-    if not (path := folder.path / _ID_FILE).exists():
+    if not (path := folder.id).exists():
         files.write(path, (if_new or secrets.token_hex(8)).encode())
     return path.read_text(errors="replace").strip()
 
 
 def _sizes(folder: Folder) -> dict[str, int]:
+    """It follows links, as all that reads a backup does."""
+
     def fail(error: OSError) -> None:
-        if not error.filename.endswith("lost+found"):  # What cannot be listed must not seem deleted.
-            raise error
+        raise error
 
-    paths = (Path(place, name) for place, _, held in os.walk(folder.path, onerror=fail) for name in held)
-    named = {path.relative_to(folder.path).as_posix(): path for path in paths}
-    return {name: path.stat().st_size for name, path in named.items() if _OWN.fullmatch(name)}
+    found = {}
+    for place, inner, held in os.walk(folder.path, onerror=fail, followlinks=True):
+        within = Path(place).relative_to(folder.path)
+        inner[:] = [
+            one for one in inner if _OWN_FOLDER.fullmatch((within / one).as_posix()) and "+" not in one
+        ]
+        for name in filter(_OWN.fullmatch, ((within / one).as_posix() for one in held)):
+            with contextlib.suppress(FileNotFoundError):  # a link to nothing
+                found[name] = (folder.path / name).stat().st_size
+    return found
 
 
-def _still_needed(folder: Folder, gone: Collection[str]) -> set[str]:
-    """The store may have the last copy of a file that the folder's disk has lost."""
-    needed = set[str]()
-    for part in (folder, *map(folder.of_model, folder.scopes())) if gone else ():
-        within = part.files.relative_to(folder.path).as_posix()
-        listing = part.listing()
-        if listing.damaged:
-            needed.update(name for name in gone if name.startswith(f"{within}/"))
-        for path in listing.indexes:
-            needed.update(f"{within}/{name}" for name in part.without_expired(read_index(path)).files)
-    return needed
+def _read(folder: Folder) -> _Contents:
+    def name_of(path: Path) -> str:
+        return path.relative_to(folder.path).as_posix()
+
+    first, needs = folder.listing(), dict[str, set[str]]()
+    for part in (folder, *map(folder.of_model, folder.scopes())):
+        listing, within = first if part is folder else part.listing(), name_of(part.files)
+        needs |= {name_of(path): set() for path in listing.stubs}
+        for path, index in (listing.indexes | listing.later).items():
+            others = (folder.of_model(one.scope).path / one.index for one in index.models.values())
+            needs[name_of(path)] = {*(f"{within}/{name}" for name in part.needs(path)), *map(name_of, others)}
+    deleted = [set(index.deleted) for index in first.indexes.values()] or [set()]
+    newest = max(first.indexes, key=lambda path: first.indexes[path].sequence, default=None)
+    return _Contents(needs, newest.name if newest else None, set.intersection(*deleted))
+
+
+def _is_index(name: str) -> bool:
+    return PurePosixPath(name).name.startswith("backup-")
+
+
+def _rank(name: str) -> int:
+    """Files, then the other models' indexes, then the indexes that name those."""
+    return name.startswith("backup-") + _is_index(name)
 
 
 def _has_a_hash(name: str) -> bool:
@@ -183,12 +319,7 @@ def _has_a_hash(name: str) -> bool:
 
 
 async def _in_turn(listed: Iterable[str], act: Callable[[str], T], indexes_first: bool = False) -> list[T]:
-    """Files, then the other models' indexes, then the indexes that name those. Or the other way round."""
-
-    def rank(name: str) -> int:
-        return name.startswith("backup-") + PurePosixPath(name).name.startswith("backup-")
-
     results = []
-    for _, group in itertools.groupby(sorted(listed, key=rank, reverse=indexes_first), rank):
+    for _, group in itertools.groupby(sorted(listed, key=_rank, reverse=indexes_first), _rank):
         results += await each(list(group), lambda name: asyncio.to_thread(act, name))
     return results

@@ -17,8 +17,7 @@ from layerfold.protocol.records import Config
 from layerfold.protocol.settings import RoundSettings
 
 RULES = {
-    "the strictest that a backup or a manifest shows": {"settings", "makers", "declared_rho"},
-    "the newest": {"holders"},
+    "the strictest that a backup or a manifest shows": {"settings", "makers", "holders", "declared_rho"},
     "as it was, since it goes with keys that are no newer": {"bound_keys"},
     "set anew": {"paused", "loss", "operators", "release_floor", "kept_through"},
     "as far as its files are left": {"revert", "kit"},
@@ -73,14 +72,26 @@ def _reachable(settings: RoundSettings, quorum: int) -> RoundSettings:
     return replace(settings, quorum=quorum, goal=max(settings.goal, quorum, bucket))
 
 
-def with_later(settings: RoundSettings, last: RoundSettings, is_namesake: bool = False) -> RoundSettings:
-    """With a later backup's masks, budget and Q, and the size of round that the budget was judged for.
-
-    An operator that switched one off for another model of that name has not done so for this one.
-    """
-    names = ["privacy", "goal", "fleet", "simulated_phones"] if last.budget else []
-    names += ["privacy"] * (not is_namesake) + ["masks"] * (bool(last.masking) or not is_namesake)
+def with_later(settings: RoundSettings, last: RoundSettings) -> RoundSettings:
+    """With the last masks and budget, the size of round that this was judged for, and the higher Q."""
+    names = ["privacy", "masks"] + ["goal", "fleet", "simulated_phones"] * bool(last.budget)
     return _reachable(replace(settings, **{name: getattr(last, name) for name in names}), last.quorum)
+
+
+def with_stricter(settings: RoundSettings, other: RoundSettings) -> RoundSettings:
+    """An operator that loosened a safeguard of another model of that name has not done so for this one."""
+    budgeted = max(other, settings, key=budget_level)
+    masks = max(other, settings, key=mask_level).masks
+    return with_later(settings, replace(budgeted, masks=masks, quorum=other.quorum))
+
+
+def budget_level(settings: RoundSettings) -> float:
+    """The higher, the stricter."""
+    return 1 / across_models.all_of(settings.budget) if settings.budget else 0.0
+
+
+def mask_level(settings: RoundSettings) -> float:
+    return settings.masking.least_phones if settings.masking else 0
 
 
 class Shown(NamedTuple):

@@ -42,7 +42,7 @@ class FirstRound:
                 )
                 if ref and records.ROUND in snapshot.entries and await _is_published(ledger, ref):
                     return ref
-                refuse_if_it_has_a_model(snapshot)
+                refuse_if_it_has_a_model(snapshot, bool(self.restore_revision))
                 if snapshot.revision_of(records.RESTORE) != self.restore_revision:
                     raise LayerfoldError(
                         "a restore into this cluster has begun: let it finish, or run it again"
@@ -96,14 +96,18 @@ def first_records(
     return {key: json.encode(record) for key, record in puts.items()}
 
 
-def refuse_if_it_has_a_model(snapshot: Snapshot) -> None:
+def refuse_if_it_has_a_model(snapshot: Snapshot, is_restoring: bool = False) -> None:
     if records.is_being_rescued(snapshot.decoded(records.RESCUE, records.Rescue)):
         raise LayerfoldError(records.UNFINISHED_RESCUE)
     if entry := snapshot.entries.get(records.ROUND):
         version = records.decode_round(entry.value).base.version
+        advice = (
+            "A restore needs a cluster whose nodes are empty"
+            if is_restoring
+            else "`init --name` adds another"
+        )
         raise LayerfoldError(
-            f"this cluster already has a model, at version {version}. Nothing was changed. "
-            "`init --name` adds another"
+            f"this cluster already has a model, at version {version}. Nothing was changed. {advice}"
         )
 
 

@@ -1,5 +1,7 @@
 """The objects under one prefix of an S3-compatible bucket. boto3 finds the endpoint and credentials."""
 
+import base64
+import hashlib
 import io
 import re
 from collections.abc import Iterator
@@ -27,6 +29,9 @@ class ObjectStore:
             connect_timeout=SILENCE_S,
             read_timeout=SILENCE_S,
             retries={"mode": "standard", "total_max_attempts": ATTEMPTS},
+            # Otherwise a body gets a framing over HTTPS, which some stores refuse and others keep.
+            request_checksum_calculation="when_required",
+            response_checksum_validation="when_required",
         )
         with self._explained("use"):
             self._client = boto3.Session().client("s3", config=config)
@@ -41,8 +46,12 @@ class ObjectStore:
         return {name: size for name, size in found.items() if name and not name.endswith("/")}
 
     def put(self, name: str, data: bytes) -> None:
+        """The store checks the digest, and a bucket with locks demands one."""
+        digest = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
         with self._explained(f"write {name} to"):
-            self._client.put_object(Bucket=self._bucket, Key=self._prefix + name, Body=data)
+            self._client.put_object(
+                Bucket=self._bucket, Key=self._prefix + name, Body=data, ContentMD5=digest
+            )
 
     def get(self, name: str) -> bytes:
         """Unlike a plain request, boto3's download tries again when the body is cut short."""

@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import os
 import time
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import UNSET, json
+from msgspec import UNSET, json, msgpack
 from msgspec.structs import replace
 
+from layerfold.aggregator.masking.drawing import Drawn
 from layerfold.errors import LayerfoldError
 from layerfold.operator import coming_back, early_makers, forgotten, models
 from layerfold.operator.backup import Backup
@@ -47,8 +49,9 @@ def fresh_number(backup: Backup, date_s: float, above: int | None = None) -> int
 
 
 def _format_of(first: Backup) -> int:
-    """A restore finishes no upgrade. It takes settings from newer backups too, and so their format."""
-    indexes = (index for each_one in (first, *first.models.values()) for index in each_one.of_this_cluster())
+    """A restore finishes no upgrade. The newest backup shows whether one was finished, or gone back from."""
+    every = first, *first.models.values()
+    indexes = (index for one in every for index in (one.index, one.ends()[-1]))
     return max(records.OLDEST_WRITTEN_FORMAT, *(index.ledger_format for index in indexes))
 
 
@@ -74,6 +77,7 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest | None, Loss]:
     newest = indexes[-1]
     version = known.version if known else -1
     is_unsure = version != newest.versions[-1].ref.version or bool(backup.listing.damaged_newer())
+    is_unsure |= backup.history.ends[-1] not in backup.listing.indexes
     is_unsure |= max(backup.folder.numbers_under("restored"), default=0) > version
     is_unsure |= bool(newest.lost_files)
     loss = Loss(
@@ -92,23 +96,25 @@ def _lost_rounds(backup: Backup) -> tuple[Manifest | None, Loss]:
 def restored_settings(backup: Backup, first: Backup | None = None) -> RoundSettings:
     """A budget and masks go with the name, whichever model the `first`'s backups knew by it last."""
     own = backup.index.versions[-1].ref.model
-    settings = coming_back.with_later(
-        backup.index.config.settings, backup.of_this_cluster()[-1].config.settings
-    )
-    namesake = first.last_called(model_ids.name_of(own)) if first and first is not backup else None
-    if namesake and namesake.versions[-1].ref.model != own:
-        return coming_back.with_later(settings, namesake.config.settings, is_namesake=True)
+    settings = coming_back.with_later(backup.index.config.settings, backup.history.settings())
+    namesakes = first.last_called(model_ids.name_of(own)) if first and first is not backup else {}
+    for scope, history in namesakes.items():
+        if scope != model_ids.scope_of(own):
+            settings = coming_back.with_stricter(settings, history.settings())
     return settings
 
 
 def restored_makers(first: Backup) -> dict[str, dict[str, str]]:
-    """Without the keys that the newest backup shows revoked. One that was added since may be a thief's."""
-    newest = first.of_this_cluster()[-1].config.makers
-    kept = {
-        maker: {key_id: key for key_id, key in keys.items() if key_id in newest.get(maker, ())}
-        for maker, keys in first.index.config.makers.items()
-    }
-    return {maker: keys for maker, keys in kept.items() if keys}
+    """Without the keys that may have been revoked. One that was added since may be a thief's."""
+    return first.history.unrevoked(first.index.config.makers)
+
+
+def _holds(accounts: Iterable[records.Models]) -> dict[str, tuple[str, ...]]:
+    """By a model's name, the makers that hold its channel in any of them."""
+    found = dict[str, tuple[str, ...]]()
+    for name, makers in (pair for one in accounts for pair in one.holds.items()):
+        found[name] = tuple(dict.fromkeys((*found.get(name, ()), *makers)))
+    return found
 
 
 def renumbered(ref: VersionRef, manifest: Manifest, known: Manifest, number: int) -> Manifest:
@@ -137,7 +143,12 @@ async def restore(
     """
     if model_ids.scope_of(backup.index.versions[-1].ref.model):
         raise LayerfoldError("that is one model's part of a backup: restore the folder that holds models/")
-    refuse_if_it_has_a_model(await ledger.read(records.ROUND, records.RESCUE))
+    if backup.folder.fetching.exists():
+        raise LayerfoldError(
+            f"a fetch into {backup.folder.path} was cut short, so it may lack the newest safeguards: run it "
+            f"again. If that copy is gone, delete {backup.folder.fetching}"
+        )
+    refuse_if_it_has_a_model(await ledger.read(records.ROUND, records.RESCUE), is_restoring=True)
     for each_one in (backup, *backup.models.values()):
         require_own_keys(trusted(operator_key), each_one.index.config.makers, each_one.index.secrets.keyring)
         fresh_number(each_one, time.time(), above)
@@ -148,7 +159,7 @@ async def restore(
     shared = replace(
         backup.index.config,
         makers=restored_makers(backup),
-        holders=backup.of_this_cluster()[-1].config.holders,
+        holders=backup.history.holders(),
         operators=trusted(operator_key),
     )
     shared = early_makers.added_to(shared, await ledger.read(records.EARLY_MAKERS))
@@ -159,9 +170,11 @@ async def restore(
         if not (await own[0].read(records.ROUND)).entries:  # or an earlier try has restored it
             ref = await _restore_one(*own, model, whole)
             with contextlib.suppress(OSError):  # A backup may be read-only.
-                model.folder.note("restored", ref.version)
+                model.note_restored(ref.version)
     accounts = (index.accounts for index in backup.of_this_cluster())
-    await models.remember(ledger, *accounts, *backup.absent_models().values())
+    absent = backup.absent_models().values()
+    holds = _holds([*(index.accounts for index in backup.ends()), *absent])
+    await models.remember(ledger, *accounts, *absent, records.Models(holds=holds))
     return await _restore_one(ledger, blobs, backup, whole)
 
 
@@ -199,14 +212,12 @@ async def _take_over(ledger: Ledger, act: str) -> int:
 
 
 def _channels(backup: Backup, first: Backup) -> dict[str, channels.Channel]:
-    """With the holds that newer backups know. Those go with the name, whichever model had it last."""
-    model, newest = backup.index.versions[-1].ref.model, first.of_this_cluster()[-1]
-    held = {maker: one for maker, one in backup.of_this_cluster()[-1].channels.items() if one.is_held}
-    found = backup.index.channels | held
-    if model_ids.scope_of(model) not in (part.scope for part in newest.models.values()):
-        holds = across_models.merged(newest.accounts, *newest.if_lost.values()).holds
-        for maker in holds.get(model_ids.name_of(model), ()):
-            found[maker] = replace(found.get(maker, channels.Channel()), is_held=True)
+    """With the holds that other backups know. Those go with the name, whichever model had it last."""
+    model, found = backup.index.versions[-1].ref.model, backup.index.channels | backup.history.held()
+    for end in first.ends():
+        if model_ids.scope_of(model) not in (part.scope for part in end.models.values()):
+            for maker in _holds([end.accounts, *end.if_lost.values()]).get(model_ids.name_of(model), ()):
+                found[maker] = replace(found.get(maker, channels.Channel()), is_held=True)
     return found
 
 
@@ -269,7 +280,8 @@ async def _write_history(ledger: Ledger, index: Index, act: str) -> int:
         (records.version_key(old.version, records.EVALUATION), json.encode(old)) for old in index.evaluations
     ]
     puts += [(key, json.encode(judged)) for key, judged in index.verdicts.items()]
-    for batch in paging.in_batches(dict(puts)):
+    drawn = [{records.TERMS: msgpack.encode(Drawn(index.terms.encode(), {}))}] if index.terms else []
+    for batch in (*paging.in_batches(dict(puts)), *drawn):
         if await ledger.write(transactions.restore(revision, batch)) is None:
             raise LayerfoldError("another restore of this cluster took over from this one")
     return revision
