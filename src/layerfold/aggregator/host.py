@@ -239,4 +239,6 @@ class Host(Commons):
             self.served[scope].supervisor.note("counting", error)
         finally:
             if self.served.get(scope) is not aggregator:  # Or the server is stopping, and still has requests.
+                if scope in self.listed.deleted and (state := aggregator.tracker.state):
+                    await state.book.scheme.abandon()
                 await aggregator.tracker.holders.close()
