@@ -109,6 +109,8 @@ class History:
         assert new.settings == self._config.settings, "the round opened with old settings"
         manifest = parsed_manifest(self._file(new.base.manifest))
         assert manifest.previous == old.base.manifest
+        if manifest.privacy and old.format >= 8 and not old.settings.simulated_phones:
+            self._privacy.salts.setdefault(manifest.privacy.noise_id, old.seal_salt)
         quorums = {old.settings.quorum}
         if old.settings.budget and self._config.is_public:
             if any(layer.total_hash for layer in manifest.round.layers):

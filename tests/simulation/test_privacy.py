@@ -30,7 +30,7 @@ from layerfold.protocol.scores import BASE, Estimate, Figures, RoundScores, Scor
 from layerfold.protocol.update import encode_update
 from layerfold.protocol.weights import sign_manifest
 from layerfold.storage import garbage, transactions
-from layerfold.storage.interfaces import under
+from layerfold.storage.interfaces import Span, under
 from layerfold.trust.seal import SealKey
 from tests.kit.scenes import BUDGET
 from tests.kit.seeds import hunt
@@ -383,8 +383,32 @@ def test_a_new_seal_key_takes_back_no_noise_that_it_did_not_draw():
             (worlds.SEAL_KEY, True),
             (SealKey(b"another key of thirty-two bytes."), False),
         ):
-            own = gaussian.draw(key.derive("noise id 0"), 4)
+            own = gaussian.draw(key.derive(f"noise id{private._secrets.own} 0"), 4)
             assert (private.noise(key, "id", 0) != own).any() == takes_back
+
+    simulate(main)
+
+
+def test_a_key_that_leaks_later_gives_no_old_noise_even_with_all_that_is_stored():
+    async def main(world):
+        [server] = await world.start(servers=1, goal=1, privacy=BUDGET)
+        drawn = []
+        for number in range(1, 4):
+            private = (await server.core.tracker.fresh()).book.scheme.round
+            scores = private.noised_sums(worlds.SEAL_KEY, np.zeros(5, np.int64), 99, "m")[0]
+            base, secrets = world.history.manifests[number - 1], [world.history.round.seal_salt]
+            await play(world, server, f"p{number}")
+            noise_id = world.history.manifests[number].privacy.noise_id
+            base = replace(base, privacy=base.privacy and replace(base.privacy, turns=()))
+            thief = PrivateRound(BUDGET, base, initial_state(world.layout), {})
+            assert (
+                thief.noise(worlds.SEAL_KEY, noise_id, 0) != private.noise(worlds.SEAL_KEY, noise_id, 0)
+            ).all()
+            assert (thief.noised_sums(worlds.SEAL_KEY, np.zeros(5, np.int64), 99, "m")[0] != scores).any()
+            drawn += [*secrets, private._secrets.own]
+        stored = b"".join(one.value for one in world.ledger.read(Span("a", "~")).entries.values())
+        stored += msgspec.json.encode(list(world.history.manifests.values()))
+        assert [one for one in drawn if one.encode() in stored] == drawn[-1:], "only the last is taken back"
 
     simulate(main)
 

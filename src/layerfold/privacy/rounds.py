@@ -6,6 +6,7 @@ move. And a round's noise meets only one total: that of all its receipts.
 
 import math
 from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Budget, Spending
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.receipt_table import Table
+from layerfold.protocol.records import Round
 from layerfold.protocol.tickets import Ticket, phone_key
 from layerfold.protocol.update import Update, Values
 from layerfold.protocol.weights import Floats
@@ -36,6 +38,21 @@ _DEVIATION = math.isqrt(gaussian.VARIANCE)
 _FLOAT32_ROOM = 1 - 2.0**-20
 _LEAST_NORM = 1e-30
 """A smaller layer rounds to zeros, since a multiplier that lifted it would not fit a float32."""
+_FIRST_SECRET_FORMAT = 8
+
+
+class NoiseSecrets(NamedTuple):
+    """Noise takes one of these beside the seal key. Only the open round's record in the ledger has them."""
+
+    own: str = ""
+    last: str = ""
+
+    @classmethod
+    def of(cls, opened: Round) -> "NoiseSecrets":
+        """Simulated phones have nothing to hide, and their audits work the noise out from the key alone."""
+        is_secret = opened.format >= _FIRST_SECRET_FORMAT and not opened.settings.simulated_phones
+        own = names.digest(f"noise secret {opened.seal_salt}".encode()) if is_secret else ""
+        return cls(own, opened.last_noise_secret or "")
 
 
 def _bounded(layer: int, values: Sequence[Values], norm: float, shift: int) -> Scaled:
@@ -52,10 +69,16 @@ def _bounded(layer: int, values: Sequence[Values], norm: float, shift: int) -> S
 
 class PrivateRound:
     def __init__(
-        self, budget: Budget, base: Manifest, learning: LearningState, turns: Mapping[str, Entries]
+        self,
+        budget: Budget,
+        base: Manifest,
+        learning: LearningState,
+        turns: Mapping[str, Entries],
+        secrets: NoiseSecrets | None = None,
     ) -> None:
         """`turns` has the base version's files of turns."""
         self.budget, self._base, self._learning = budget, base, learning
+        self._secrets = secrets or NoiseSecrets()
         self._number, spent = base.version + 1, base.privacy
         self._salt = base.salt + (spent.salt if spent else "")
         self.period = period = accounting.plan(budget, spent, base.layout, self._number)
@@ -110,11 +133,19 @@ class PrivateRound:
             return gaussian.draw(key.derive(f"noise {of} {layer}"), self._base.layout.layers[layer].size)
 
         assert self.period
-        noise = drawn(noise_id)
+        noise = drawn(noise_id + self._secrets.own)
         # What another seal key drew cannot be taken back.
         if self._last_noise_id and self.period.decay and self._last_noise_key in ("", key.fingerprint):
-            noise -= drawn(self._last_noise_id) * self.period.decay // accounting.DECAY_ONE
+            noise -= (
+                drawn(self._last_noise_id + self._secrets.last) * self.period.decay // accounting.DECAY_ONE
+            )
         return noise
+
+    def secret_to_keep(self, spent: Spending | None) -> str:
+        """That of the noise which the next round may take back. This round publishes `spent`."""
+        if not (spent and spent.period and spent.period.decay and spent.rounds < spent.period.budget.rounds):
+            return ""
+        return self._secrets.last if spent.noise_id == self._last_noise_id else self._secrets.own
 
     def released(self, total: Total, key: SealKey, noise_id: str, layer: int) -> tuple[str, Floats]:
         """Add the noise to a layer's whole total. Return its hash, and its values in deviations."""
@@ -148,9 +179,8 @@ class PrivateRound:
         gain = accounting.score_gain(self.period, bound)
         if gain == 0:
             return np.zeros_like(sums), math.inf
-        secret = key.derive(
-            f"scores {self._base.previous} {self._number} {label}{self._salt} {sums.tolist()}"
-        )
+        salt = self._salt + self._secrets.own
+        secret = key.derive(f"scores {self._base.previous} {self._number} {label}{salt} {sums.tolist()}")
         return (sums * gain + gaussian.draw(secret, len(sums)) + gain // 2) // gain, _DEVIATION / gain
 
     def advance(self, paces: Mapping[int, Pace | None]) -> LearningState:

@@ -91,7 +91,7 @@ class Spending(Struct, frozen=True, kw_only=True):
     rounds: int = 0
     """How many of the period's are done."""
     noise_id: str = ""
-    """With the storage encryption key, this gives the noise that the round drew."""
+    """Tells the noise that the round drew from any other. It is no secret, and does not give that noise."""
     noise_key: str = ""
     """That key's fingerprint. Empty if release 0.3.0 or an earlier one wrote this."""
     turns: tuple[TurnFile, ...] = ()

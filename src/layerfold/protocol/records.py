@@ -153,6 +153,8 @@ class Round(Struct, frozen=True, kw_only=True):
     """The length of all earlier rounds on monotonic clocks. A jump of the date cannot age receipts."""
     seal_salt: str = ""
     """Random, and part of the key of its logs and sums. It must never leave TLS, or go into a backup."""
+    last_noise_secret: str | UnsetType = UNSET
+    """That of the last noise, which this round takes back. It is guarded like the salt, and goes with it."""
     reducers: tuple[str, ...] = ()
     """Set by the seal: the incarnations that share out the layers, the fastest first."""
     unsettled: tuple[str, ...] = ()

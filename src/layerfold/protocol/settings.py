@@ -47,7 +47,7 @@ class RoundSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     nobody has said."""
     simulated_phones: bool = False
     """Lets a test cluster off loopback take a budget that is useless. Off, because real phones would spend
-    theirs for nothing: journal/useless-budgets.md."""
+    theirs for nothing: journal/useless-budgets.md. The seal key alone then gives old rounds' noise."""
     # Words are off, since a small cluster would seldom get a verdict by them. Turn them on once the margins
     # of `compare` for words are smaller than the changes that matter. See journal/judging-by-words.md.
     judge_by: Measure = "loss"

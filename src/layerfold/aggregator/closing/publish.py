@@ -237,6 +237,7 @@ async def publish(
         opened_at=date_s,
         service_age_s=age_s,
         seal_salt=new_salt(),
+        last_noise_secret=book.scheme.noise_secret_to_keep(made) or msgspec.UNSET,
         steady_since=(view.round.steady_since or book.number) if is_steady else book.number + 1,
     )
     if await ledger.write(transactions.publish(view, entry, next_round)):

@@ -14,7 +14,7 @@ from layerfold.learning.optimiser import Step
 from layerfold.learning.state import LearningState
 from layerfold.privacy import accounting, across_models, worth
 from layerfold.privacy.rounds import PrivateRound
-from layerfold.protocol.messages import Invitation
+from layerfold.protocol.messages import Invitation, Manifest
 from layerfold.protocol.privacy import Bound, Spending
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.tickets import phone_key
@@ -81,6 +81,9 @@ class BudgetedScheme(Scheme[TotalT]):
             return self.round.unspent(), {}
         took_turns = Table.joined(self.number, []) if sealed.is_withheld else sealed.receipts.whole()
         return self.round.spending(took_turns, self._noise_key(sealed.view))
+
+    def noise_secret_to_keep(self, made: Manifest) -> str:
+        return self.round.secret_to_keep(made.privacy)
 
     def spent(self) -> Spending | None:
         """In the terms of this round's budget: at its delta, and with the rounds of its period."""

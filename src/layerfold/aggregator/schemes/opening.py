@@ -17,7 +17,7 @@ from layerfold.aggregator.state.view import View
 from layerfold.errors import LayerfoldError
 from layerfold.holder.client import Holders
 from layerfold.learning.state import LearningState, decode_state, initial_state
-from layerfold.privacy.rounds import PrivateRound
+from layerfold.privacy.rounds import NoiseSecrets, PrivateRound
 from layerfold.privacy.turns import Entries
 from layerfold.protocol.messages import Manifest
 from layerfold.protocol.records import Config
@@ -70,7 +70,11 @@ class Schemes:
         budget, masks = start.settings.budget, start.settings.masking
         if not budget:
             return MaskedScheme(start, masks, view, self._services) if masks else PlainScheme(start)
-        private = start, PrivateRound(budget, start.base, start.learning, turns), self.turn_files
+        private = (
+            start,
+            PrivateRound(budget, start.base, start.learning, turns, NoiseSecrets.of(view.round)),
+            self.turn_files,
+        )
         return (
             NoisedScheme(*private, masks, view, self._services)
             if masks

@@ -354,6 +354,10 @@ class Scheme(ABC, Generic[TotalT]):
 
     # Record
 
+    def noise_secret_to_keep(self, made: Manifest) -> str:
+        """For the record of the round after the one that made this version."""
+        return ""
+
     async def gather_figures(self, compute: Compute) -> None:
         """The leader awaits this before `figures`."""
 

@@ -71,10 +71,17 @@ class Privacy:
         self._key, self.is_masked = seal_key, is_masked
         self._last_turns: dict[tuple[int, str, str], int] = {}
         self._noise_ids: set[str] = set()
+        self.salts: dict[str, str] = {}
+        """By noise id, that of its round. Rounds of simulated phones use none."""
         self._momenta: dict[tuple[int, int], Doubles] = {}
 
     def _derive(self, purpose: str) -> bytes:
         return blake3(purpose.encode(), key=self._key).digest()
+
+    def _drawn(self, noise_id: str, index: int, values: int) -> list[int]:
+        salt = self.salts.get(noise_id)
+        secret = blake3(f"noise secret {salt}".encode()).hexdigest() if salt else ""
+        return noise.draw(self._derive(f"noise {noise_id}{secret} {index}"), values)
 
     def unblinded(self, stored: Receipt, digests: Iterable[str]) -> str | None:
         """Which of these digests the receipt hides. `problems` checks the salt, after its first 64 digits."""
@@ -100,9 +107,9 @@ class Privacy:
                     totals[index].add(np.zeros_like(values), 1, 0, 0)
         for index, (total, layer) in enumerate(zip(totals, after.layout.layers, strict=True)):
             if total.phones >= quorum:
-                total.shift_by(noise.draw(self._derive(f"noise {spent.noise_id} {index}"), layer.size))
+                total.shift_by(self._drawn(spent.noise_id, index, layer.size))
                 if before.privacy and spent.rounds > 1:
-                    last = noise.draw(self._derive(f"noise {before.privacy.noise_id} {index}"), layer.size)
+                    last = self._drawn(before.privacy.noise_id, index, layer.size)
                     total.shift_by([-(value * period.decay // 1024) for value in last])
         return totals
 
