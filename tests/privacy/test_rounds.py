@@ -13,6 +13,7 @@ from layerfold.privacy import worth
 from layerfold.privacy.rounds import PrivateRound
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.messages import Profile, Receipt
+from layerfold.protocol.pace import Pace
 from layerfold.protocol.privacy import Budget, BudgetSettings
 from layerfold.protocol.receipt_table import Table
 from layerfold.protocol.settings import RoundSettings
@@ -123,3 +124,8 @@ def test_a_fold_takes_the_same_memory_whatever_the_values(monkeypatch, wire, val
     running.add(scaled)
     assert resident_bytes() - before == pytest.approx(4 * size, rel=0.2)
     assert np.frombuffer(running.whole()[0].data, np.int32).any() == (value == 1)
+
+
+def test_a_periods_first_round_takes_no_pace_from_a_model_whose_period_had_its_number():
+    copied = private_round().advance({0: Pace(0.0063)})
+    assert copied.paces and not PrivateRound(Budget(epsilon=9, layers=3), BASE, copied, {}).advance({}).paces

@@ -90,7 +90,9 @@ class PrivateRound:
         self.turns = Turns(going_on.turns if going_on else (), turns, period.gap if period else 1, self.place)
         self.layers = range(period.first_layer if period else 0, len(base.layers))
         self._optimiser = f"private from {period.first_version}" if period else learning.optimiser
-        self._paces = learning.paces if learning.optimiser == self._optimiser else {}
+        # A copy of a model has its source's paces, whose period may have begun with the same number.
+        is_own = learning.optimiser == self._optimiser and (self.place or not period)
+        self._paces = learning.paces if is_own else {}
 
     def assign(self, phone: str, profile: Profile, most: int, first: Collection[int]) -> tuple[int, ...]:
         """The layers that a phone must train, since its own choice would tell of its text."""
