@@ -39,6 +39,16 @@ Scores had the same leak, and [no longer do](bugs/eight-phones-bared-two-losses.
 
 Holders must know which phones have a score, or one phone's could be opened among nine blanks. The operator may have a holder on its side, so it knows too. Padding all reports to one length hides this only from the network, and [phones now do that](what-a-server-sees-of-a-turn.md).
 
+## Old apps
+
+An app of 0.6.0 shows whether it had held-out text. We looked for a way to keep it out that lets 0.7.0 in, by comparing the two releases' source.
+
+- **By its check-in.** Both send the same fields, but for `homes`, which most check-ins of 0.7.0 leave out too. Neither names its release.
+- **By terms that only it refuses.** Both accept the same terms. The one new field, `pads`, is ignored by the old app.
+- **By its unpadded body.** The server has then seen it. And an old app's fullest report has the padded length, so refusing the others would publish the very fact in the list of receipts.
+
+An app of 0.1.0 has the check-in of 0.2.0 to 0.4.0, which keep a private round's rules. So only makers, who know their apps' releases, can keep either out.
+
 ## Fewer than ten reports of one kind
 
 A model that checked a record of clients' requests found 60 scores on the curve of a maker with 69 counted phones. The first 60 had compared two versions, and the other nine were too few for a bucket.
