@@ -295,7 +295,7 @@ def test_new_files_are_taken_up_once_they_are_sound(identity, tmp_path, monkeypa
     renewed = issue(tmp_path / "renewed")
     before, after = Credentials.client(identity), Credentials.client(renewed)
     serve = echo(Credentials.server(tls.Identity(identity.cert, identity.key)), 1)
-    before.context = lambda fixed=before.context(): fixed  # noqa: B008
+    before.context_for = lambda _, fixed=before.context(): fixed  # noqa: B008
 
     def is_served(caller):
         return talk(serve, ask(lambda sock: Stream(sock, caller, "localhost"), b"x"))[0] == b"x"

@@ -1,6 +1,7 @@
 """`layerfold certs`, as an operator runs it."""
 
 import shutil
+import socket
 import ssl
 import stat
 import subprocess
@@ -12,12 +13,13 @@ from unittest.mock import Mock
 
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 from layerfold.aggregator.reports import trust_warnings
 from layerfold.aggregator.server import require_safe
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError
-from layerfold.operator import deployment
+from layerfold.operator import deployment, leak
 from layerfold.operator import settings as operator_settings
 from layerfold.storage import roles
 from layerfold.storage.settings import StorageSettings, checked_name
@@ -210,6 +212,26 @@ def test_the_operators_own_certificates_are_left_alone(folder, tmp_path_factory)
         notes = deployment.write(folder, deployment.read_hosts(folder), *[True] * new_authority).notes
         assert own.items() <= contents(folder).items() and "phones.crt is yours to renew" in notes[0]
         assert added in trusted.read_text() and (old in trusted.read_text()) != new_authority
+
+
+@pytest.mark.parametrize("table", ["tls", "cluster_tls"])
+@pytest.mark.parametrize("named", ["public.crt", "/etc/layerfold/public.crt", "/etc/ssl/public.crt"])
+def test_a_certificate_that_only_the_settings_name_is_left_to_the_operator(folder, table, named):
+    assert not deployment.left_to_replace(folder)
+    path = folder / "hosts/s1/aggregator.toml"
+    path.write_text(tomli_w.dumps(tomllib.loads(path.read_text()) | {table: {"cert": named, "key": "k"}}))
+    [renewing] = deployment.write(folder, deployment.read_hosts(folder), new_authority=True).notes
+    [replacing] = deployment.left_to_replace(folder)
+    assert "public.crt is yours" in renewing and "public.crt and its key yourself" in replacing
+
+
+async def test_replace_all_does_not_sign_the_leaked_authority_into_the_new_keyring(folder, tmp_path_factory):
+    copy = shutil.copy(folder / "operator/ca.crt", tmp_path_factory.mktemp("elsewhere"))
+    operator = replace(operator_settings.load(folder / "operator/operator.toml"), ca=copy, aggregators=[])
+    with socket.socket() as deaf, pytest.raises(LayerfoldError, match="would keep the leaked authority"):
+        deaf.bind(("127.0.0.1", 0))  # If the guard fails, the fixture's hosts must not be called.
+        operator = replace(operator, storage=[f"https://127.0.0.1:{deaf.getsockname()[1]}"])
+        await leak.replace_all(folder, operator, None, int, 0, print, print)
 
 
 def test_a_withdrawn_seal_key_is_not_handed_out_again(folder):

@@ -83,7 +83,9 @@ async def test_one_command_replaces_every_secret_and_loses_no_update(
         await until(waits_for_the_copy)
         assert "load balancer or CDN" in (await replace_all(0)).stderr
         assert (await survey.diagnose(ours, 0)).waiting_for.startswith("TLS fails with")
-        assert (await nodes.ledger.read(records.SECRETS)).decoded(records.SECRETS, records.Secrets) == leaked
+        async with storage.connect(thiefs.storage, thiefs.cluster_tls) as as_thief:
+            seen = await as_thief.ledger.read(records.SECRETS)
+            assert seen.decoded(records.SECRETS, records.Secrets) == leaked
 
     async with serving(folder, host), storage.connect(ours.storage, ours.cluster_tls) as nodes:
         old_notes = shutil.copytree(folder / "replacing", tmp_path / "notes")

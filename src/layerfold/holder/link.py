@@ -7,6 +7,7 @@ import io
 import itertools
 import logging
 import math
+import ssl
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
@@ -67,9 +68,15 @@ class Transport:
     def __init__(self, identity: tls.Identity | None) -> None:
         self._context = _context_of(identity) if identity else None
         self._session: aiohttp.ClientSession | None = None
+        self._begun_with: ssl.SSLContext | None = None
 
     async def send(self, url: str, body: bytes | None) -> tuple[int, bytes]:
+        files = self._context.files if self._context else None
+        if files and self._session and self._begun_with and not files.trusts(self._begun_with):
+            outdated, self._session = self._session, None  # Its connections are of the old authority.
+            await outdated.close()
         if self._session is None:
+            self._begun_with = files.current() if files else None
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._context or True, limit=0, limit_per_host=16),
                 timeout=aiohttp.ClientTimeout(total=_CALL_S, sock_connect=_CONNECT_S),

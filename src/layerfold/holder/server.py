@@ -98,14 +98,27 @@ async def _guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         is_open = request.match_info.route.name in ("healthz", "readyz", "metrics")
         if request.secure and not is_open and not request.get_extra_info("peercert"):
             raise Refusal(Reason.FORBIDDEN, "only the operator may ask, with a certificate of its cluster")
+        if request.secure and not _is_still_trusted(request):
+            refusal = Refusal(Reason.UNAVAILABLE, "this holder has a new authority, so connect again")
+            (answer := _refused(refusal)).force_close()
+            return answer
         try:
             return await handler(request)
         except (Unavailable, Replaced) as error:
             raise Refusal(Reason.UNAVAILABLE, str(error)) from None
     except Refusal as refusal:
-        metrics.refusals.labels(refusal.reason.value).inc()
-        body = msgspec.json.encode(refusal.problem)
-        return web.Response(status=refusal.reason.status, body=body, content_type="application/json")
+        return _refused(refusal)
+
+
+def _is_still_trusted(request: web.Request) -> bool:
+    context, own = request.get_extra_info("sslcontext"), request.get_extra_info("ssl_object")
+    return bool(context and own and context.files.trusts(own.context))
+
+
+def _refused(refusal: Refusal) -> web.Response:
+    metrics.refusals.labels(refusal.reason.value).inc()
+    body = msgspec.json.encode(refusal.problem)
+    return web.Response(status=refusal.reason.status, body=body, content_type="application/json")
 
 
 def _application(holder: Holder, supervisor: Supervisor) -> web.Application:

@@ -4,7 +4,7 @@ What the operator put in those folders is never deleted or overwritten.
 """
 
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -26,6 +26,7 @@ OPERATOR_KEY = "operator.key"
 _APPLIED_FILE = "applied.toml"
 """The hosts as the settings files last had them. It tells the operator's edits from what is out of date."""
 _AGGREGATOR_FILE = "aggregator.toml"
+_INSTALLED_AT = Path("/etc/layerfold")
 PROXIES = "Give the new ca.crt to any load balancer or CDN that checks the aggregators, and reload it."
 _HOLDERS_FILES = "Give the holder {} the new ca.crt, holder.crt and holder.key."
 _POOLS_FILES = "`install` does not know a pool's machines: give {} to them, and to whatever starts them."
@@ -93,7 +94,7 @@ def left_to_replace(folder: Path) -> list[str]:
     seal_key = folder / "operator" / seal.FILE_NAME
     elsewhere = (host for host in hosts.with_aggregators if not _uses_own_seal_file(place_of(folder, host)))
     return [
-        *(f"Replace {path} and its key yourself." for path in _foreign(folder, hosts)),
+        *(f"Replace {path} and its key yourself, and revoke it." for path in _foreign(folder, hosts)),
         *_authorities_elsewhere(folder),
         *map(_HOLDERS_FILES.format, hosts.holders),
         *(_POOLS_FILES.format(place_of(folder, pool)) for pool in hosts.pools),
@@ -129,11 +130,25 @@ def _authorities_elsewhere(folder: Path) -> list[str]:
 
 
 def _foreign(folder: Path, hosts: Hosts) -> list[Path]:
+    """The certificates that `certs` does not write, by their usual names or by what the settings name."""
     places = [place_of(folder, host) for host in hosts.with_folders]
-    issued = (
-        place / f"{name}.crt" for place in (*places, folder / "operator") for name in ("cluster", "phones")
-    )
-    return list(filter(is_foreign, issued))
+    places += [folder / "operator", *(folder / "holders" / node_name(host) for host in hosts.holders)]
+    found: list[Path] = []
+    for place in places:
+        usual = [place / f"{name}.crt" for name in ("cluster", "phones", "holder")]
+        found += filter(is_foreign, usual)
+        found += (path for path in _named_certificates(place) if path not in usual)
+    return list(dict.fromkeys(found))
+
+
+def _named_certificates(place: Path) -> Iterator[Path]:
+    """A path outside the folder is one on its host."""
+    for name in ("storage.toml", _AGGREGATOR_FILE, "holder.toml", operator_settings.FILE_NAME):
+        settings = config.read_toml(place / name) if (place / name).exists() else {}
+        for table in map(settings.get, ("tls", "cluster_tls")):
+            if isinstance(table, dict) and isinstance(named := table.get("cert"), str):
+                is_installed = Path(named).parent == _INSTALLED_AT
+                yield place / (Path(named).name if is_installed else named)
 
 
 def place_of(folder: Path, host: str) -> Path:

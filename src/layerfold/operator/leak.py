@@ -69,6 +69,8 @@ async def replace_all(
         settings.cluster_tls and Path(settings.cluster_tls.cert).resolve().is_relative_to(folder.resolve())
     ):
         raise LayerfoldError(f"use the settings in {folder / 'operator'}, whose certificate this replaces")
+    if settings.ca and not Path(settings.ca).resolve().is_relative_to(folder.resolve()):
+        _refuse_an_old_authority(Path(settings.ca), folder)
 
     async def until(awaited: str, step: Callable[[Cluster], Awaitable[T]]) -> T:
         deadline_s, told = time.monotonic() + patience_s, False
@@ -133,6 +135,15 @@ async def replace_all(
             return Replaced(ring, left)
         say("The cluster has gone on since that run, so every key is replaced again.")
         earlier = None
+
+
+def _refuse_an_old_authority(ca: Path, folder: Path) -> None:
+    """The new keyring tells phones to trust what is in that file, which `certs` does not write."""
+    if authority.holds_one_of_ours(ca):
+        raise LayerfoldError(
+            f"no key was replaced, because `ca` in the operator's settings is {ca}, which would keep the "
+            f"leaked authority. Name {folder / 'operator' / authority.CA_FILE} there, and try again"
+        )
 
 
 def _authority(folder: Path) -> str:

@@ -1,5 +1,6 @@
 """TLS settings, and the rule that nothing leaves loopback in the clear by accident."""
 
+import asyncio
 import contextlib
 import functools
 import ipaddress
@@ -7,6 +8,7 @@ import itertools
 import logging
 import os
 import ssl
+import threading
 import time
 import weakref
 from collections.abc import Callable
@@ -17,7 +19,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from msgspec import Struct
 
 from layerfold.errors import LayerfoldError
-from layerfold.support import logs
+from layerfold.support import hanging_up, logs
 
 logger = logging.getLogger(__name__)
 
@@ -59,19 +61,32 @@ def _read_public(identity: Identity) -> Public | None:
 _FOLLOWED: "weakref.WeakValueDictionary[int, Following[Any]]" = weakref.WeakValueDictionary()
 
 
-def in_use(identity: Identity) -> list[Public]:
-    """What this process has loaded, which a failed renewal leaves as it was. Or else what it would load."""
+def catch_up(identity: Identity) -> "list[Following[Any]]":
+    """Have all that use the identity in this process load any new files now. Returns them."""
     users = [user for ref in _FOLLOWED.valuerefs() if (user := ref()) and user.identity == identity]
     stamps = stamps_of(identity)
     for user in users:
         user.catch_up(stamps)
-    return list(filter(None, {user.public for user in users} or [_read_public(identity)]))
+    return users
+
+
+async def keep_up(identity: Identity) -> None:
+    """So that a new authority ends the old one's connections even while no new one is made."""
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        catch_up(identity)
+
+
+def in_use(identity: Identity) -> list[Public]:
+    """What this process has loaded, which a failed renewal leaves as it was. Or else what it would load."""
+    return list(filter(None, {user.public for user in catch_up(identity)} or [_read_public(identity)]))
 
 
 class Following(Generic[T]):
     """What `load` makes of an identity's files, made again when they change. The one place that reloads.
 
-    Files that are half copied, or that no peer would accept, leave the last sound ones in use.
+    Files that are half copied, or that no peer would accept, leave the last sound ones in use. A peer's
+    certificate is checked only at the handshake, so no connection may outlive the authority that let it in.
     """
 
     def __init__(self, identity: Identity, load: Callable[[Identity], T]) -> None:
@@ -83,6 +98,9 @@ class Following(Generic[T]):
         self.public = _read_public(identity)
         self._loaded = [load(identity)]
         """Older ones stay, because a native thread may be about to use one."""
+        self._first_trusted = 0
+        """The first of them that has the present authority."""
+        self._connections, self._lock = hanging_up.Opened(), threading.RLock()
         _FOLLOWED[id(self)] = self
 
     def catch_up(self, stamps: object) -> None:
@@ -94,19 +112,41 @@ class Following(Generic[T]):
 
     def current(self) -> T:
         if time.monotonic() >= self._look_at_s:
-            self._look_at_s = time.monotonic() + LOOK_EVERY_S
-            if (stamps := stamps_of(self.identity)) != self._stamps:
-                try:
-                    _require_in_date(self.identity)
-                    public = _read_public(self.identity)
-                    self._loaded.append(self._load(self.identity))
-                    self._stamps, self.public = stamps, public
-                    logs.event(logger, "certificate_reloaded", file=self.identity.cert)
-                except LayerfoldError as error:
-                    if stamps != self._failed_stamps:
-                        logs.event(logger, "certificate_not_reloaded", logging.WARNING, why=str(error))
-                    self._failed_stamps = stamps
+            with self._lock:
+                self._look_at_s = time.monotonic() + LOOK_EVERY_S
+                if (stamps := stamps_of(self.identity)) != self._stamps:
+                    self._reload(stamps)
         return self._loaded[-1]
+
+    def for_connection(self, descriptor: int) -> T:
+        """The connection is ended before any other is made under a new authority."""
+        with self._lock:
+            loaded = self.current()
+            self._connections.add(descriptor)
+            return loaded
+
+    def trusts(self, loaded: T) -> bool:
+        """Whether the authority is still the one with which that was loaded."""
+        self.current()
+        return loaded in self._loaded[self._first_trusted :]
+
+    def _reload(self, stamps: list[tuple[int, int, int]]) -> None:
+        try:
+            _require_in_date(self.identity)
+            public, loaded = _read_public(self.identity), self._load(self.identity)
+        except LayerfoldError as error:
+            if stamps != self._failed_stamps:
+                logs.event(logger, "certificate_not_reloaded", logging.WARNING, why=str(error))
+            self._failed_stamps = stamps
+            return
+        if not public or stamps != stamps_of(self.identity):  # `loaded` may have another authority.
+            return
+        if public.authorities != (self.public and self.public.authorities):
+            self._connections.end()
+            self._first_trusted = len(self._loaded)
+        self._loaded.append(loaded)
+        self._stamps, self.public = stamps, public
+        logs.event(logger, "certificate_reloaded", file=self.identity.cert)
 
 
 def cannot_load(identity: Identity, why: object) -> LayerfoldError:
@@ -125,7 +165,7 @@ def _require_in_date(identity: Identity) -> None:
         raise cannot_load(identity, f"the certificate is valid only from {begins} to {ends}")
 
 
-class _FollowingContext(ssl.SSLContext):
+class FollowingContext(ssl.SSLContext):
     """Each new connection gets the certificate and authority that are now on disk."""
 
     files: Following[ssl.SSLContext]
@@ -154,9 +194,9 @@ def _load(identity: Identity, is_server: bool = False) -> ssl.SSLContext:
     return context
 
 
-def client_context(identity: Identity) -> ssl.SSLContext:
+def client_context(identity: Identity) -> FollowingContext:
     """For Python's own TLS. It only wraps connections: its own options and certificates are not used."""
-    context = _FollowingContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = FollowingContext(ssl.PROTOCOL_TLS_CLIENT)
     context.files = Following(identity, _load)
     return context
 
@@ -168,9 +208,9 @@ def operator_context(ca: str | None) -> ssl.SSLContext:
     return context
 
 
-def server_context(identity: Identity) -> ssl.SSLContext:
+def server_context(identity: Identity) -> FollowingContext:
     """The same for a server. It lets a caller without a certificate in, so look at each one's `peercert`."""
-    context = _FollowingContext(ssl.PROTOCOL_TLS_SERVER)
+    context = FollowingContext(ssl.PROTOCOL_TLS_SERVER)
     context.files = Following(identity, lambda files: _load(files, is_server=True))
     return context
 

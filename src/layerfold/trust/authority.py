@@ -116,6 +116,10 @@ def is_foreign(path: Path) -> bool:
     return not is_ours(_load(path)[0]) if path.exists() else is_elsewhere(path)
 
 
+def holds_one_of_ours(path: Path) -> bool:
+    return any(map(is_ours, _load(path)))
+
+
 def is_ours(certificate: x509.Certificate) -> bool:
     return bool(_OUR_ISSUER.fullmatch(certificate.issuer.rfc4514_string()))
 

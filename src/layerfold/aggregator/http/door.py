@@ -20,7 +20,7 @@ from layerfold.aggregator.http.queueing import LONGEST_WAIT_S, MOST_AT_A_TIME, L
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Reason, Refusal
-from layerfold.support import run_times
+from layerfold.support import hanging_up, run_times
 from layerfold.support.clock import now_s
 from layerfold.support.sharing import tick
 from layerfold.support.wire.connection import Connection
@@ -77,6 +77,7 @@ class Door:
         """An eighth of `open_files` is kept from connections, for reaching storage."""
         self.idle_s, self._load = settings.idle_s, load
         self._credentials = Credentials.server(settings.tls, require_peer=False) if settings.tls else None
+        self._authorities = self._credentials.authorities if self._credentials else None
         threads = settings.threads or max(1, min(16, len(os.sched_getaffinity(0)) // 2))
         self.hearing, self._transfers = Hearing(), Hearing()
         # Where cores are short, the loop and the uploads get them first.
@@ -223,7 +224,11 @@ class Door:
             await asyncio.sleep(0)
 
     def _use_credentials(self) -> None:
+        authorities = self._credentials.authorities if self._credentials else None  # before the context
         self.greetings.native.use_context(self._credentials.context() if self._credentials else 0)
+        if authorities != self._authorities:  # Callers' certificates were checked against the old ones.
+            self._authorities = authorities
+            hanging_up.end_accepted(self._listeners)
 
     def _count_refusals(self, count: int) -> None:
         self._load.refusals[Reason.OVERLOADED.value] += count

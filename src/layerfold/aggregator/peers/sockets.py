@@ -19,7 +19,7 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol.names import Bytes
 from layerfold.protocol.records import Member
 from layerfold.storage import pacing
-from layerfold.support import logs
+from layerfold.support import logs, tls
 from layerfold.support.sharing import spawn
 from layerfold.support.spill import beyond_the_pool
 from layerfold.support.threads import Pool
@@ -117,6 +117,8 @@ class Sockets:
                     logs.event(logger, "not_listening_for_peers", logging.WARNING, why=str(error))
                     return Member(name)
                 self._keep(logs.context_with().run(spawn, self._accept_forever(listener, answer)))
+                if identity := self._settings.cluster_tls:
+                    self._keep(logs.context_with().run(spawn, tls.keep_up(identity)))
         return Member(name, self._address, addresses.certified_name(self._settings.cluster_tls))
 
     def close(self) -> None:

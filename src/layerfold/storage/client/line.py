@@ -22,7 +22,8 @@ class Line:
         buffer: memoryview,
     ) -> None:
         """Any number of lines may share `buffer`."""
-        self._link = Link(connected.fileno(), credentials.context() if credentials else 0, False)
+        context = credentials.context_for(connected.fileno()) if credentials else 0
+        self._link = Link(connected.fileno(), context, False)
         if credentials:
             openssl.require_peer_name(self._link, host)
             if talk.protocol:

@@ -79,6 +79,8 @@ async def _until_outdated(state: NodeState, peers: Peers) -> None:
                 return logs.event(log, "renamed", node=state.settings.name, to=name)
             if state.data.memory.seen_format > records.LEDGER_FORMAT:
                 return logs.event(log, "release_too_old", logging.ERROR, node=state.settings.name)
+            if state.settings.cluster_tls:
+                tls.catch_up(state.settings.cluster_tls)
             state.lull.note(_signs(state, peers), loop)
             every_s = SETTLED_POLL_S if state.is_settled else WATCH_S  # Every write has a look of its own.
             state.note_awake(every_s)

@@ -35,6 +35,15 @@ class Credentials:
         """The address of OpenSSL's context. While the files are unsound, it is the last sound one."""
         return openssl.address_of(self._files.current())
 
+    def context_for(self, descriptor: int) -> int:
+        """The same for one connection, which ends when the authority changes."""
+        return openssl.address_of(self._files.for_connection(descriptor))
+
+    @property
+    def authorities(self) -> bytes | None:
+        """Those in use, in PEM."""
+        return self._files.public.authorities if self._files.public else None
+
     def _load(self, identity: Identity) -> SSL.Context:
         context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_2_VERSION)

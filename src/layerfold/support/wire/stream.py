@@ -30,7 +30,8 @@ class Stream(socket.socket):
         self.settimeout(connected.gettimeout())
         super().__init__(connected.family, connected.type, connected.proto, connected.detach())
         super().setblocking(False)
-        context, is_server = (credentials.context(), credentials.is_server) if credentials else (0, False)
+        context = credentials.context_for(self.fileno()) if credentials else 0
+        is_server = bool(credentials and credentials.is_server)
         self._link = Link(self.fileno(), context, is_server)
         is_stranger = credentials and credentials.checks_callers
         self._stranger_until_s = time.monotonic() + STRANGER_S if is_stranger else math.inf
