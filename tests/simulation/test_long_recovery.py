@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from layerfold.aggregator.reports.score_reports import ScoreReports
 from layerfold.errors import LayerfoldError
 from layerfold.operator import rescue
-from layerfold.operator.backup import back_up
+from layerfold.operator.backup import Backup, back_up
 from layerfold.operator.backup_folder import Folder
 from layerfold.operator.rekey import endorse
 from layerfold.privacy.lost_rounds import Word
@@ -179,7 +179,15 @@ class BusyOperator(Operator):
             return loss and loss.settlement
         last = max((number for number in self.published if number != self.round.base.version), default=0)
         word = Word(last, without_privacy=self.privacy == "off")
-        if self.changed_at < loss.sure_version:
+        budget = self.world.config.settings.budget
+        is_stricter = budget and (self.privacy == "off" or budget.epsilon < self.privacy.epsilon)
+        if is_stricter and self.changed_at < loss.sure_version:
+            ends = Backup(self.backups[0][0]).ends()
+            assert len(ends) > 1 and budget in [one.config.settings.budget for one in ends], (
+                "only a line of history that the last backup does not include may tighten the budget"
+            )
+            self._set_the_budget()
+        elif self.changed_at < loss.sure_version:
             try:
                 return await rescue.settle(self.link, self.link, word)
             except LayerfoldError as error:
