@@ -36,6 +36,16 @@ async def one_node_in_this_process(rig, node):
             await running
 
 
+@contextlib.asynccontextmanager
+async def every_node_in_this_process(rig):
+    async with contextlib.AsyncExitStack() as stack:
+        running = []
+        for node in rig.nodes:
+            running.append(await stack.enter_async_context(one_node_in_this_process(rig, node)))
+            await rig.ready()
+        yield running
+
+
 def put(store, data, name=None):
     name, source = name or a_sum(data), io.BytesIO(data)
 

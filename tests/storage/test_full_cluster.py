@@ -12,6 +12,7 @@ from layerfold.protocol import records
 from layerfold.storage import membership, roles
 from layerfold.storage.node import disk, refill
 from tests.kit.node_faults import (
+    every_node_in_this_process,
     heir,
     one_node_in_this_process,
     only_node_with_little_room,
@@ -27,11 +28,7 @@ async def full_cluster(tmp_path, monkeypatch, free_bytes=200 << 20):
     monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
     monkeypatch.setattr("layerfold.storage.client.blobs.BlobClient._is_for_each", lambda *_: False)
     monkeypatch.setattr(refill, "RETRY_UNWRITTEN_S", 1)
-    async with Rig(tmp_path, 3) as rig, contextlib.AsyncExitStack() as stack:
-        running = []
-        for node in rig.nodes:
-            running.append(await stack.enter_async_context(one_node_in_this_process(rig, node)))
-            await rig.ready()
+    async with Rig(tmp_path, 3) as rig, every_node_in_this_process(rig) as running:
         await (history := History(rig)).publish()
         await until(lambda: all(node.blobs().keys() >= history.needed() for node in rig.nodes))
         with monkeypatch.context() as slow:

@@ -12,7 +12,7 @@ from layerfold.protocol import names, records
 from layerfold.storage.client.joint_puts import JointPuts
 from layerfold.storage.node import disk, room
 from layerfold.storage.node.earmarks import Room, whole_blocks
-from tests.kit.node_faults import one_node_in_this_process
+from tests.kit.node_faults import every_node_in_this_process, one_node_in_this_process
 from tests.storage.rig import Rig, a_sum, until
 from tests.storage.versions import History, encode
 
@@ -33,11 +33,7 @@ async def small_disks(rig, monkeypatch, spare_bytes):
     """Version 0 is published, and each disk has room for a close and that much more."""
     monkeypatch.setattr("layerfold.storage.client.spread.PATIENCE_S", 60)
     monkeypatch.setattr(room, "most_written", lambda _: {"muon": Room(CLOSE_BYTES, 10)})
-    async with rig, contextlib.AsyncExitStack() as stack:
-        running = []
-        for node in rig.nodes:
-            running.append(await stack.enter_async_context(one_node_in_this_process(rig, node)))
-            await rig.ready()
+    async with rig, every_node_in_this_process(rig) as running:
         await (history := History(rig)).publish()
         await until(lambda: all(node.blobs().keys() >= history.needed() for node in rig.nodes))
         size_bytes = disk.RESERVE_BYTES + used_bytes(rig.nodes[0].data / "blobs") + CLOSE_BYTES + spare_bytes
