@@ -411,6 +411,9 @@ def test_the_charts_job_replaces_one_pod_at_a_time_and_stops_at_a_broken_one(kub
     def images():
         return Counter(pod["spec"]["containers"][0]["image"] for pod in release.pods(5).values())
 
+    def sets():
+        return release.get("statefulsets").values()
+
     def as_a_kubelet():
         """Ends and starts pods. Returns how many were not ready."""
         pods, away = release.get("pods"), 0
@@ -425,7 +428,7 @@ def test_the_charts_job_replaces_one_pod_at_a_time_and_stops_at_a_broken_one(kub
             away += ready != ["True"] or "deletionTimestamp" in pod["metadata"]
         return away + 5 - len(pods)
 
-    def run_the_job(wait_s):
+    def run_the_job(wait_s, most_away=1):
         hooks = yaml.safe_load_all(kubernetes.run("helm", "get", "hooks", "layerfold", "-n=fl"))
         jobs = {one["metadata"]["annotations"]["helm.sh/hook"]: one for one in hooks if one}
         assert jobs.keys() == {"pre-upgrade,pre-rollback", "post-upgrade,post-rollback"}
@@ -442,7 +445,7 @@ def test_the_charts_job_replaces_one_pod_at_a_time_and_stops_at_a_broken_one(kub
         ) as running:
             try:
                 while running.poll() is None:
-                    assert as_a_kubelet() <= 1
+                    assert as_a_kubelet() <= most_away
             finally:
                 running.kill()
             return running.stdout.read()
@@ -460,6 +463,18 @@ def test_the_charts_job_replaces_one_pod_at_a_time_and_stops_at_a_broken_one(kub
     release.install("image=layerfold:3")
     assert run_the_job(180).count("replaced") == 5 and images() == {"layerfold:3": 5}
     assert "replaced" not in run_the_job(180)
+
+    release.install("image=layerfold:2")  # As after an install with a mistyped image: no pod has ever run.
+    eventually(
+        lambda: all(one["status"]["observedGeneration"] == one["metadata"]["generation"] for one in sets())
+    )
+    release.kubectl("delete", "pods", "-l", "layerfold/server", "--wait=false")
+    eventually(
+        lambda: as_a_kubelet() == 5 and len(release.get("pods")) == 5 and images() == {"layerfold:2": 5}
+    )
+    release.install("image=layerfold:4")
+    assert run_the_job(180, most_away=5).count("replaced") == 5
+    eventually(lambda: not as_a_kubelet() and images() == {"layerfold:4": 5})
 
 
 def test_each_pod_has_only_its_own_keys(kubernetes, tmp_path):

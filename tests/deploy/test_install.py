@@ -162,7 +162,80 @@ def test_a_server_stops_only_if_its_own_kind_can_spare_it(role, count, ready, is
     fellows = [rolling.Server(str(number), role) for number in range(count)]
     others = [rolling.Server(name, "storage" if role == "ledger" else "ledger") for name in "abcde"]
     well = [one for one in fellows if one.name in ready] + others
-    assert (rolling.why_not_stop(fellows[0], fellows + others, well) is None) == is_safe
+    assert (rolling.why_not_stop(fellows[0], fellows + others, rolling.Look(well)) is None) == is_safe
+
+
+NODES = [rolling.Server(name, "storage") for name in "012"]
+AGGREGATOR = rolling.Server("a", "aggregator")
+
+
+@pytest.mark.parametrize(
+    ("ready", "stopped", "is_safe"),
+    [
+        ("1a", "0", True),
+        ("", "", True),
+        ("1", "", True),
+        ("1a", "", False),
+        ("1a", "2", False),
+        ("0", "12", False),
+    ],
+)
+def test_a_node_that_is_not_ready_stops_at_once_only_if_it_gives_the_rounds_nothing(ready, stopped, is_safe):
+    everyone = [*NODES, AGGREGATOR]
+    look = rolling.Look(*([one for one in everyone if one.name in names] for names in (ready, stopped)))
+    assert (rolling.why_not_stop(NODES[0], everyone, look) is None) == is_safe
+
+
+@pytest.mark.parametrize("is_crashing", [True, False])
+@pytest.mark.parametrize("order", list(itertools.permutations(NODES)))
+async def test_any_mix_of_broken_and_sound_nodes_is_mended_without_losing_a_majority(order, is_crashing):
+    """The broken ones have the wrong release, as a cut upgrade or a bad one leaves them."""
+    for count in range(4):
+        broken, left = set(NODES[:count]), {one: [one] for one in order}
+
+        async def look(broken=broken):
+            sound = [*(one for one in NODES if one not in broken), AGGREGATOR]
+            return rolling.Look(sound if len(broken) < 2 else [], broken if is_crashing else ())
+
+        async def replace(node, broken=broken):
+            assert len(broken) >= 2 or broken <= {node}
+            broken.discard(node)
+
+        while left:
+            del left[await rolling.restart_one(left, [*NODES, AGGREGATOR], look, replace, 0)]
+        assert not (broken or left)
+
+
+def test_a_rolling_restart_mends_a_broken_cluster_and_breaks_no_sound_one(tmp_path):
+    clone = hosts.clone(tmp_path)
+    save_file({f"blocks.{n}.weight": np.ones((8, 9), "f4") for n in range(2)}, clone / "model.safetensors")
+    script = f"""
+    layerfold certs certs --storage two,three
+    layerfold install certs
+    layerfold init model.safetensors --set privacy=off --yes
+    mkdir ../next && cp -r deploy phone scripts src pyproject.toml README.md ../next
+    sed -i 's/^version = .*/version = "99.0.0"/' ../next/pyproject.toml
+    next() {{ PYTHONPATH={hosts.ROOT} python -m tests.kit.next_release "$@"; }}
+    lose_two() {{ for host in two three; do ssh $host 'systemctl stop layerfold-storage'; done; }}
+    lose_two
+    step forward next install certs --restart --source ../next
+    lose_two
+    step back layerfold install certs --all-at-once
+    layerfold certs certs --new-authority
+    step one-first layerfold install certs one --restart
+    step new-authority layerfold install certs --restart
+    echo 'ssh three "systemctl stop layerfold-storage"' > "$HOSTS/one/while-draining"
+    step one-dies layerfold install certs one --restart --wait 5
+    """
+    hosts.run(tmp_path, ["one", "two", "three"], BEGIN + script)
+
+    for step in "forward", "back", "new-authority":
+        assert "Every server answers" in outcome(clone, step)[0], step
+    said, changes = outcome(clone, "one-first")
+    assert "has a new authority" in said and not changes
+    said, changes = outcome(clone, "one-dies")
+    assert "these are not ready: three." in said and ("one", "stop layerfold-storage") not in changes
+    assert (clone / "one-dies.calls").read_text().endswith("one systemctl start layerfold-aggregator\n")
 
 
 @pytest.mark.parametrize(

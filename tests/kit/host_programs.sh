@@ -36,6 +36,7 @@ case "${0##*/} $*" in
   ;;
 "systemctl daemon-reload") ;;
 "systemctl enable --quiet --now "*) for unit in "${@:4}"; do start "$unit"; done ;;
+"systemctl start "*) start "$2" ;;
 "systemctl is-active --quiet "*)
   for unit in "${@:3}"; do [ ! -f "$HOSTS/$HOST/$unit.pid" ] || exit 0; done
   exit 3
@@ -43,6 +44,9 @@ case "${0##*/} $*" in
 "systemctl stop "*)
   [ ! -f "$HOSTS/$HOST/$2.pid" ] || kill "$(<"$HOSTS/$HOST/$2.pid")"
   while [ -f "$HOSTS/$HOST/$2.pid" ]; do sleep 0.1; done
+  if [ "$2" = layerfold-aggregator ] && [ -f "$HOSTS/$HOST/while-draining" ]; then
+    PATH=$HOSTS/on-operator:$PATH sh "$HOSTS/$HOST/while-draining"
+  fi
   ;;
 *) echo "no stand-in for: $0 $*" >&2 && exit 127 ;;
 esac

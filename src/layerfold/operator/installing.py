@@ -1,12 +1,12 @@
 """Puts the program and each host's folder on the hosts, by ssh, and starts their servers."""
 
 import asyncio
+import contextlib
 import io
 import re
 import shutil
 import tarfile
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -15,7 +15,7 @@ import aiohttp
 from layerfold.errors import LayerfoldError
 from layerfold.operator import deployment, rolling, settings, stranded, upgrading
 from layerfold.support import config, release
-from layerfold.trust.authority import is_elsewhere
+from layerfold.trust.authority import CA_FILE, is_elsewhere
 from layerfold.trust.hosts import Hosts, address
 
 _SOURCE = ("pyproject.toml", "README.md", "scripts/install-etcd.sh", "deploy/install-host.sh")
@@ -29,8 +29,9 @@ _FIRST_ROLLING_RELEASE = (0, 7)
 _AS_ROOT = "$([ $(id -u) = 0 ] || echo sudo -n) sh -ec '{}'"
 _RUNNING_RELEASE = (
     "if systemctl is-active --quiet layerfold-storage layerfold-aggregator; "
-    "then /opt/layerfold/bin/layerfold --version; fi"
+    "then /opt/layerfold/bin/layerfold --version; cat /etc/layerfold/ca.crt || true; fi"
 )
+_IS_NODE_STOPPED = "if ! systemctl is-active --quiet layerfold-storage; then echo stopped; fi"
 _STOP = "if [ -f /etc/systemd/system/layerfold-{0}.service ]; then systemctl stop layerfold-{0}; fi"
 _START_AGGREGATOR = _STOP.replace("stop", "start").format("aggregator")
 _INSTALL = (  # /tmp may forbid programs.
@@ -48,6 +49,12 @@ class Server(NamedTuple):
     """As the server's systemd unit names it."""
     port: int
     in_turns: rolling.Server
+
+
+class _Running(NamedTuple):
+    release: str
+    authorities: list[str]
+    """The lines of the host's `ca.crt`."""
 
 
 def _servers(hosts: Hosts) -> list[Server]:
@@ -74,6 +81,18 @@ class _Installer(NamedTuple):
         unready = await asyncio.gather(*(_failure(server, "/readyz") for server in self.everyone))
         return {server.in_turns for server, why in zip(self.everyone, unready, strict=True) if not why}
 
+    async def look(self, hosts: Collection[str]) -> rolling.Look:
+        """Only its host can tell that a node has stopped: a firewall may keep it from answering here."""
+        ready, stopped = await self.ready(), set[rolling.Server]()
+
+        async def ask(node: Server) -> None:
+            with contextlib.suppress(LayerfoldError):
+                if "stopped" in await _run(node.host, _IS_NODE_STOPPED):
+                    stopped.add(node.in_turns)
+
+        await _all(ask(one) for one in self.on(hosts) if one.role == "storage" and one.in_turns not in ready)
+        return rolling.Look(ready, stopped)
+
     async def put(self, host: str, only_builds: bool = False) -> None:
         roles = " ".join(server.role for server in self.on([host]))
         bundle = await asyncio.to_thread(_bundle, self.source, deployment.place_of(self.folder, host))
@@ -88,18 +107,31 @@ class _Installer(NamedTuple):
         await _all(_wait_for(server, path, self.wait_s) for server, path in paths.items())
 
     async def restart_in_turn(self, hosts: Sequence[str]) -> None:
-        """Hosts that are not ready go first, since they may be what keeps the others from stopping."""
+        everyone = [server.in_turns for server in self.everyone]
+        left = {host: [server.in_turns for server in self.on([host])] for host in hosts}
+
+        async def look() -> rolling.Look:
+            return await self.look(left)
 
         async def replace(host: str) -> None:
-            due = await self.ready()
-            for role in "aggregator", "storage":
-                await _run(host, _STOP.format(role))
+            due, nodes = await self.ready(), [one for one in left[host] if one.role != "aggregator"]
+            await _run(host, _STOP.format("aggregator"))
+            try:  # The aggregator may have drained for a long while.
+                await rolling.next_to_stop({host: nodes}, everyone, look, self.wait_s)
+            except LayerfoldError:
+                await _run(host, _START_AGGREGATOR)
+                raise
+            await _run(host, _STOP.format("storage"))
             await self.start([host], due)
 
-        everyone, ready = [server.in_turns for server in self.everyone], await self.ready()
-        own = {host: [server.in_turns for server in self.on([host])] for host in hosts}
-        for host in sorted(hosts, key=lambda host: ready.issuperset(own[host])):
-            await rolling.restart(own[host], everyone, self.ready, partial(replace, host), self.wait_s)
+        while left:
+            del left[await rolling.restart_one(left, everyone, look, replace, self.wait_s)]
+
+    def lacks_the_authority(self, host: str, running: _Running) -> bool:
+        """`certs` puts its own first in the file."""
+        path = deployment.place_of(self.folder, host) / CA_FILE
+        ours = path.read_text().partition("-----END")[0].splitlines() if path.exists() else []
+        return not set(ours) <= set(running.authorities)
 
 
 async def install(
@@ -122,8 +154,9 @@ async def install(
             raise LayerfoldError(f"{path} is missing: run `layerfold certs {folder}`")
 
     running = await _running_releases(hosts.chosen(()), chosen)
-    others = {host: runs for host, runs in running.items() if runs != wanted}
-    if others and not all(map(_runs_beside_others, (wanted, *others.values()))):
+    others = {host: runs.release for host, runs in running.items() if runs.release != wanted}
+    needs_a_full_stop = bool(others) and not all(map(_runs_beside_others, (wanted, *others.values())))
+    if needs_a_full_stop:
         if restart == "none" or others.keys() - chosen:
             found = ", ".join(f"{host} runs {runs}" for host, runs in others.items())
             raise LayerfoldError(
@@ -133,17 +166,24 @@ async def install(
         restart = "all_at_once"
     elif others:
         await _require_room_beside(folder, wanted)
+    distrusting = [host for host, runs in running.items() if installer.lacks_the_authority(host, runs)]
+    if restart == "in_turn" and (unnamed := [host for host in distrusting if host not in chosen]):
+        raise LayerfoldError(
+            f"nothing was changed: {folder} has a new authority, and {', '.join(unnamed)} would not trust a "
+            "host that got it first. Name every host that runs, or none"
+        )
 
     tell(f"Installing {wanted} on {', '.join(chosen)}. The first time takes a few minutes.")
     if restart != "none" and running:
         await _all(installer.put(host, only_builds=True) for host in chosen)
     if restart == "in_turn" and running:
+        await _all(map(installer.put, distrusting))  # Servers take a new authority as they run.
         return await installer.restart_in_turn(chosen)
     due = await installer.ready()
     if installer.on(chosen) == everyone and (restart != "none" or not running):
         due |= {server.in_turns for server in everyone if server.role == "storage"}
     if restart != "none":
-        await _stop(folder, chosen, is_upgrade=bool(others))
+        await _stop(folder, chosen, may_strand_a_round=needs_a_full_stop)
     await installer.start(chosen, due)
 
 
@@ -167,11 +207,11 @@ async def _require_room_beside(folder: Path, wanted: str) -> None:
         raise LayerfoldError(f"nothing was changed: {error}") from None
 
 
-async def _stop(folder: Path, hosts: Sequence[str], is_upgrade: bool) -> None:
-    """The check of an upgrade is made again once no aggregator can give a receipt."""
+async def _stop(folder: Path, hosts: Sequence[str], may_strand_a_round: bool) -> None:
+    """The check for such a round is made again once no aggregator can give a receipt."""
 
     async def check() -> None:
-        if is_upgrade:
+        if may_strand_a_round:
             await stranded.require_none_stranded(_operator_of(folder))
 
     await check()
@@ -190,14 +230,14 @@ def _release_of(source: Path) -> str:
     return f"layerfold {config.read_toml(source / 'pyproject.toml')['project']['version']}"
 
 
-async def _running_releases(hosts: Iterable[str], needed: Sequence[str]) -> dict[str, str]:
+async def _running_releases(hosts: Iterable[str], needed: Sequence[str]) -> dict[str, _Running]:
     """A host that is not needed may be down."""
-    running = dict[str, str]()
+    running = dict[str, _Running]()
 
     async def ask(host: str) -> None:
         try:
             lines = await _run(host, _RUNNING_RELEASE)
-            running.update((host, line) for line in lines if line.startswith("layerfold "))
+            running.update((host, _Running(line, lines)) for line in lines if line.startswith("layerfold "))
         except LayerfoldError:
             if host in needed:
                 raise

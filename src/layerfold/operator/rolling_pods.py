@@ -3,7 +3,6 @@
 import asyncio
 import ssl
 from collections.abc import Callable
-from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,6 +14,7 @@ from layerfold.operator import rolling
 
 _CALL_S = 30
 _RETRY_S = 1.0
+_AGGREGATORS = "app.kubernetes.io/component=aggregator"
 Item = dict[str, Any]
 
 
@@ -23,17 +23,27 @@ class _Pod(NamedTuple):
     uid: str
     is_ready: bool
     is_outdated: bool
+    has_a_process: bool
 
 
 def _pod_of(found: Item | None, its_set: Item) -> _Pod:
     """A pod that is ending, or not made yet, comes back with the present values."""
     if found is None or "deletionTimestamp" in found["metadata"]:
-        return _Pod("", "", False, False)
+        return _Pod("", "", False, False, True)
     own = found["metadata"]
     conditions = found["status"].get("conditions", ())
     is_ready = any((one["type"], one["status"]) == ("Ready", "True") for one in conditions)
     is_outdated = own["labels"]["controller-revision-hash"] != its_set["status"]["updateRevision"]
-    return _Pod(own["name"], own["uid"], is_ready, is_outdated)
+    runs = any("running" in one.get("state", ()) for one in found["status"].get("containerStatuses", ()))
+    return _Pod(own["name"], own["uid"], is_ready, is_outdated, runs)
+
+
+def _is_rolled_out(pool: Item) -> bool:
+    """No pod of earlier values is left, and one that has the present ones is ready."""
+    status = pool.get("status", {})
+    is_seen = status.get("observedGeneration", 0) >= pool["metadata"]["generation"]
+    has_no_old_pod = status.get("updatedReplicas", 0) == status.get("replicas", 0)
+    return is_seen and has_no_old_pod and bool(status.get("readyReplicas") or not pool["spec"]["replicas"])
 
 
 class _Api:
@@ -45,6 +55,7 @@ class _Api:
         self._token = account / "token"
         self._place = f"namespaces/{(account / 'namespace').read_text().strip()}"
         self._servers = f"?labelSelector=layerfold/server,app.kubernetes.io/instance={helm_release}"
+        self._pools = f"?labelSelector=app.kubernetes.io/instance={helm_release},{_AGGREGATORS}"
         self._wait_s = wait_s
 
     async def _once(self, method: str, path: str, body: Item | None) -> Item:
@@ -83,8 +94,16 @@ class _Api:
             found[rolling.Server(name, role)] = _pod_of(by_name.get(f"{name}-0"), one)
         return found
 
-    async def ready(self) -> set[rolling.Server]:
-        return {server for server, pod in (await self.pods()).items() if pod.is_ready}
+    async def look(self) -> rolling.Look:
+        pods = (await self.pods()).items()
+        ready = {server for server, pod in pods if pod.is_ready}
+        return rolling.Look(ready, {server for server, pod in pods if not pod.has_a_process})
+
+    async def why_pools_are_behind(self) -> str | None:
+        """Kubernetes replaces their pods itself."""
+        pools = await self._call("GET", f"/apis/apps/v1/{self._place}/deployments{self._pools}")
+        behind = [one["metadata"]["name"] for one in pools["items"] if not _is_rolled_out(one)]
+        return f"the pool {behind[0]} has old pods, or no new one that is ready" if behind else None
 
     async def end(self, pod: _Pod) -> None:
         """The disruption budget keeps this apart from a drain, but would spare even a broken pod."""
@@ -106,19 +125,26 @@ def _is_unseen(item: Item) -> bool:
 async def roll(
     url: str, account: Path, helm_release: str, wait_s: float, tell: Callable[[str], None]
 ) -> None:
-    """Safe to run again. Pods that are not ready go first, since they may keep the others from stopping."""
+    """Safe to run again."""
     try:
         trust = ssl.create_default_context(cafile=account / "ca.crt")
     except OSError as error:
         raise LayerfoldError(f"cannot read {account / 'ca.crt'}: {error}") from None
+    trust.verify_flags &= (
+        ~ssl.VERIFY_X509_STRICT
+    )  # Some clusters' authorities lack extensions that it asks for.
     connector = aiohttp.TCPConnector(ssl=trust)
     timeout = aiohttp.ClientTimeout(_CALL_S)
     async with aiohttp.ClientSession(connector=connector, timeout=timeout) as session:
         api = _Api(session, url, account, helm_release, wait_s)
+
+        async def end(server: rolling.Server) -> None:
+            if (pod := (await api.pods())[server]).is_outdated:
+                await api.end(pod)
+
         while True:
             pods = await api.pods()
-            if not (outdated := [server for server, pod in pods.items() if pod.is_outdated]):
-                return
-            server = min(outdated, key=lambda one: (pods[one].is_ready, one.role == "aggregator"))
-            await rolling.restart([server], pods, api.ready, partial(api.end, pods[server]), wait_s)
-            tell(f"{server.name}: replaced")
+            nodes_first = sorted(pods, key=lambda one: one.role == "aggregator")
+            if not (outdated := {server: [server] for server in nodes_first if pods[server].is_outdated}):
+                return await rolling.until_none(api.why_pools_are_behind, wait_s)
+            tell(f"{(await rolling.restart_one(outdated, pods, api.look, end, wait_s)).name}: replaced")

@@ -23,7 +23,11 @@ metadata:
   name: {{ quote $name }}
   labels: {{- include "layerfold.labels" $server | nindent 4 }}
 spec:
-  strategy: {type: RollingUpdate, rollingUpdate: {maxSurge: 1, maxUnavailable: 0}}
+  {{- /* No two aggregators share a machine, so an old pod must make room, unless it may be the only one. */}}
+  {{- $hasOthers := or $hosts.aggregators (gt (int $.Values.pool.least) 1) }}
+  strategy:
+    type: RollingUpdate
+    rollingUpdate: {maxSurge: {{ $hasOthers | empty | ternary 1 0 }}, maxUnavailable: {{ $hasOthers | empty | ternary 0 1 }}}
   {{- /* Models move to a new aggregator about 10 s after it has come. */}}
   minReadySeconds: 15
   selector:

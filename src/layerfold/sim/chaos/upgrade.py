@@ -46,23 +46,23 @@ async def _restart(stage: Stage, node: Node, is_next: bool, fellows: Sequence[No
             return True
         return False
 
-    async def find_ready() -> set[rolling.Server]:
+    async def look() -> rolling.Look:
         answers = zip(fellows, await asyncio.gather(*map(is_ready, fellows)), strict=True)
-        return {_as_server(stage, one) for one, answer in answers if answer}
+        return rolling.Look({_as_server(stage, one) for one, answer in answers if answer})
 
-    async def replace() -> None:
+    async def replace(_: str) -> None:
         stage.note("stop", [node])
         await node.stop()
         await _start_as(stage, node, is_next)
 
     cores = Cores()
     if node in stage.cluster.holders:
-        await replace()
+        await replace(node.name)
     else:
         everyone = [_as_server(stage, one) for one in fellows]
         try:
-            await rolling.restart(
-                [_as_server(stage, node)], everyone, find_ready, replace, stage.plan.stall_s
+            await rolling.restart_one(
+                {node.name: [_as_server(stage, node)]}, everyone, look, replace, stage.plan.stall_s
             )
         except LayerfoldError as error:
             raise Stall(str(error)) from None
