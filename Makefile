@@ -11,7 +11,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 # Tests start hundreds of processes. Without bytecode, each would compile the source.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: setup demo test test-all costs test-new-seeds test-faults test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone kotlin phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
+.PHONY: setup demo test test-all costs test-new-seeds test-faults test-upgrade test-known-issues test-newest-python test-floors test-sanitized test-newest-tls lint lint-chart reference transcripts fixtures phone kotlin phone-demo test-phone-sanitized test-phone-arm64 test-oldest-runtime
 
 setup: .venv/.installed
 	@scripts/install-etcd.sh .venv
@@ -47,9 +47,16 @@ test-faults: JOBS ?= $(shell echo $$((($(TEST_WORKERS) + 1) / 4)))
 test-faults: setup
 	status=0; for kind in '' --private --masked '--masked --private' '--masked --models 2' '--models 7' --upgrade; do \
 		.venv/bin/layerfold chaos $$kind --seed $(SEED) --seeds 12 --jobs $(JOBS) || status=1; done; \
+	$(if $(OLD_RELEASE),$(MAKE) test-upgrade || status=1;) \
 	LAYERFOLD_COMMIT_SEEDS=40 .venv/bin/pytest -q -n $(TEST_WORKERS) tests/simulation/test_capacity.py || status=1; \
 	.venv/bin/python -m tests.audit.run --seeds $(SEED) $$(($(SEED) + 1)) --jobs $(JOBS) \
 		$(if $(OLD_RELEASE),--old-release $(OLD_RELEASE)) && exit $$status
+
+# From the built checkout of the previous release in `OLD_RELEASE`: forward, back, forward and finish.
+test-upgrade: setup
+	status=0; for kind in --masked '--masked --private' '--private --models 4'; do \
+		.venv/bin/python -m tests.upgrade_drill $(OLD_RELEASE) $$kind --seed $(SEED) --seconds 120 || status=1; \
+	done; exit $$status
 
 # Every open bug, as an expected failure. `ONLY=word` chooses by name.
 test-known-issues: setup
