@@ -44,6 +44,21 @@ async def ends(node):
     assert TOO_OLD in node.log_path.read_text().splitlines()[-1]
 
 
+async def test_finish_refuses_beside_an_old_holder_that_answers_with_some_trouble(cli, start_cluster):
+    cli.use(cluster := await start_cluster(holders=3))
+    await (behind := cluster.holders[2]).kill()
+    behind.config_path.write_text(f'clusters = ["{"0" * 16}"]\n{behind.config_path.read_text()}')
+    await behind.start()
+    await take(cluster, cluster.storage + cluster.aggregators + cluster.holders[:2])
+
+    async def is_heard():
+        return "`clusters` do not have" in (await cluster.status()).holders[2].trouble
+
+    await until(is_heard)
+    with running():
+        assert "not upgraded: key holder maker-2" in await cli.error(*FINISH)
+
+
 async def test_an_upgrade_can_be_undone_until_it_is_finished_and_then_shuts_the_old_release_out(
     cli, start_cluster, tiny_checkpoint, tiny_settings
 ):

@@ -106,6 +106,8 @@ class Holders:
         """Of any model. One keeps the seat of a holder that is down."""
         self.last_greetings = known.greetings
         """For `status`: those of the holders that were ready when any model last greeted them."""
+        self.troubled: dict[str, messages.Greeting] = {}
+        """What the last call of `greetings` left out. Such a holder still runs, and has a release."""
 
     def seat(self, seats: Mapping[str, Seat], of_the_round: Mapping[str, Seat] | None = None) -> None:
         """A holder that has lost its seat is asked until the round that it has shares of is published."""
@@ -176,6 +178,7 @@ class Holders:
             within_s,
             lambda heard: _GRACE_S if awaited <= heard.keys() else within_s,
         )
+        self.troubled = {}
         for name, greeting in list(found.items()):
             if is_sound := greeting.offer.holder == name and greeting.offer.is_sound(self.pins):
                 self.last_offers[name] = greeting.offer
@@ -194,6 +197,8 @@ class Holders:
             else:
                 continue
             del found[name]
+            if greeting.offer.holder == name:
+                self.troubled[name] = greeting
         self.last_greetings.clear()
         self.last_greetings.update(found)
         return found

@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from layerfold.aggregator.masking import drawing
 from layerfold.aggregator.state.view import View
 from layerfold.holder.client import Holders
@@ -27,16 +29,21 @@ class Heard(NamedTuple):
 
     greetings: Mapping[str, Greeting]
     troubles: Mapping[str, str]
+    troubled: Mapping[str, Greeting] = {}
+    """Of those that answered, and cannot take part."""
 
 
 async def ask(holders: Holders, view: View) -> Heard:
     holders.seat(view.config.holders)
-    return Heard(await holders.greetings(drawing.cluster_of(view)), holders.troubles)
+    return Heard(await holders.greetings(drawing.cluster_of(view)), holders.troubles, holders.troubled)
 
 
 def health_of(name: str, seat: Seat, heard: Heard, masks: MaskSettings | None) -> HolderHealth:
     if not (greeting := heard.greetings.get(name)):
-        return HolderHealth(name, seat.url, seat.keys, heard.troubles.get(name, "no answer"))
+        health = HolderHealth(name, seat.url, seat.keys, heard.troubles.get(name, "no answer"))
+        if said := heard.troubled.get(name):
+            return replace(health, release=said.release, newest_format=said.newest_format)
+        return health
     is_stricter = masks and greeting.least_phones > masks.least_phones
     trouble = f"it needs masks.least_phones to be {greeting.least_phones} at least" if is_stricter else ""
     certificates = greeting.certificate_expires_at, greeting.certificates
