@@ -23,6 +23,8 @@ def typed(pair):
         ("deadline_s= 3.600", "write 3600 or 3.6$"),
         ("learning.rate=1.125", "learning.rate: 1.125 is ambiguous: write 1125 or 1.1250$"),
         ("qourum=2", "Did you mean quorum"),
+        ("learning.rte=2", "Did you mean learning.rate"),
+        ("recipe.rte=2", "Did you mean recipe.rate"),
         ("Goal=2", "Did you mean goal"),
         ("optimizer=adam", "Did you mean learning.optimiser"),
         ("xyzzy=1", "`xyzzy`$"),

@@ -54,5 +54,5 @@ async def test_the_job_verifies_the_api_but_not_as_strictly_as_newer_pythons(tmp
         await rolling_pods.roll(url, tmp_path, "layerfold", 0, print)
         assert not made[0].verify_flags & ssl.VERIFY_X509_STRICT
         shutil.copy(issue(tmp_path / "other").ca, tmp_path / "ca.crt")
-        with pytest.raises(LayerfoldError, match="(?i)certificate"):
+        with pytest.raises(LayerfoldError, match=r"(?i)certificate"):
             await rolling_pods.roll(url, tmp_path, "layerfold", 0, print)

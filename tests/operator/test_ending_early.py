@@ -22,6 +22,7 @@ def test_the_question_names_what_that_kind_of_round_can_drop(tiny_settings, mask
     assert "bucket" not in plain and "budget" not in plain
     assert "bucket" in cost("round 1", replace(maskable_settings, masks=MaskSettings()), [27, 27])
     assert "privacy budget" in cost("round 1", private(tiny_settings), [27, 27])
+    assert "spends" in cost("round 1", private(tiny_settings), []) and "spends" not in plain
 
 
 @pytest.mark.parametrize("counted", [0, 1, 2], ids=["empty", "below Q", "at Q"])

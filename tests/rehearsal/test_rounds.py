@@ -4,10 +4,13 @@ import contextlib
 import json
 import math
 import re
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
 import pytest
+
+from layerfold.sim.rehearsal import live
 
 pytest.importorskip("transformers")
 
@@ -160,6 +163,21 @@ async def test_the_command_gives_a_real_clusters_curve(stage, start_cluster):
     assert real[-1] < real[0] and rehearsed == pytest.approx(real, abs=(real[0] - real[-1]) / 100)
     assert json.loads((out / "results.json").read_text()) == results
     assert (out / "curves.png").read_bytes().startswith(b"\x89PNG")
+
+
+async def test_simulate_names_the_users_for_whom_a_round_would_wait_in_vain(tmp_path):
+    for name in "ann", "terse":
+        (path := tmp_path / f"acme/{name}.txt").parent.mkdir(exist_ok=True)
+        path.write_text("hello")
+    operator, workers = AsyncMock(), AsyncMock(count=1)
+    operator.status.return_value.round.settings = replace(PLAIN, goal=2)
+    operator.version.side_effect = [Mock(version=0)] * 2 + [Mock(version=1)]
+    workers.run.side_effect = lambda *given: (
+        live._SILENT if given[3].paths[0].stem == "terse" else live._COUNTED
+    )
+    rounds = live._Rounds(operator, workers, users.read(tmp_path), {"acme": None}, 0)
+    with pytest.raises(LayerfoldError, match=r"terse\.txt had too little text.*--set goal=1`"):
+        await rounds.play(Mock(**{"manifest.layout.layers": []}), 1)
 
 
 async def test_settings_that_diverge_are_a_result_and_the_others_go_on(stage, monkeypatch):

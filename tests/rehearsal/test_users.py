@@ -12,7 +12,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.protocol import tokens
 from layerfold.protocol.privacy import BudgetSettings
 from layerfold.protocol.settings import RoundSettings
-from layerfold.sim.rehearsal import users
+from layerfold.sim.rehearsal import live, users
 from layerfold.sim.rehearsal.scale import Scale
 
 
@@ -50,6 +50,39 @@ def test_files_that_are_left_out_are_named(tmp_path):
         users.read(tmp_path)
 
 
+def test_files_are_named_at_any_depth(tmp_path):
+    left_out = "acme/bob/export.json", "acme/dee/2020/old.csv", "everyone.jsonl"
+    (folder_of(tmp_path, dict.fromkeys(["acme/ann.txt", *left_out], b"hello")) / "acme/loop").symlink_to(
+        tmp_path
+    )
+    assert users.read(tmp_path).notes[0].endswith(", ".join(str(tmp_path / name) for name in left_out))
+
+
+def test_a_silent_users_place_goes_to_no_maker_that_has_its_share(tmp_path):
+    names = [f"{maker}/{n}.txt" for maker in ("acme", "bolt") for n in range(12)]
+    folder = users.read(folder_of(tmp_path, dict.fromkeys(names, b"hello")))
+    settings = RoundSettings(goal=8, quorum=1)
+    for silent, due in (folder.users[:7], {"acme": 4, "bolt": 4}), (folder.users[:12], {"bolt": 8}):
+        for number in range(10):
+            waiting, seated = folder.arrivals(settings, 0, number), []
+            while coming := folder.next_seated(settings, waiting, seated):
+                seated += (user for user in coming if user not in silent)
+            assert Counter(user.maker for user in seated) == due
+
+
+@pytest.mark.parametrize("quorum", [1, 20])
+@pytest.mark.parametrize("sizes", [(6, 6), (40, 1), (40, 3, 3), (1,)])
+def test_the_settings_that_simulate_advises_are_valid_and_can_be_filled(tmp_path, sizes, quorum):
+    names = [f"m{maker}/{n}.txt" for maker, size in enumerate(sizes) for n in range(size)]
+    folder = users.read(folder_of(tmp_path, dict.fromkeys(names, b"hello")))
+    said = live._too_few(folder, RoundSettings(goal=1000, quorum=quorum))
+    advised = {name: int(value) for name, value in re.findall(r"--set (\w+)=(\d+)", said)}
+    settings = RoundSettings(**{"quorum": quorum} | advised)
+    assert settings.quorum <= settings.goal <= folder.seats(settings)
+    private = RoundSettings(fleet=1_000_000, privacy=BudgetSettings(epsilon=8, rounds=1200))
+    assert "end-round" not in live._too_few(folder, private)
+
+
 def test_any_name_makes_a_phone_and_a_user_may_be_a_folder(tmp_path):
     names = "Zoë [1].TXT", os.fsdecode(b"\xff.txt"), "a\nb.txt", "dee/1.txt", "dee/2020/2.txt"
     found = users.read(folder_of(tmp_path, {f"acme/{name}": b"hello" for name in names}))
@@ -71,5 +104,6 @@ def test_a_round_keeps_each_maker_to_its_share_and_shrinks_to_what_the_folder_fi
     assert (scale.played.goal, scale.played.quorum, scale.real_phones) == (9, 2, 1000)
     assert Counter(user.maker for user in folder.arrivals(scale.played, 0, 1)[:9]) == {"big": 5, "small": 4}
     assert "9 of each round's 1,000 phones" in scale.notes(34, 1)[0]
+    assert "can fill only 9 places" in scale.notes(34, 1)[1]
     resting = RoundSettings(fleet=1_000_000, privacy=BudgetSettings(epsilon=8, rounds=1200))
     assert Scale.of(resting, folder, None).real_phones == 2500

@@ -35,6 +35,7 @@ def nodes(*states):
         ("waiting down stranger", "has the address of c: stop it. Start b, c."),
         ("stranger stranger stranger", "restart the aggregators"),
         ("down down down", "No storage node answers"),
+        ("down down down", "or a local cluster with `layerfold up`"),
         ("empty empty down", "wait for the others. Start c."),
         ("ready ready down", "etcd ports"),
         ("waiting waiting waiting", "form a majority"),

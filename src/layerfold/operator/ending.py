@@ -22,4 +22,4 @@ def cost(round_in_words: str, settings: RoundSettings, by_layer: Sequence[int]) 
     return (
         f"Ending {round_in_words} now can drop acknowledged updates for good, also ones that are still "
         f"on their way: {'; '.join(dropped)}."
-    )
+    ) + " It spends a round of the privacy budget, even with no phone in it." * bool(settings.budget)

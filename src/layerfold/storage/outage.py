@@ -183,7 +183,8 @@ def _no_majority(nodes: Sequence[NodeHealth]) -> str:
             "FOLDER`. Then, or after a new authority, copy each host's folder to it, and restart its servers."
         ) + f" Start {', '.join(others)}." * bool(others)
     if len(down) == len(nodes):
-        return f"No {kind} answers. Start each with `systemctl start layerfold-storage`."
+        start = "Start each with `systemctl start layerfold-storage`, or a local cluster with `layerfold up`."
+        return f"No {kind} answers. {start}"
     if len(empty) == len(nodes):
         return f"No {kind} has a ledger. If this lasts, `layerfold nodes list` says why."
     if len(down) + len(empty) == len(nodes):

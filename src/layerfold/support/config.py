@@ -108,7 +108,9 @@ def _settings(info: msgspec.inspect.Type, name: str = "") -> Iterator[tuple[str,
 def _suggestion(error: str, known: Iterable[str]) -> str:
     """By the last part of each name, so that a setting in the wrong table is found too."""
     unknown = re.search("unknown field `(.{1,80}?)`", error)
-    names = {name.rpartition(".")[2]: name for name in sorted(known, key=len, reverse=True)}
+    table = "".join(re.findall(r" - at `\$\.(.+)`$", error))
+    likeliest_last = sorted(known, key=lambda name: (name.rpartition(".")[0] == table, -len(name)))
+    names = {name.rpartition(".")[2]: name for name in likeliest_last}
     close = difflib.get_close_matches(unknown[1].lower(), names, 1) if unknown else []
     if not close:
         return ""

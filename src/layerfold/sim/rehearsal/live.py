@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from layerfold.client import Client
 from layerfold.client.training_round import train_and_submit
@@ -37,6 +38,8 @@ from layerfold.support.tasks import each
 
 _POLL_S = 0.2
 _MOST_TRIES = 100
+_WORTH_WAITING_S = 60
+"""For the deadline of a round that its users cannot fill."""
 _COUNTED, _LATE, _SILENT = "counted", "late", "with too little text"
 
 
@@ -111,12 +114,19 @@ async def _fetched(operator: OperatorClient, shelf: Shelf, manifest: Manifest) -
     return version
 
 
-def _require_a_full_round(folder: Folder, settings: RoundSettings) -> None:
-    if (seats := folder.seats(settings)) < settings.goal:
-        raise LayerfoldError(
-            f"a round wants {settings.goal:,} phones, and these users can fill only {seats:,} of its places: "
-            f"add users, or run `layerfold settings --set goal={seats}` and `layerfold end-round`"
-        )
+def _too_few(folder: Folder, settings: RoundSettings) -> str:
+    """With a goal that these users can fill, although a maker's share shrinks with the goal."""
+    seats = goal = folder.seats(settings)
+    while (fewer := folder.seats(replace(settings, goal=goal, quorum=min(goal, settings.quorum)))) < goal:
+        goal = fewer
+    quorum = f" --set quorum={goal}" * (settings.quorum > goal)
+    advice = f"run `layerfold settings --set goal={goal}{quorum}` and `layerfold end-round`"
+    if settings.budget or settings.masking or not goal:
+        advice = "use `layerfold rehearse`, which scales a round down and spends no privacy budget"
+    return (
+        f"a round wants {settings.goal:,} phones, and these users can fill only {seats:,} of its places: "
+        f"add users, or {advice}"
+    )
 
 
 class _Rounds:
@@ -142,6 +152,7 @@ class _Rounds:
         settings = (await self._operator.status(history=0)).round.settings
         waiting = deque(self._folder.arrivals(settings, self._seed, number))
         outcomes = Counter[str]()
+        silent = list[User]()
         takes_anyone = not (settings.invite_s or settings.budget)
         refused: Counter[User] = Counter()
 
@@ -152,6 +163,7 @@ class _Rounds:
                 given = version, self._access[user.maker], user, profile, number, self._seed
                 if (outcome := await self._workers.run(_turn, *given)) in (_COUNTED, _LATE, _SILENT):
                     outcomes[outcome] += 1
+                    silent.extend([user] * (outcome == _SILENT))
                 else:
                     # A server that is a moment behind, or busy, must not change who comes.
                     refused[user] += 1
@@ -162,6 +174,10 @@ class _Rounds:
                     return
 
         await each(range(settings.goal), fill_a_place, self._workers.count)
+        rest = self._folder._replace(users=[user for user in self._folder.users if user not in silent])
+        if silent and rest.seats(settings) < settings.goal and settings.deadline_s > _WORTH_WAITING_S:
+            files = named([user.paths[0] for user in silent])
+            raise LayerfoldError(f"{files} had too little text. So {_too_few(rest, settings)}")
         while not await self._is_published(number):
             await asyncio.sleep(_POLL_S)
         return outcomes
@@ -184,7 +200,8 @@ async def play(
         )
     if keyless := [maker for maker in folder.makers if maker not in keys]:
         raise LayerfoldError(f"the phones of {named(keyless)} need tokens: pass --key {keyless[0]}.pem")
-    _require_a_full_round(folder, status.round.settings)
+    if folder.seats(status.round.settings) < status.round.settings.goal:
+        raise LayerfoldError(_too_few(folder, status.round.settings))
     holders = {holder.name: Seat(holder.url, holder.keys) for holder in status.holders}
     shared = cluster, await operator.cluster_id(), base.model or "", await operator.pins(), holders
     with drafts.folder() as scratch:

@@ -171,6 +171,7 @@ class Run:
         seed = self._options.seed
         is_quick = bool(self.progress.is_quick)
         sizes_bytes, silent = list[int](), list[str]()
+        seated = list[User]()
 
         async def play(user: User) -> None:
             profile = user.profile(base.manifest.layout, self.settings)
@@ -181,6 +182,7 @@ class Run:
                 path.unlink()
                 await round.count(user, profile, invitation, body)
                 sizes_bytes.append(len(body))
+                seated.append(user)
                 watcher.on_phones(self.done + len(sizes_bytes) / goal)
             else:
                 silent.append(str(user.paths[0]).encode(errors="backslashreplace").decode())
@@ -188,9 +190,8 @@ class Run:
         waiting = self._folder.arrivals(self.scale.played, seed, self.done + 1)
         with drafts.folder() as scratch:
             # Spare jobs keep the processes busy while updates are folded.
-            while waiting and (wanted := goal - len(sizes_bytes)):
-                await each(waiting[:wanted], play, 2 * workers.count)
-                del waiting[:wanted]
+            while coming := self._folder.next_seated(self.scale.played, waiting, seated):
+                await each(coming, play, 2 * workers.count)
         if not sizes_bytes:
             raise LayerfoldError(f"no user has enough text to train on, and {silent[0]} is one of them")
         return sizes_bytes, silent

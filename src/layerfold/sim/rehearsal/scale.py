@@ -19,6 +19,7 @@ class Scale(NamedTuple):
     real_phones: int
     draws: int
     """Of noise in a private total. Under masks each maker adds its own."""
+    is_short_of_users: bool = False
 
     @classmethod
     def of(cls, settings: RoundSettings, folder: Folder, asked: int | None) -> "Scale":
@@ -28,10 +29,10 @@ class Scale(NamedTuple):
         def with_goal(goal: int) -> RoundSettings:
             return replace(settings, goal=goal, quorum=min(goal, math.ceil(settings.quorum * goal / real)))
 
-        goal = min(real, asked or USUAL_PHONES)
+        goal = wanted = min(real, asked or USUAL_PHONES)
         while (seats := folder.seats(with_goal(goal))) < goal:
             goal = seats
-        return cls(with_goal(goal), real, len(folder.makers) if settings.masking else 1)
+        return cls(with_goal(goal), real, len(folder.makers) if settings.masking else 1, goal < wanted)
 
     def notes(self, users: int, rounds: int) -> list[str]:
         """Where the rehearsal differs from the real rounds."""
@@ -48,6 +49,11 @@ class Scale(NamedTuple):
                     else ""
                 )
                 + "Fewer phones give a rougher mean, so real rounds should learn more."
+            )
+        if self.is_short_of_users:
+            notes.append(
+                f"These users can fill only {phones:,} places, with each maker kept to `max_maker_share`. "
+                "To play more phones, add users to the smaller makers, or raise that share."
             )
         if (turns := phones * rounds / users) >= 2:
             notes.append(f"Each user has about {turns:,.0f} turns. A real fleet would bring more new text.")

@@ -1,5 +1,6 @@
 """The users of a folder of `MAKER/USER.txt` files, their phones, and which of them come to a round."""
 
+import itertools
 import os
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -70,6 +71,23 @@ class Folder(NamedTuple):
             (within if seated[user.maker] <= most else beyond).append(user)
         return within + beyond
 
+    def next_seated(self, settings: RoundSettings, waiting: list[User], seated: Sequence[User]) -> list[User]:
+        """Takes those out of `waiting` who get the places left, with each maker kept to its share.
+
+        As in a cluster, room is in the end kept only for the makers that have a phone in the round.
+        """
+        counts, taken = Counter(user.maker for user in seated), list[User]()
+        for makers in len(self.makers), len(counts):
+            most = maker_caps.limit(settings, makers) or len(self.users)
+            for user in waiting:
+                if len(seated) + len(taken) < settings.goal and counts[user.maker] < most:
+                    counts[user.maker] += 1
+                    taken.append(user)
+            if taken:
+                break
+        waiting[:] = itertools.filterfalse(set(taken).__contains__, waiting)
+        return taken
+
 
 def read(folder: Path) -> Folder:
     """Reads every file once, so that a bad one stops the run before it begins, and is named."""
@@ -127,10 +145,11 @@ def _name_of(path: Path, folder: Path) -> tuple[str, str]:
 
 
 def _others(folder: Path, taken: set[Path]) -> list[Path]:
-    """Files in the makers' folders that are neither read nor hidden."""
+    """Files at any depth that are neither read nor hidden."""
 
-    def visible(place: Path) -> Iterator[Path]:
-        return (path for path in place.iterdir() if path.name[0] != "." and path.name != "lost+found")
+    def below(place: Path, above: tuple[Path, ...]) -> Iterator[Path]:
+        for path in place.iterdir() if (real := place.resolve()) not in above else ():
+            if path.name[0] != "." and path.name != "lost+found":
+                yield from below(path, (*above, real)) if path.is_dir() else [path]
 
-    inside = (path for maker in visible(folder) if maker.is_dir() for path in visible(maker))
-    return sorted(path for path in inside if path not in taken and not path.is_dir())
+    return sorted(path for path in below(folder, ()) if path not in taken)
