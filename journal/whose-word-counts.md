@@ -30,4 +30,5 @@ Every index has a `safeguards` field, whose shape is fixed in `backup_safeguards
 
 A rescue sees only disks, and a restore only backups. If none of them is from after a change, nothing can know of it. Two histories, one with the change and one without, then leave the same bytes. Only asking about every safeguard after every loss would cover that, and an answer that is always demanded is soon always given. `resume` asks about masks when there is any trace of a key holder.
 
-**Checked by** `tests/simulation/test_backup_histories.py`, whose judge knows when each thing was really said. Of its first 120 seeds seven failed, all by mistakes of the test: threads of a cut command ran on, and an upgrade began with no backup.
+**Checked by** `tests/simulation/test_backup_histories.py`, whose judge knows when each thing was really said. Of its first 120 seeds seven failed, all by mistakes of the test: threads of a cut command ran on, and an upgrade began with no backup. Of 100 more, one failed because the simulated nodes sweep declarations. All eight that CI plays fail on 0.7.0.
+The older test of long histories took the last budget for granted, and failed on three seeds of eight. Its operator now checks that a stricter one comes from another line, and loosens it again.

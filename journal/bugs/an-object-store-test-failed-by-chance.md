@@ -9,4 +9,6 @@ Our first guesses were wrong. The server had not run out of volumes, and freezin
 
 **Fix.** The tests use the product's five attempts, and their own client tries again too. Every assertion is as it was.
 
+The failures came just after a server's start, so the fixture also waits until 64 writes, eight at a time, succeed with no retry. On one core, 40 writes with no retry then failed on none of seven fresh servers, and on one of seven without that wait. That is too few to prove it, and the fault itself is the store's.
+
 **Cost.** Each cut for good takes about 7 s longer.

@@ -52,13 +52,7 @@ def seaweed(folder):
         flags |= {f"{server}.port": first + at, f"{server}.port.grpc": second + at}
     flags |= {f"{server}.localSocket": f"{server}.sock" for server in ("s3", "filer")}
     command = [WEED, "server", *(f"-{flag}={value}" for flag, value in flags.items())]
-    with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log, cwd=folder) as process:
-        try:
-            _until_writable(_client(first, attempts=1), process)
-            yield first, _client(first)
-        finally:
-            process.kill()
-            ports.release()
+    yield from _serving(command, folder, first, ports)
 
 
 @contextlib.contextmanager
@@ -69,7 +63,11 @@ def rclone(folder):
     (folder / "objects").mkdir()
     flags = "--config=/dev/null", f"--auth-key={USER},{PASSWORD}", f"--addr=127.0.0.1:{port}"
     command = [RCLONE, "serve", "s3", folder / "objects", f"--cache-dir={folder}", *flags]
-    with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log) as process:
+    yield from _serving(command, folder, port, ports)
+
+
+def _serving(command, folder, port, ports):
+    with (folder / "log").open("wb") as log, subprocess.Popen(command, stderr=log, cwd=folder) as process:
         try:
             _until_writable(_client(port, attempts=1), process)
             yield port, _client(port)

@@ -197,6 +197,9 @@ class Keeper(Operator):
         ledger, disks, self.words, self.pins = self.rng.choice(self.old_disks)
         for node, disk in zip(self.world.storage.nodes, disks, strict=True):
             node.disk = dict(disk)
+        storage = self.world.storage
+        for node in storage.nodes:  # Unlike real nodes, these sweep declarations, so one may be half gone.
+            node.disk = {k: v for k, v in node.disk.items() if "-declared" not in k or storage.find(k)}
         await super().rescue(ledger)
 
     def _restorable(self, folder):
