@@ -166,7 +166,8 @@ class Player {
         phone_->download(*ref_, phone_->manifest(*ref_, source_, precision_), source_, {});
         Json sizes;
         Folder& folder = folder_of(ref_->model);
-        for (const std::string& name : folder.names()) sizes[name] = folder.held_bytes(name);
+        for (const std::string& name : folder.names())  // Python's cache keeps no empty file.
+            if (uint64_t size_bytes = folder.held_bytes(name)) sizes[name] = size_bytes;
         return sizes;
     }
 

@@ -249,7 +249,8 @@ class Download {
             return held_bytes_ = saver->end, true;
         };
         if (auto refusal = get(servers_, address, offset, is_sealed, is_brisk_, {on_head, on_chunk})) {
-            if (refusal->status == 416) start_afresh("is shorter than the part already held");
+            if (refusal->status == 416)
+                start_afresh("has no such range", (++refused_ranges_ > FRESH_STARTS) * Setback::hopeless);
             judge(refusal->status, problem_in(refusal->body));
         }
         return size_bytes && held_bytes_ >= first + *size_bytes;
@@ -261,7 +262,7 @@ class Download {
     bool is_size_known_, is_brisk_ = false;
     uint64_t spared_bytes_ = 0;  ///< The start that a sealed place cannot take away.
     uint64_t part_bytes_, held_bytes_, furthest_bytes_ = 0;
-    size_t fresh_starts_ = 0;
+    size_t fresh_starts_ = 0, refused_ranges_ = 0;
 };
 
 void read_bundle(Aggregators& servers, Folder& folder, const std::string& address, bool is_sealed,
@@ -296,6 +297,7 @@ void read_bundle(Aggregators& servers, Folder& folder, const std::string& addres
 
 void fetch(Aggregators& servers, Folder& folder, FileSource& source, const FileRef& file,
            bool may_fall_back) {
+    if (!file.size_bytes) File::cut_to(folder.path_of(file.name), 0);
     if (folder.is_whole(file.name)) return;
     Download download(servers, folder, file, !may_fall_back,
                       !may_fall_back && source.splits(file.size_bytes) ? source.part_bytes : 0);

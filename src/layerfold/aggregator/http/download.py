@@ -91,7 +91,8 @@ def _answer(name: str, parts: Parts, asked: Mapping[bytes, bytes]) -> Found:
     size_bytes, tag = sum(map(len, parts)), headers["ETag"].encode()
     if (known := asked.get(b"if-none-match")) and (known == b"*" or tag in known):
         return Found(304, headers, [], 0)
-    if (span := _wanted(asked, size_bytes, tag)) is None:
+    # An empty file has no range to give, and a CDN may ask for every file in ranges.
+    if not size_bytes or (span := _wanted(asked, size_bytes, tag)) is None:
         return Found(200, headers, parts, size_bytes)
     if not span:
         whole = {"Content-Range": f"bytes */{size_bytes}"}

@@ -185,6 +185,7 @@ class _Download:
         self.buffer, self.held_bytes = begun
         self.saver = _Saver(servers.world, cache, name, self.held_bytes)
         self._furthest_bytes, self._fresh_starts = 0, 0
+        self._refused_ranges = 0
         self._is_size_known, self._is_brisk = is_size_known, False
 
     @property
@@ -287,8 +288,9 @@ class _Download:
         headers = {"Range": f"bytes={offset}-"} if offset else {}
         async with _ask(self._servers, address, headers, is_sealed, self._is_brisk) as answer:
             if answer.status == 416:
-                self.held_bytes = 0
-                raise Setback("the part already held is longer than the file")
+                self.held_bytes, self._refused_ranges = 0, self._refused_ranges + 1
+                is_again = self._refused_ranges > _FRESH_STARTS
+                raise Setback(f"the range of {self._name} was refused", hopeless=is_again)
             if answer.status not in (200, 206):
                 raise judge(answer.status, await read_problem(answer.chunks))
             if headers and _is_compressed(answer):
@@ -361,7 +363,7 @@ async def fetch(
         source = source._replace(part_bytes=0)
     download = _Download(servers, source, name, begun, cache, is_size_known=not may_fall_back)
     try:
-        is_whole = bool(cache or begun.held_bytes) and await download.is_whole()
+        is_whole = bool(cache or begun.held_bytes or not most_bytes) and await download.is_whole()
         if not is_whole and (sealed := source.usable_sealed):
             is_whole = await download.try_sealed(sealed, servers.timeouts.first_s if may_fall_back else None)
         if not is_whole:
