@@ -137,11 +137,12 @@ bool Visit::lacks_room(const Shelf& place, const Manifest& release) {
 
 std::string Visit::model_in_turn() const { return chosen_ ? name_of(chosen_->name) : ""; }
 
-void Visit::enter(const char* stage) {
+void Visit::note_stage(const char* stage) {
     notes_.stage = stage, notes_.app = app_version_.value_or("");
     notes_.stage_model = model_in_turn();
-    save();
 }
+
+void Visit::enter(const char* stage) { note_stage(stage), save(); }
 
 Shelf& Visit::shelf(const std::string& name) {
     return shelves_.try_emplace(name, folder_, name, notes_, cancellation_).first->second;
@@ -156,7 +157,7 @@ Receipt Visit::turn(const Tasks& tasks, const OrtApiBase* runtime) try {
     if (!notes_.stage.empty())
         notes_.kept.last_turn = {"killed", std::exchange(notes_.stage, ""), notes_.app, notes_.stage_model};
     if (!app_version_) notes_.kept.last_turn = {};
-    begin_or_resume(tasks);
+    begin_or_resume(within_means(tasks));
     Invited invited(chosen_->notes.invitation);
     if (chosen_->notes.update.digest.empty()) make_update(invited, *tasks.at(chosen_->name), runtime);
     Receipt receipt = upload(invited);
@@ -178,11 +179,35 @@ bool Visit::is_due(const Tasks& tasks) {
                        [&](const auto& each) { return due_at(shelf(each.first)) <= world_.unix_s(); });
 }
 
-/// The wait may be a private model's rest, so a model that gave way keeps only the start of it.
-void Visit::note_the_wait(const Tasks& offered) {
+/// The wait may be a private model's rest, so a model that was not offered keeps only the start of it.
+void Visit::note_the_wait(const Profiles& offered) {
     double at = notes_.kept.next_check_in_at, now = notes_.checked_in_at = world_.unix_s();
-    for (const auto& [name, each] : shelves_)
-        notes_.due_at[each.key] = offered.count(name) ? at : std::min(at, now + AFTER_FAILURE_S);
+    for (const auto& [name, each] : shelves_) {
+        double& due = notes_.due_at[each.key];
+        due = offered.count(name) ? at : std::max(due, std::min(at, now + AFTER_FAILURE_S));
+    }
+}
+
+/// Until a model's costs are known, its profile is the most that its task allows. Throws LF_TOO_COSTLY.
+Profile Visit::profile_of(const std::string& name, const lf_task& task) {
+    const ModelNotes& own = shelf(name).notes;
+    bool is_known = std::abs(world_.unix_s() - own.costs_at) < COSTS_KEPT_S;
+    Costs::Fit fit = (is_known ? own.costs : Costs()).plan(task);
+    return {fit.budget, fit.reach, task.device_class};
+}
+
+/// Those that the device affords now or has begun, or all if there is none.
+Visit::Tasks Visit::within_means(const Tasks& tasks) {
+    Tasks kept;
+    for (const auto& [name, task] : tasks) try {
+            if (!shelf(name).has_turn()) profile_of(name, *task);
+            kept[name] = task;
+        } catch (const Failure& failure) {
+            if (failure.status != LF_TOO_COSTLY) throw;
+            passed_over_.insert(name);
+        }
+    if (kept.empty()) passed_over_.clear();
+    return kept.empty() ? tasks : kept;
 }
 
 /// A model that cannot be trained needs phones most, and would take every turn.
@@ -191,8 +216,12 @@ Visit::Tasks Visit::next_in_line(const Tasks& tasks) {
     for (const auto& each : tasks)
         if (!shelf(each.first).notes.gives_way) first.insert(each);
     if (unfinished(first) || is_due(first) || (!first.empty() && !is_due(tasks))) return first;
-    for (auto& [name, each] : shelves_) each.notes.gives_way = false;
+    end_giving_way();
     return tasks;
+}
+
+void Visit::end_giving_way() {
+    for (auto& [name, each] : shelves_) each.notes.gives_way = false;
 }
 
 Shelf* Visit::unfinished(const Tasks& tasks) {
@@ -204,37 +233,29 @@ Shelf* Visit::unfinished(const Tasks& tasks) {
 void Visit::begin_or_resume(const Tasks& tasks) {
     Tasks first = next_in_line(tasks);
     if (!(chosen_ = unfinished(first))) {
-        if (is_due(first)) return check_in(first);
+        if (is_due(first)) try {
+                return check_in(first);
+            } catch (const Verdict& verdict) {  // The cluster may lack all of those that went first.
+                if (verdict.status != LF_REFUSED || chosen_ || first == tasks) throw;
+                end_giving_way();
+                Tasks others = tasks;
+                for (const auto& each : first) others.erase(each.first);
+                if (!unfinished(others) && !is_due(others)) throw;
+                return begin_or_resume(others);
+            }
         if (!(chosen_ = unfinished(tasks))) throw Verdict(LF_NOT_NOW, "the next check-in is not due");
     }
     ModelNotes& own = chosen_->notes;
     if (!own.update.digest.empty()) return;
-    enter("download");
+    note_stage("download"), save_if_possible();  // The files of a round that is over may have filled the disk.
     if (is_live(phone_.servers, phone_.anchor, own.update.ticket)) return;
     own.invitation.clear();  // The revoked key may have signed its kit, too.
     check_in({*tasks.find(chosen_->name)});
 }
 
-/// Of the models that the device affords now. It throws LF_TOO_COSTLY if there is none. Until a model's costs are
-/// known, its profile is the most that its task allows.
-std::map<std::string, Profile> Visit::profiles_of(const Tasks& tasks) {
-    std::map<std::string, Profile> profiles;
-    std::exception_ptr refusal;
-    for (const auto& [name, task] : tasks) try {
-            const ModelNotes& own = shelf(name).notes;
-            bool is_known = std::abs(world_.unix_s() - own.costs_at) < COSTS_KEPT_S;
-            Costs::Fit fit = (is_known ? own.costs : Costs()).plan(*task);
-            profiles[name] = {fit.budget, fit.reach, task->device_class};
-        } catch (const Failure& failure) {
-            if (failure.status != LF_TOO_COSTLY) throw;
-            refusal = std::current_exception();
-        }
-    if (profiles.empty()) std::rethrow_exception(refusal);
-    return profiles;
-}
-
 void Visit::check_in(const Tasks& tasks) {
-    std::map<std::string, Profile> profiles = profiles_of(tasks);
+    Profiles profiles;
+    for (const auto& [name, task] : tasks) profiles[name] = profile_of(name, *task);
     enter("check_in");
     std::vector<Offer> offers;
     for (const auto& [name, profile] : profiles)
@@ -247,12 +268,12 @@ void Visit::check_in(const Tasks& tasks) {
         if (phone_.inviter) chosen_ = &shelf_of(*phone_.inviter);  // So that it gives way.
         throw;
     }
-    note_the_wait(tasks);
+    note_the_wait(profiles);
     if (auto* told = std::get_if<ComeBack>(&answer))
         throw Verdict(LF_NOT_NOW, "the phone is to come back later", told->reason);
     const Invited& invited = std::get<Invited>(answer);
     chosen_ = &shelf_of(invited.base.model);
-    account_.recall(invited);
+    account_.recall(invited, [this](const std::string& scope) { return phone_.is_deleted(scope); });
     ModelNotes& own = chosen_->notes;
     own.invitation = invited.text, own.deadline_at = world_.unix_s() + invited.deadline_s;
     own.profile = profiles.at(chosen_->name), own.update = {invited.ticket, "", ""};
@@ -368,13 +389,14 @@ TrainingHooks Visit::comparison(Invited& invited) {
 
 Receipt Visit::upload(Invited& invited) {
     ModelNotes& own = chosen_->notes;
-    notes_.stage = "upload", notes_.app = app_version_.value_or(""), notes_.stage_model = model_in_turn();
-    save_if_possible();
+    note_stage("upload"), save_if_possible();
     std::shared_ptr<File> body;
     try {
         phone_.require_privacy(invited), phone_.require_masks(invited);
-        if (invited.terms.empty()) account_.require_a_turn(invited, std::nullopt, true);
-        if (own.training_files.count(invited.terms)) phone_.terms(invited);
+        std::optional<Terms> terms;
+        if (own.training_files.count(invited.terms) || (account_.most && !invited.terms.empty()))
+            terms.emplace(phone_.terms(invited));
+        account_.require_a_turn(invited, terms, true);
         body = saved_body();
     } catch (const Failure&) {  // The disk fails, or the app has become stricter since it made the update.
         if (auto receipt = phone_.receipt(own.update)) return *receipt;
@@ -418,10 +440,14 @@ void Visit::end(lf_status status, const std::string& reason) noexcept try {
     if (has_tried && chosen_ && status != LF_OK && status != LF_NOT_NOW && !was_reading)
         chosen_->notes.gives_way = true;
     else if (has_tried)
-        for (auto& [name, each] : shelves_) each.notes.gives_way = false;
+        end_giving_way();
     if (chosen_ && !may_pass(status)) chosen_->notes.invitation.clear();
     for (auto& [name, each] : shelves_) each.tidy();
-    save();
+    try {
+        save();
+    } catch (const Failure& failure) {
+        if (is_disk_full(failure) && give_up_training_files()) save();
+    }
 } catch (const std::exception&) {  // The older notes are still true, and the next call asks the servers.
 }
 
@@ -429,7 +455,8 @@ double Visit::next_turn_s() const {
     double wait_s = shelves_.empty() ? 0 : INFINITY;
     for (const auto& [name, each] : shelves_) {
         if (each.has_turn()) return RESUME_S * (1 + world_.draw());
-        wait_s = std::min(wait_s, due_at(each) - world_.unix_s());
+        double own_s = due_at(each) - world_.unix_s();
+        wait_s = std::min(wait_s, own_s <= 0 && passed_over_.count(name) ? AFTER_FAILURE_S : own_s);
     }
     return std::max(wait_s, has_failed_ ? AFTER_FAILURE_S * (1 + world_.draw()) : 0);
 }
@@ -442,7 +469,20 @@ Visit::Released Visit::release(const std::string& model, const std::string& prec
             return fetch_release(place, release, precision.empty() ? release.precision() : precision);
         } catch (const Failure& failure) {
             if (!is_disk_full(failure)) throw;
+            if (give_up_training_files()) continue;
+            end_dead_turns();
             if (!give_up_training_files()) fail_for_room(own);
+        }
+}
+
+/// Those that have yet to train, and whose round is over.
+void Visit::end_dead_turns() {
+    for (auto& [name, own] : notes_.models) try {
+            if (!own.invitation.empty() && own.update.digest.empty() &&
+                !is_live(phone_.servers, phone_.anchor, own.update.ticket))
+                own.invitation.clear();
+        } catch (const Verdict& verdict) {
+            if (verdict.status == LF_REFUSED) own.invitation.clear();
         }
 }
 

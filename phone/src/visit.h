@@ -30,25 +30,31 @@ class Visit {
     void drop_releases_before(const std::string& model, uint64_t files_id);
 
   private:
+    using Profiles = std::map<std::string, Profile>;
+
     Notes loaded(const std::string& cluster);
     bool is_anothers_folder() const { return was_anothers_folder_ && notes_.kept.keyring.text.empty(); }
     void save();
     void save_if_possible();
     bool give_up_training_files();
+    void end_dead_turns();
     void give_up_coming_releases();
     bool lacks_room(const Shelf&, const Manifest& release);
     [[noreturn]] void fail_for_room(const ModelNotes&);
     double due_at(const Shelf&) const;
     bool is_due(const Tasks&);
-    void note_the_wait(const Tasks& offered);
+    void note_the_wait(const Profiles& offered);
     std::string model_in_turn() const;
+    void note_stage(const char* stage);
     void enter(const char* stage);
     Shelf& shelf(const std::string& name);
     Shelf& shelf_of(const std::string& model_id);
+    Profile profile_of(const std::string& name, const lf_task&);
+    Tasks within_means(const Tasks&);
     Tasks next_in_line(const Tasks&);
+    void end_giving_way();
     Shelf* unfinished(const Tasks&);
     void begin_or_resume(const Tasks&);
-    std::map<std::string, Profile> profiles_of(const Tasks&);
     void check_in(const Tasks&);
     void make_update(Invited&, lf_task, const OrtApiBase*);
     void begin_reading(const Invited&, const std::optional<Terms>&);
@@ -70,6 +76,7 @@ class Visit {
     bool was_anothers_folder_ = false;  ///< Another cluster's, which it stays until this one has proved its id.
     Notes notes_;
     std::map<std::string, Shelf> shelves_;  ///< Of the models that this call names.
+    Names passed_over_;  ///< Those too costly for this call, which stay due.
     Shelf* chosen_ = nullptr;
     Phone phone_;
     bool has_failed_ = false;

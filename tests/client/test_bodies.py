@@ -62,4 +62,4 @@ async def test_a_saved_ticket_is_held_to_max_epsilon(fake):
     async with Client(fake.url, "token", max_epsilon=8) as client:
         with pytest.raises(NotPrivate):
             await client.upload(fake.invitation().ticket, b"an update")
-    assert not fake.requests
+    assert fake.requests == [("GET", "/v1/updates/" + "0" * 32, None)]  # Neither the body nor its digest.

@@ -9,7 +9,10 @@ from layerfold.client import Client, NotPrivate
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Profile
 from layerfold.protocol.privacy import BudgetSettings
-from tests.kit.clients import BAD_LISTS, token_listing
+from layerfold.protocol.reasons import Reason
+from tests.client.fake_aggregator import refuse
+from tests.client.front_end import front_end
+from tests.kit.clients import BAD_LISTS, phone, token_listing
 from tests.trust.callers import published, until
 
 
@@ -91,3 +94,49 @@ async def test_a_count_in_the_token_that_cannot_be_read_is_not_taken_for_none(tw
         async with Client(two.urls, token_listing(two, f"p{number}", listed), max_epsilon=99) as phone:
             with pytest.raises(NotPrivate, match="token's claims"):
                 await phone.invitation(Profile(2))
+
+
+@pytest.mark.parametrize("pin", ["root_key", "cluster", "manifest_key"])
+async def test_each_cluster_has_its_own_highest_version(start_cluster, tiny_settings, pin):
+    from tests.kit import apps
+
+    settings, saved, seen = replace(tiny_settings, privacy=BudgetSettings(epsilon=4)), None, []
+    old, new = await start_cluster(settings), await start_cluster(settings)
+    await old.operator.end_round(1)
+    await published(old.operator, 1)
+    for cluster in (old, new) * (pin != "manifest_key"):
+        await apps.endorse(cluster)
+    for cluster in old, new, old:
+        pins = await cluster.operator.pins()
+        if pin != "manifest_key":
+            pins = {"root_key": tokens.public_hex(apps.ROOT)}
+            pins["cluster"] = await cluster.operator.cluster_id() if pin == "cluster" else None
+        async with phone(cluster, "p", max_epsilon=8, seen_models=saved, **pins) as client:
+            seen.append((await client.invitation(Profile(2))).base.version)
+            saved = client.seen_models
+    assert seen == [1, 0, 1]
+
+
+async def test_an_app_that_has_become_stricter_gets_the_receipt_of_what_was_counted(two):
+    async with app(two) as first, app(two, name="unsent") as other:
+        invitation, unsent = await first.invitation(Profile(2)), await other.invitation(Profile(2))
+        receipt = await first.upload(invitation, body := await first.encode(invitation, {}, 1))
+    async with phone(two, "p", max_epsilon=1) as strict:
+        assert await strict.upload(invitation, body) == receipt
+        with pytest.raises(NotPrivate):
+            await strict.upload(unsent, body)
+
+
+async def test_a_check_in_does_not_wait_to_learn_the_fate_of_an_unused_invitation(two):
+    asked = []
+
+    async def revoked(request, forward):
+        if "/updates/" not in request.path:
+            return await forward()
+        asked.append(request.path)
+        return refuse(Reason.KEY_REVOKED)
+
+    async with front_end(two.urls[0], revoked) as url, phone(two, "p", url, max_epsilon=8) as client:
+        await client.check_in(Profile(2), ["de"])
+        await client.check_in(Profile(2))
+    assert len(asked) == 1

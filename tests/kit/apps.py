@@ -14,6 +14,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from aiohttp import web
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from onnx import TensorProto, helper, numpy_helper
 
@@ -30,6 +31,7 @@ from layerfold.protocol.model_ids import scope_of
 from layerfold.protocol.recipe import RecipeSettings
 from layerfold.sim.standin import model as standin
 from layerfold.storage import connect, scopes
+from tests.client.front_end import front_end
 from tests.kit.native import BUILD
 from tests.trust.callers import model_of, published, until
 
@@ -141,6 +143,22 @@ async def add_de(cluster):
     if cluster.seats:
         await operator.end_round(1)
         await published(operator, 1)
+
+
+async def saved_update(cluster, phone, **changes):
+    """Kills the phone as it begins its upload, and gives the update's digest."""
+    digests = []
+
+    async def kill(request, forward):
+        if request.method != "PUT":
+            return await forward()
+        digests.append(request.path.rpartition("/")[2])
+        phone.process.kill()
+        return web.Response(status=503)
+
+    async with front_end(cluster.urls[0], kill) as url:
+        assert (await phone.turn(urls=[url], **changes)).status == "killed"
+    return digests[0]
 
 
 class App:

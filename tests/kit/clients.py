@@ -7,7 +7,7 @@ from layerfold.protocol import tokens
 from layerfold.sim.phones.clients import masking
 
 
-def phone(cluster, name, url=None, **options):
+def phone(cluster, name, /, url=None, **options):
     key = cluster.maker_keys["maker-0"]
     token = tokens.sign(key, "phone", maker="maker-0", subject=name)
     masks = masking(cluster.seats, key, "maker-0", name) if cluster.seats else None

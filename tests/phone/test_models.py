@@ -179,6 +179,7 @@ async def test_a_model_whose_turn_gets_no_receipt_lets_the_others_go_first(phone
 async def test_a_model_whose_manifest_does_not_come_gives_way_in_both_clients(phone_in):
     (cluster, phone), offered = await phone_in(), []
     await added(cluster, "de")
+    await added(cluster, "fr")
 
     async def no_files(request, forward):
         if request.method == "POST":

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 import time
 
@@ -67,10 +68,15 @@ async def test_a_reinstalled_app_learns_where_it_was_counted_and_remembers(phone
     cluster, phone = await phone_in(SETTINGS)
     await apps.add_de(cluster)
     assert (await phone.turn(model="de", max_epsilon=8)).status == "ok"
-    account = (phone.folder / "turns").read_bytes()
+
+    def by_name():
+        """Servers tell a model's name, and not its id."""
+        return re.sub(r'\.[0-9a-f]{16}"', '"', (phone.folder / "turns").read_text().partition("\n")[2])
+
+    account = by_name()
     shutil.rmtree(phone.folder)
     assert (await phone.turn(max_epsilon=8)).status == "not_private"
-    assert (phone.folder / "turns").read_bytes() == account
+    assert by_name() == account
 
 
 async def test_the_makers_count_in_the_token_outlasts_a_reinstall(phone_in):

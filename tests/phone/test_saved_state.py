@@ -10,7 +10,7 @@ from blake3 import blake3
 
 from layerfold.protocol.privacy import BudgetSettings
 from tests.client.front_end import front_end
-from tests.kit.apps import by_both_hosts
+from tests.kit.apps import by_both_hosts, saved_update
 from tests.kit.native import needs_library
 from tests.trust.callers import layerfold, published
 
@@ -22,22 +22,6 @@ def failing(call, error, path, when="1+"):
     """The leak check cannot run in a process that is traced."""
     fault = f"-etrace={call}", f"-einject={call}:error={error}:when={when}"
     return "env", "ASAN_OPTIONS=detect_leaks=0", "strace", "-o", "/dev/null", "-P", path, *fault
-
-
-async def saved_update(cluster, phone, **changes):
-    """Kills the phone as it begins its upload, and gives the update's digest."""
-    digests = []
-
-    async def kill(request, forward):
-        if request.method != "PUT":
-            return await forward()
-        digests.append(request.path.rpartition("/")[2])
-        phone.process.kill()
-        return web.Response(status=503)
-
-    async with front_end(cluster.urls[0], kill) as url:
-        assert (await phone.turn(urls=[url], **changes)).status == "killed"
-    return digests[0]
 
 
 @needs_strace
@@ -201,3 +185,19 @@ async def test_a_drop_tells_two_precisions_of_one_version_apart(phone_in):
     done = await phone.call("drop", files_id=later.files_id)
     assert (done.status, done.next_turn_s) == ("ok", 0)
     assert {path for path in old | new if path.exists()} == new
+
+
+@needs_strace
+@pytest.mark.parametrize("call", ["turn", "release"])
+async def test_a_full_disk_gets_back_the_files_of_a_turn_whose_round_is_over(phone_in, call):
+    cluster, phone = await phone_in()
+    assert (await phone.turn(prefix=failing("openat", "EIO", phone.folder / "body.partial"))).status == "disk"
+    await cluster.operator.release(0)
+    no_room = failing("pwrite64", "ENOSPC", phone.folder / "notes.partial")
+    assert (await phone.call(call, prefix=no_room)).status == "disk" and list(
+        phone.folder.glob("files/*weights*")
+    )
+    await cluster.operator.end_round(1)
+    await published(cluster.operator, 1)
+    await phone.call(call, prefix=no_room)
+    assert not list(phone.folder.glob("files/*weights*"))

@@ -262,7 +262,9 @@ def test_epsilon_is_above_what_another_library_composes_from_the_terms_own_numbe
 def test_a_phone_refuses_turns_that_come_too_soon_or_too_often_and_remembers_them(tmp_path):
     def affords(round, takes_it=True):
         own = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), "", turns_file=tmp_path / "app" / "turns")
-        return spending.affords_turn(own, {}, Bound(8, 1e-7), account.turn(round, "de", "p", [0]), takes_it)
+        return spending.Account(own, Seen(), "de").affords_turn(
+            Bound(8, 1e-7), account.turn(round, "de", "p", [0]), takes_it
+        )
 
     assert all(affords(round_at(place), takes_it=False) for place in range(9))
     first = round_at(0)
@@ -278,12 +280,14 @@ def test_turns_and_whole_budgets_share_one_bound_and_no_model_is_counted_twice()
     own, seen, most = Masking(PARTIES.pins, Ed25519PrivateKey.generate(), ""), Seen(), Bound(8, 1e-7)
 
     def masked(model, place):
-        return spending.affords_turn(
-            own, seen.budgets, most, account.turn(round_at(place), model, "p", [0]), takes_it=True
+        return spending.Account(own, seen, model).affords_turn(
+            most, account.turn(round_at(place), model, "p", [0]), takes_it=True
         )
 
     def unmasked(model, epsilon, is_fresh=True):
-        return spending.reserves_budget(own, seen, most, model, Bound(epsilon, 1e-7), "ticket" * is_fresh)
+        return spending.Account(own, seen, model).reserves_budget(
+            most, Bound(epsilon, 1e-7), "ticket" * is_fresh
+        )
 
     assert masked("de", 0) and not unmasked("fr", 8) and unmasked("de", 8)
     assert not masked("fr", 10) and masked("de", 10) and not masked("de", 11)

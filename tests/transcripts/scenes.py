@@ -422,6 +422,48 @@ def a_check_in_goes_to_the_last_answers_home_if_the_app_knows_them_all(stage, ph
 
 
 @scene
+def a_home_that_refuses_is_believed_only_if_it_is_of_the_cluster(stage, phone):
+    stage.invited_with = {"homes": ("https://b.test",)}
+    phone("check_in")
+    other = Stage()
+    other.ring = replace(other.ring, cluster="d" * 16)
+    stage.cue("b.test.*check-in", refused("bad_token"))
+    stage.cue("b.test.*info", other({"method": "GET", "url": "https://b.test/v1/info"}))
+    assert phone("check_in") == "invited to 2"
+    stage.cue("b.test.*check-in", refused("bad_token"))
+    assert phone("check_in") == "refused: bad_token"
+    phone("open", **APP)
+    phone("check_in")
+    assert stage.count("a.test.*check-in") == 3
+
+
+@scene
+def the_inviter_is_asked_for_the_manifest_if_no_named_server_can_be_reached(stage, phone):
+    stage.invited_with = {"servers": tuple(f"https://{n}.dark.test" for n in range(8))}
+    stage.cue("dark", *[SILENT] * 8)
+    assert phone("check_in") == "invited to 2"
+    stage.cues.clear()
+    tried = stage.count("dark")
+    phone("download")
+    assert phone("upload", **UPDATE) == "counted in 2" and stage.count("dark") == tried
+
+
+@scene
+def an_empty_file_is_not_asked_for(stage, phone):
+    stage.asset = stage._stored(0, "asset", b"")
+    stage.publish(2)
+    phone("check_in")
+    assert isinstance(phone("download"), dict) and not stage.count("asset")
+
+
+@scene
+def a_file_whose_every_range_is_refused_is_soon_given_up(stage, phone):
+    phone("check_in")
+    stage.cue("asset", *[sent(b"<p>", 416)] * 6)
+    assert phone("download") == "unavailable"
+
+
+@scene
 def a_full_server_that_says_stay_is_asked_four_times_with_no_look_up(stage, phone):
     phone("check_in")
     full = said(Problem("overloaded", "on cue", False, 1.0, stay=True), 503)

@@ -58,17 +58,42 @@ std::string placed(const Account& account, const std::string& name) {
     return name.find('/') == name.npos ? account.cluster + "/" + name : name;
 }
 
-/// The masked turns, and the whole budgets.
-std::pair<Json, Json> saved_in(const Account& account) {
+/// The masked turns, and the whole budgets, each under its model's cluster and id.
+struct Spent {
     Json turns = Json::object(), budgets = Json::object();
-    read_hashed(account.path, "the phone's saved turns", LF_NOT_PRIVATE, [&](const Json& saved) {
-        turns = saved.at("turns").get<Json::object_t>();
-        for (Json& turn : turns) turn.at(2) = placed(account, turn.at(2).get<std::string>());
-        for (const auto& [name, rho] : saved.at("budgets").get<std::map<std::string, double>>())
-            budgets[placed(account, name)] = rho;
-        rho_of_turns(turns, Json::object());  // It throws if one is malformed.
-    });
-    return std::pair(turns, budgets);
+
+    explicit Spent(const Account& account) {
+        read_hashed(account.path, "the phone's saved turns", LF_NOT_PRIVATE, [&](const Json& saved) {
+            turns = saved.at("turns").get<Json::object_t>();
+            for (Json& turn : turns) turn.at(2) = placed(account, turn.at(2).get<std::string>());
+            for (const auto& [name, rho] : saved.at("budgets").get<std::map<std::string, double>>())
+                budgets[placed(account, name)] = rho;
+            rho_of_turns(turns, Json::object());  // It throws if one is malformed.
+        });
+    }
+
+    Json json() const { return {{"turns", turns}, {"budgets", budgets}}; }
+
+    std::set<std::string> models() const {
+        std::set<std::string> keys;
+        for (const Json& turn : turns) keys.insert(turn.at(2).get<std::string>());
+        for (const auto& each : budgets.items()) keys.insert(each.key());
+        return keys;
+    }
+
+    void move(const std::string& from, const std::string& to) {
+        if (from == to) return;
+        for (Json& turn : turns)
+            if (turn.at(2) == from) turn.at(2) = to;
+        if (!budgets.contains(from)) return;
+        double rho = std::max(budgets.value(to, 0.0), budgets.value(from, 0.0));
+        budgets.erase(from), budgets[to] = rho;
+    }
+};
+
+std::string key_of(const Account& account, const Invited& invited) {
+    const std::string& id = invited.base.model;
+    return placed(account, id.empty() ? name_of(id) : id);
 }
 
 }  // namespace
@@ -85,7 +110,7 @@ bool Account::exists() const {
     return std::filesystem::exists(path, unknown);
 }
 
-void Account::recall(const Invited& invited) const {
+void Account::recall(const Invited& invited, const IsDeleted& is_deleted) const {
     if (!most || !invited.budget) return;
     Invited::Budgets counted_in;
     std::string rest = token.substr(token.find('.') + 1);
@@ -93,21 +118,28 @@ void Account::recall(const Invited& invited) const {
         read_json(from_base64(rest.substr(0, rest.find('.'))), "the token's claims", LF_NOT_PRIVATE,
                   [&](const Json& claims) { counted_in = Invited::counted_in_of(claims); });
     counted_in.insert(invited.counted_in.begin(), invited.counted_in.end());  // The maker's word stands.
-    if (counted_in.empty()) return;
-    auto [turns, budgets] = saved_in(*this);
-    for (const auto& [name, budget] : counted_in) {
-        std::string model = placed(*this, name);
-        if (std::none_of(turns.begin(), turns.end(), [&](const Json& turn) { return turn.at(2) == model; }))
-            budgets.emplace(model, rho_of(budget));
+    Spent spent(*this);
+    const Json saved = spent.json();
+    std::string model = key_of(*this, invited);
+    std::set<std::string> names;
+    for (const std::string& key : spent.models()) {
+        names.insert(name_of(key));
+        bool is_namesake = key != model && name_of(key) == name_of(model);
+        if (is_namesake && (scope_of(key).empty() || is_deleted(scope_of(key)))) spent.move(key, model);
     }
-    write_hashed(path, {{"turns", turns}, {"budgets", budgets}});
+    for (const auto& [name, budget] : counted_in)
+        if (!names.count(placed(*this, name))) spent.budgets[placed(*this, name)] = rho_of(budget);
+    if (spent.json() != saved) write_hashed(path, spent.json());
 }
 
 void Account::require_a_turn(const Invited& invited, const std::optional<Terms>& terms, bool takes_it) const {
     if (!most) return;
-    std::string model = placed(*this, name_of(invited.base.model));
-    const auto saved = saved_in(*this);
-    auto [turns, budgets] = saved;
+    std::string model = key_of(*this, invited);
+    Spent spent(*this);
+    // A note with no scope is from a token, a server or an earlier release, and stands for its name.
+    spent.move(name_of(model), model);
+    const Json saved = spent.json();
+    auto& [turns, budgets] = spent;
     if (terms) {
         const Terms::Budget& budget = terms->budget.value();
         turns[body_key(invited, *terms)] = {budget.place, budget.schedule.json(), model};
@@ -118,8 +150,7 @@ void Account::require_a_turn(const Invited& invited, const std::optional<Terms>&
     rho = std::max(rho + rho_of_turns(turns, budgets), rho_of_turns(turns, Json::object()));
     require(rho <= rho_of(*most), LF_NOT_PRIVATE,
             "by this phone's own count over all models, the round would take it past the app's epsilon");
-    if (takes_it && std::pair(turns, budgets) != saved)
-        write_hashed(path, {{"turns", turns}, {"budgets", budgets}});
+    if (takes_it && spent.json() != saved) write_hashed(path, spent.json());
 }
 
 }  // namespace layerfold

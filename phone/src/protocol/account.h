@@ -8,6 +8,8 @@ namespace layerfold {
 std::string body_key(const Invited&, const Terms&);
 
 struct Account {
+    using IsDeleted = std::function<bool(const std::string& scope)>;
+
     std::string path;
     std::optional<Invited::Budget> most;  ///< Without it, nothing is counted.
     std::string cluster{};
@@ -19,7 +21,8 @@ struct Account {
     bool exists() const;
     /// A model that counted the phone, and of which it has no record, costs its whole budget. The token and the
     /// invitation name such models. Throws LF_NOT_PRIVATE if the token's list cannot be read.
-    void recall(const Invited&) const;
+    /// The invitation's model takes over the account of each namesake whose scope `is_deleted`.
+    void recall(const Invited&, const IsDeleted& is_deleted) const;
 };
 
 }  // namespace layerfold

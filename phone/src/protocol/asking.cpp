@@ -142,9 +142,15 @@ Answer Aggregators::ask(const std::string& url, const std::string& token, const 
 }
 
 void Aggregators::call(const std::string& path, const std::string& token, const std::string& json,
-                       const Take& check) {
+                       const Take& check, const Take& check_refuser) {
     auto attempt = [&](const std::string& url) {
-        std::string body = ask(url + path, token, json).accepted();
+        std::string body;
+        try {
+            body = ask(url + path, token, json).accepted();
+        } catch (const Verdict&) {
+            if (check_refuser) doubting([&] { check_refuser(url); });
+            throw;
+        }
         doubting([&] { check(body); });
     };
     persist(attempt, timeouts.call_patience_s);

@@ -49,12 +49,15 @@ class Aggregators {
     void begin_turn() { of_turn_.reset(); }
     /// For an invitation's `servers`, which may be none. A turn's downloads and its upload share one.
     std::shared_ptr<Failover> failover(const Urls& named);
+    /// The turn goes on at the app's address that served last.
+    void pass_over(const Urls& named) { failover(named)->go_back_to(own_->urls[own_->current]); }
     void exchange(Request, const Reader&);
     Answer ask(const Request&);
     /// POSTs the JSON, or GETs if there is none.
     Answer ask(const std::string& url, const std::string& token = "", const std::string& json = "");
-    /// Asks until `check` takes an answer's body.
-    void call(const std::string& path, const std::string& token, const std::string& json, const Take& check);
+    /// Asks until `check` takes an answer's body, or `check_refuser` the address of a server that refuses.
+    void call(const std::string& path, const std::string& token, const std::string& json, const Take& check,
+              const Take& check_refuser = {});
 
     World& world;
     const Timeouts timeouts;

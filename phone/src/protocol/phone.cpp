@@ -63,10 +63,17 @@ std::variant<ComeBack, Invited> Phone::check_in(const Profile& profile, const st
     Urls& homes = kept_.seen.homes;
     if (!app_.keeps_order && servers.failover({})->start_at(homes)) message["homes"] = homes;
     std::variant<ComeBack, Invited> answer;
-    servers.call("/v1/check-in", token_, text_of(message), [&](const std::string& body) {
+    auto take = [&](const std::string& body) {
         answer = check_in_answer(body);
         if (auto* invited = std::get_if<Invited>(&answer)) check(*invited, offers);
-    });
+    };
+    try {
+        servers.call("/v1/check-in", token_, text_of(message), take,
+                     [&](const std::string& url) { anchor.check_server(url); });
+    } catch (const Verdict&) {
+        homes.clear();
+        throw;
+    }
     homes = std::visit([](const auto& told) { return told.homes; }, answer);
     World& world = servers.world;
     if (auto* invited = std::get_if<Invited>(&answer)) {
@@ -94,8 +101,14 @@ void Phone::check(Invited& invited, const std::vector<Offer>& offers) {
     servers.begin_turn();
     require_no_older(version, kept_.seen.of(invited.base.model).version);
     double limit_s = servers.timeouts.call_patience_s + servers.timeouts.answer_s;
-    if (!servers.world.within(limit_s, [&] { verify(invited.base, invited.source); }))
-        throw Setback("the invitation's manifest did not come", Setback::last);
+    auto comes_within = [&](double most_s) {
+        return servers.world.within(most_s, [&] { verify(invited.base, invited.source); });
+    };
+    const Urls& named = invited.source.named;
+    if (named.empty() || !comes_within(limit_s / 2)) {
+        servers.pass_over(named);  // The phone's network may reach none of them.
+        if (!comes_within(limit_s)) throw Setback("the invitation's manifest did not come", Setback::last);
+    }
     if (const auto& kit = invited.kit) {
         std::string statement = "layerfold kit 1 " + invited.base.manifest + " " + kit->name + " " +
                                 std::to_string(kit->size_bytes);
@@ -133,6 +146,16 @@ Terms Phone::terms(Invited& invited) {
     terms.require_safe(app_.masking.value(), invited, app_.cluster, servers.world.unix_s());
     terms.require_own_voucher(*app_.masking, *seat);
     return terms;
+}
+
+bool Phone::is_deleted(const std::string& scope) try {
+    servers.call("/v1/deleted/" + scope, "", "", [](const std::string& body) {
+        read_json(body, "the answer", LF_UNSOUND, [](const Json& json) { json.at("rho").get<double>(); });
+    });
+    return true;
+} catch (const Verdict& verdict) {
+    if (verdict.status != LF_REFUSED) throw;
+    return false;
 }
 
 Release Phone::release(const std::string& name) {

@@ -50,6 +50,8 @@ class Phone {
     void require_masks(const Invited&) const;
     /// A masked round's, fetched and found safe.
     Terms terms(Invited&);
+    /// False for a model that a restore has forgotten, along with what it spent.
+    bool is_deleted(const std::string& scope);
     Release release(const std::string& name);
     /// Fetches it, and checks its signature.
     Manifest manifest(const VersionRef&, FileSource&, const std::string& precision);

@@ -86,7 +86,9 @@ class World {
     double deadline_s_ = INFINITY;
 
   private:
-    struct Overdue : std::exception {};
+    struct Overdue : std::exception {
+        const char* what() const noexcept override { return "a comparison ran out of time"; }
+    };
 };
 
 }  // namespace layerfold

@@ -47,7 +47,7 @@ class Client(Phone):
     - `keyring`, `seen_version`, `seen_release`, `next_check_in_at`: the attributes of these names, saved from
       the last run. A keyring of another root or cluster is ignored.
     - `seen_models`: saved in place of `seen_version` and `seen_release` by an app that names models.
-      An app with `max_epsilon` must save it too.
+      An app with `max_epsilon` must save it too, and keep it if it moves to another cluster.
     """
 
     def __init__(
@@ -89,6 +89,7 @@ class Client(Phone):
         self.seen_release = max(self.seen_release, seen_release)
         self.next_check_in_at = next_check_in_at
         self.masking = masking
+        self._move_to(anchor.cluster)
 
     async def __aenter__(self) -> Self:
         self._real.session(self._servers.authorities)

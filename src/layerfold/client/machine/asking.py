@@ -12,7 +12,7 @@ from layerfold.client.machine.world import Answer, Broken, Clock, Limits, Reques
 from layerfold.client.retry import Backoff, Setback, Silences, Timeouts, judge
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.protocol.messages import MOST_SERVERS
-from layerfold.protocol.reasons import Problem
+from layerfold.protocol.reasons import Problem, Refusal
 
 T = TypeVar("T")
 
@@ -87,6 +87,10 @@ class Failover:
     def __len__(self) -> int:
         return len(self._urls)
 
+    @property
+    def url(self) -> str:
+        return self._urls[self._current]
+
     def after(self, named: Named) -> "Failover":
         """The named servers that are fit to ask, and then these, from the one that served last."""
         scheme = "https:" if any(url.startswith("https:") for url in self._urls) else "http"
@@ -155,6 +159,10 @@ class Aggregators:
             self._of_turn = named, self._failover.after(named)
         return self._of_turn[1]
 
+    def pass_over(self, named: Named) -> None:
+        """The turn goes on at the app's address that served last."""
+        self.failover(named).go_back_to(self._failover.url)
+
     def limit_s(self, longest_s: float) -> float:
         """How long a silence may last now. `longest_s` is its limit in `timeouts`."""
         stretch = self._failover.silences.stretch(self.world.now_s())
@@ -206,11 +214,18 @@ class Aggregators:
         token: str | None = None,
         message: msgspec.Struct | None = None,
         check: Callable[[Any], Awaitable[None]] | None = None,
+        check_refuser: Callable[[str], Awaitable[None]] | None = None,
     ) -> Any:
         """`ask` until an answer passes `check`. No other task runs between that and the return."""
 
         async def attempt(url: str) -> Any:
-            answer = await self.ask(url + path, kind, token, message)
+            try:
+                answer = await self.ask(url + path, kind, token, message)
+            except Refusal:
+                if check_refuser:
+                    with doubting():
+                        await check_refuser(url)
+                raise
             if check:
                 with doubting():
                     await check(answer)

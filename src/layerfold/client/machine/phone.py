@@ -32,7 +32,6 @@ from layerfold.protocol.messages import (
     FileRef,
     Invitation,
     Manifest,
-    Offer,
     Precision,
     Profile,
     Receipt,
@@ -156,16 +155,29 @@ class Phone:
     @property
     def seen_models(self) -> str:
         """Every model's highest version and release, and its part of `max_epsilon`, as text to save."""
+        self._move_to(self._anchor.cluster)
         return self._seen.text
 
-    def _offers(self, models: Models) -> tuple[Offer, ...]:
+    def _move_to(self, cluster: str) -> None:
+        if self._seen.move_to(cluster):
+            self._next_check_in_at = 0.0
+
+    async def _follow_the_cluster(self) -> None:
+        """Under a pinned key nothing signs the cluster's id, so only a new key lets a server name another."""
+        if self._seen.cluster:
+            await self._anchor.learn_cluster()
+        self._move_to(self._anchor.cluster)
+        if self._required and (key := self._anchor.pinned_key) not in ("", self._seen.pinned_key):
+            self._move_to(await self._anchor.stated_cluster())
+            self._seen.pinned_key = key
+
+    def _offers(self, models: Models) -> dict[str, Profile | None]:
         names = [models] if isinstance(models, str) else models
         own = models if isinstance(models, Mapping) else {}
         offers = {name_in(name): own.get(name) for name in names if name}
         if len(offers) > model_ids.MOST_OFFERED:
             raise LayerfoldError(f"a phone may offer up to {model_ids.MOST_OFFERED} models")
-        first = {name: profile for name, profile in offers.items() if name not in self._seen.too_dear}
-        return tuple(self._seen.offer(*offer) for offer in (first or offers).items())
+        return offers
 
     async def check_in(self, profile: Profile, models: Models = ()) -> Invitation | ComeBack:
         """Offer these models, or else the first. An invitation's `model` is the one that wants the phone.
@@ -173,7 +185,20 @@ class Phone:
         `models` has names, or maps them to profiles. It sends any `TurnReport` in `client.last_turn`, and
         sets `client.next_check_in_at` to the Unix time for the next call.
         """
+        self._anchor.require_key()
+        offers = self._offers(models)
+        await self._follow_the_cluster()
+        # They give way for one try, however it ends.
+        too_dear, self._seen.too_dear = self._seen.too_dear, []
+        first = {name: own for name, own in offers.items() if name not in too_dear}
+        if first and first != offers:
+            with contextlib.suppress(Refusal):  # The cluster may lack them all.
+                return await self._check_in(profile, models, first, too_dear)
+        return await self._check_in(profile, models, offers, too_dear)
 
+    async def _check_in(
+        self, profile: Profile, models: Models, own: Mapping[str, Profile | None], too_dear: list[str]
+    ) -> Invitation | ComeBack:
         async def check(got: Invitation | ComeBack) -> None:
             if isinstance(got, Invitation):
                 ticket = tickets.peek(got.ticket)
@@ -189,9 +214,7 @@ class Phone:
                 await self._check_newest(got)
                 self._note_invitation(got, arrived_at)
 
-        self._anchor.require_key()
-        offers = self._offers(models)
-        offered = [model_ids.name_of(offer.model) for offer in offers]
+        offers, offered = tuple(self._seen.offer(*offer) for offer in own.items()), list(own)
         inviters: list[str] = []
         seen_version = 0 if offers else self.seen_version
         request = CheckIn(
@@ -206,15 +229,15 @@ class Phone:
         )
         try:
             answer: Invitation | ComeBack = await self._servers.call(
-                "/v1/check-in", Invitation | ComeBack, self.token, request, check
+                "/v1/check-in", Invitation | ComeBack, self.token, request, check, self._anchor.check_refuser
             )
         except LayerfoldError:
+            self._seen.homes = ()
             if inviters:
-                self._seen.give_way(inviters[-1])
+                self._seen.give_way(inviters[-1], too_dear)
             raise
         if isinstance(answer, Invitation):
-            own = (offer.profile for offer in offers if model_ids.name_of(offer.model) == answer.model)
-            self._profiles[answer.base.model], self.last_turn = next(own, None) or profile, None
+            self._profiles[answer.base.model], self.last_turn = own.get(answer.model) or profile, None
         self._seen.checked_in_at = self._world.unix_s()
         self.next_check_in_at = self._seen.checked_in_at + wait_s(answer, self._world.draw)
         self._seen.homes = answer.homes or ()
@@ -224,9 +247,8 @@ class Phone:
             try:
                 answer = await self._accept(answer)
             except LayerfoldError:
-                self._seen.give_way(inviters[-1])
+                self._seen.give_way(inviters[-1], too_dear)
                 raise
-        self._seen.too_dear = []
         return answer
 
     async def _settle_unused(self, answer: Invitation | ComeBack) -> None:
@@ -244,24 +266,41 @@ class Phone:
         """None while it can still be used, or no server can say."""
         try:
             try:
-                await upload.find(self._servers, self._anchor, ticket, _NO_DIGEST)
+                await upload.find(self._servers, self._anchor, ticket, _NO_DIGEST, patience_s=0)
             except Refusal as refusal:
                 seat = tickets.peek(ticket)
                 if not (refusal.reason is Reason.NO_LONGER_KNOWN and seat and seat.scope):
                     return 0.0 if refusal.reason is Reason.STALE else math.inf
-                gone: DeletedModel = await self._servers.call(f"/v1/deleted/{seat.scope}", DeletedModel)
-                return max(0.0, gone.rho)
+                return max(0.0, gone.rho) if (gone := await self._deleted(seat.scope)) else math.inf
         except Unavailable:
             return None
         except LayerfoldError:
             return math.inf
         return None
 
+    async def _deleted(self, scope: str) -> DeletedModel | None:
+        """None for a model that a restore has forgotten, along with what it spent."""
+        try:
+            gone: DeletedModel = await self._servers.call(f"/v1/deleted/{scope}", DeletedModel)
+        except Refusal:
+            return None
+        return gone
+
+    async def _account(self, invitation: Invitation) -> spending.Account:
+        cluster = await self._anchor.stated_cluster()
+        return spending.Account(self.masking, self._seen, invitation.base.model, cluster)
+
+    async def _update_the_account(self, invitation: Invitation) -> None:
+        account = await self._account(invitation)
+        await self._world.aside(account.recall, self._counted_in(invitation))
+        self._seen.has_account = True
+        for other in await self._world.aside(account.namesakes):
+            if await self._deleted(model_ids.scope_of(other)):
+                await self._world.aside(account.take_over, [other])
+
     async def _accept(self, answer: Invitation) -> Invitation | ComeBack:
-        if self._required and answer.budget and (counted_in := self._counted_in(answer)):
-            cluster = await self._anchor.stated_cluster()
-            await self._world.aside(spending.recall, self.masking, self._seen, counted_in, cluster)
-        self._seen.has_account |= bool(self._required and answer.budget)
+        if self._required and answer.budget:
+            await self._update_the_account(answer)
         await self._require_privacy(answer, is_fresh=True)
         if not self._needs_masks(answer):
             return answer
@@ -281,15 +320,8 @@ class Phone:
             raise NotPrivate(f"the token's claims cannot be read: {error}") from None
 
     async def _require_a_turn(self, invitation: Invitation, round: terms.Round, takes_it: bool) -> None:
-        assert self.masking
         if (most := self._required) and not await self._world.aside(
-            spending.affords_turn,
-            self.masking,
-            self._seen.budgets,
-            most,
-            turn_in(invitation, round),
-            takes_it,
-            await self._anchor.stated_cluster(),
+            (await self._account(invitation)).affords_turn, most, turn_in(invitation, round), takes_it
         ):
             raise _past(most, invitation)
 
@@ -343,11 +375,9 @@ class Phone:
                 f"round {given.round} has {found}, and this app requires at most {most.epsilon:g} "
                 f"at {most.delta:g}"
             )
-        budgets, cluster = self._seen.budgets, await self._anchor.stated_cluster()
-        is_noted = given.model in budgets or spending.placed(given.model, cluster) in budgets
-        ticket = given.ticket if is_fresh else None
-        if (is_noted or not self._needs_masks(given)) and not await self._world.aside(
-            spending.reserves_budget, self.masking, self._seen, most, given.model, budget, ticket, cluster
+        account, ticket = await self._account(given), given.ticket if is_fresh else None
+        if not await self._world.aside(
+            account.reserves_budget, most, budget, ticket, self._needs_masks(given)
         ):
             raise _past(most, given)
 
@@ -355,7 +385,7 @@ class Phone:
         """Check in at the times that the servers name, until invited."""
         while True:
             left_s, told_of = self.next_check_in_at - self._world.unix_s(), self._seen.offered
-            if told_of and any(name_in(offer.model) not in told_of for offer in self._offers(models)):
+            if told_of and {*self._offers(models)} - {*told_of}:
                 left_s = min(left_s, _UNOFFERED_WAIT_S)
             await self._world.sleep(left_s)
             if isinstance(answer := await self.check_in(profile, models), Invitation):
@@ -368,6 +398,7 @@ class Phone:
             require_among(got.model, model)
             await self._check_newest(got)
 
+        await self._follow_the_cluster()
         offer = self._seen.offer(name_in(model))
         query = f"seen={offer.seen_version}&model={offer.model}" if model else f"seen={self.seen_version}"
         ref: VersionRef = await self._servers.call(
@@ -382,8 +413,15 @@ class Phone:
 
     async def _check(self, source: Invitation | VersionRef) -> None:
         timeouts = self._servers.timeouts
+        limit_s = timeouts.call_patience_s + timeouts.answer_s
+        if named := fetching.named_in(source):  # The phone's network may reach none of them.
+            with contextlib.suppress(TimeoutError):
+                async with self._world.within(limit_s / 2):
+                    await self.manifest(source)
+                    return
+            self._servers.pass_over(named)
         try:
-            async with self._world.within(timeouts.call_patience_s + timeouts.answer_s):
+            async with self._world.within(limit_s):
                 await self.manifest(source)
         except TimeoutError:
             raise Setback(f"version {_ref(source).version}'s manifest did not come", is_last=True) from None
@@ -421,6 +459,7 @@ class Phone:
             if self._seen.has_left(got.target.model, token_hash, got.number):
                 raise Setback("a release of a model that was replaced")
 
+        await self._follow_the_cluster()
         release: Release = await self._servers.call(
             f"/v1/release{_query(model)}", Release, token, check=check
         )
@@ -437,7 +476,8 @@ class Phone:
         if ref in self._manifests:
             return self._manifests[ref]
         self._anchor.require_key()
-        data, asks_left = await self._unchecked(source), 0 if self._anchor.is_pinned else _TIMES_ASKED_AGAIN
+        await self._follow_the_cluster()
+        data, asks_left = await self._unchecked(source), 0 if self._anchor.pinned_key else _TIMES_ASKED_AGAIN
         while not await self._anchor.believes(signed.signature, data):
             if not asks_left:
                 raise LayerfoldError(f"version {ref.version}'s manifest is not signed by manifest_key")
@@ -563,7 +603,7 @@ class Phone:
         if self._needs_masks(invitation):
             try:
                 body = await self._mask(invitation, deltas, examples, scores or {})
-            except Refusal as error:
+            except (Refusal, NotPrivate, terms.NotMasked) as error:
                 return await self._earlier_receipt(invitation, None, error)
             try:
                 return await self.upload(invitation, body)
@@ -645,18 +685,15 @@ class Phone:
         budget. In a private round, a body that `encode` did not make is given `examples` 1 and a score, which
         changes its digest.
         """
-        await self._require_privacy(invitation)
         self._anchor.require_key()
         if not isinstance(body, Body):
             body = await self._world.aside(Body, [Piece(memoryview(body))])
-        if self._needs_masks(invitation) and not body.is_masked:
-            raise terms.NotMasked("this body has no masks, so it was not sent: make it with `encode`")
         if _is_private(invitation) and not body.is_masked:
             await self._world.aside(body.make_private)
         try:
-            await self._require_its_holders(_ticket(invitation), body)
-        except (terms.NotMasked, Refusal) as error:  # An earlier call may have been counted.
-            if receipt := await upload.find(self._servers, self._anchor, _ticket(invitation), body.digest):
+            await self._require_leave_to_send(invitation, body)
+        except (NotPrivate, terms.NotMasked, Refusal) as error:
+            if receipt := await self._counted_before(_ticket(invitation), body):
                 return receipt
             if isinstance(error, Refusal):
                 raise Unavailable(f"the body's terms cannot be fetched: {error}") from None
@@ -666,8 +703,25 @@ class Phone:
         renew = partial(self._new_ticket, invitation)
         return await upload.upload(self._servers, self._anchor, ticket, body, renew, named)
 
+    async def _require_leave_to_send(self, invitation: Invitation | str, body: Body) -> None:
+        """The app may have become stricter since it saved the body."""
+        await self._require_privacy(invitation)
+        if self._needs_masks(invitation) and not body.is_masked:
+            raise terms.NotMasked("this body has no masks, so it was not sent: make it with `encode`")
+        await self._require_its_holders(_ticket(invitation), body)
+        if self._required and isinstance(invitation, Invitation) and invitation.terms:
+            await self._require_a_turn(invitation, await self.terms(invitation), takes_it=True)
+
+    async def _counted_before(self, ticket: str, body: Body) -> Receipt | None:
+        """Of a body that may not be sent. Its digest goes only to a round that has counted the phone."""
+        try:
+            return await upload.find(self._servers, self._anchor, ticket, _NO_DIGEST)
+        except Refusal as refusal:
+            if refusal.reason is not Reason.CONFLICT:
+                raise
+        return await upload.find(self._servers, self._anchor, ticket, body.digest)
+
     async def _require_its_holders(self, ticket: str, body: Body) -> None:
-        """The app may have become stricter since it saved a masked body."""
         if not (body.is_masked and (own := self.masking) and (seat := tickets.peek(ticket))):
             return
         round = next((one for one in self._terms.values() if one.digest == body.terms_digest), None)

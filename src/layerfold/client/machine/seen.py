@@ -3,6 +3,7 @@
 import msgspec
 
 from layerfold.errors import LayerfoldError
+from layerfold.masks.account import Turn
 from layerfold.protocol import model_ids
 from layerfold.protocol.messages import Offer, Profile
 
@@ -22,15 +23,27 @@ class Reserved(msgspec.Struct):
     tickets: list[str]
 
 
+class Left(msgspec.Struct):
+    """What the phone saw of a cluster that it has left."""
+
+    marks: dict[str, Marks] = {}
+    ids: dict[str, str] = {}
+    left_under: dict[str, str] = {}
+
+
 class Seen(msgspec.Struct):
     marks: dict[str, Marks] = {}
     """By scope. A model that takes a deleted one's name starts again at version 0."""
     ids: dict[str, str] = {}
     """By name, the last that was signed."""
     budgets: dict[str, float] = {}
-    """By cluster and name, the rho that is set aside for a model without masks. A namesake takes it over."""
+    """By cluster and id, the rho that is set aside for a model without masks."""
     unused: dict[str, Reserved] = {}
     """By the keys of `budgets`."""
+    turns: list[Turn] = []
+    """A copy of the turns file, for a client that has no `masking`, or another file."""
+    invited: dict[str, dict[str, Turn]] = {}
+    """By turns file and model, the last masked invitation. Without that file it counts as taken."""
     has_account: bool = False
     """A server has told it of any turns that it may have forgotten."""
     too_dear: list[str] = []
@@ -44,6 +57,11 @@ class Seen(msgspec.Struct):
     left_under: dict[str, str] = {}
     """By the id of each model that gave a release: the hash of the token under which a namesake then gave
     one, or nothing. A release is signed for its token, so one for a later token is no replay."""
+    cluster: str = ""
+    """The one that all but the privacy account is about."""
+    pinned_key: str = ""
+    """The app's `manifest_key` when a server last stated `cluster`."""
+    elsewhere: dict[str, Left] = {}
 
     @classmethod
     def of_text(cls, saved: str | None) -> "Seen":
@@ -59,6 +77,16 @@ class Seen(msgspec.Struct):
     @property
     def first_id(self) -> str:
         return next((each for each in self.ids.values() if not model_ids.scope_of(each)), "")
+
+    def move_to(self, cluster: str) -> bool:
+        """Whether that is a move. The other cluster's marks are kept, in case the phone comes back."""
+        left, self.cluster = self.cluster, cluster or self.cluster
+        if left in ("", self.cluster):
+            return False
+        self.elsewhere[left] = Left(self.marks, self.ids, self.left_under)
+        self.marks, self.ids, self.left_under = msgspec.structs.astuple(self.elsewhere.pop(cluster, Left()))
+        self.has_account, self.too_dear, self.offered, self.homes = False, [], [], ()
+        return True
 
     def of(self, model_id: str) -> Marks:
         return self.marks.get(model_ids.scope_of(model_id), Marks())
@@ -77,8 +105,8 @@ class Seen(msgspec.Struct):
                 self.left_under[other] = token_hash
         self.left_under[model_id] = ""
 
-    def give_way(self, name: str) -> None:
-        self.too_dear = [*(() if name in self.too_dear else self.too_dear), name]
+    def give_way(self, name: str, others: list[str]) -> None:
+        self.too_dear = [*(() if name in others else others), name]
 
     def offer(self, name: str, profile: Profile | None = None) -> Offer:
         if name not in self.ids:

@@ -60,8 +60,8 @@ class Anchor:
                     self._adopt(signed)
 
     @property
-    def is_pinned(self) -> bool:
-        return self._pinned is not None
+    def pinned_key(self) -> str:
+        return self._pinned or ""
 
     @property
     def cluster(self) -> str:
@@ -73,6 +73,10 @@ class Anchor:
         if self._pinned and self._stated_cluster is None:
             self._stated_cluster = (await self._servers.call("/v1/info", ServerInfo)).cluster
         return self._cluster or self._stated_cluster or ""
+
+    async def learn_cluster(self) -> None:
+        if self._root_key and not self._cluster:
+            await self._refresh(self._servers)
 
     def require_key(self) -> None:
         is_local = all(is_loopback(urlsplit(url).hostname or "") for url in self._servers.urls)
@@ -108,6 +112,11 @@ class Anchor:
             await self._take(info)
         elif self._pinned not in (None, info.manifest_key):
             raise LayerfoldError("the server does not sign with manifest_key")
+
+    async def check_refuser(self, url: str) -> None:
+        """As `check_server`, but a server that refuses must not be the first to name the cluster."""
+        if self._cluster or self._pinned:
+            await self.check_server(url)
 
     async def _on_unknown_certificate(self, address: str) -> None:
         """The server that showed the certificate answers for it. Any may do so for a CDN."""

@@ -127,11 +127,15 @@ async def _checked(
     return known
 
 
-async def find(servers: Aggregators, anchor: Anchor, ticket: str, digest: str) -> Receipt | None:
+async def find(
+    servers: Aggregators, anchor: Anchor, ticket: str, digest: str, patience_s: float | None = None
+) -> Receipt | None:
     def attempt(url: str) -> Awaitable[Receipt | _NotReceived]:
         return _checked(servers, anchor, url, ticket, digest, _look_up(servers, url, ticket, digest))
 
-    known = await servers.persist(attempt, servers.timeouts.call_patience_s)
+    known = await servers.persist(
+        attempt, servers.timeouts.call_patience_s if patience_s is None else patience_s
+    )
     return known if isinstance(known, Receipt) else None
 
 
