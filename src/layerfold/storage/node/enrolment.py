@@ -11,9 +11,10 @@ from layerfold.storage.client.ledger import LedgerClient
 from layerfold.storage.client.monotonic import MonotonicLedger
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.interfaces import Snapshot
-from layerfold.storage.ledger_format import CheckedLedger
+from layerfold.storage.ledger_format import CheckedLedger, stated
 from layerfold.storage.messages import Obstacle
 from layerfold.storage.node.state import NodeState
+from layerfold.support.sharing import spawn
 
 REMEMBERED_STARTS = 50
 LEDGER_DEADLINE_S = 2.5
@@ -30,7 +31,9 @@ async def hear_of_the_format(state: NodeState, peers: Peers) -> None:
     """
     while state.data.memory.formed and state.data.memory.cluster and not state.has_ledger:
         for info in (await peers.survey(state.map.everyone)).values():
-            if info.seen_format > records.LEDGER_FORMAT:
+            # A node that missed a rescue has the lost ledger's format, until it has read the new one.
+            is_current = info.follows >= state.data.memory.follows and (info.synced_epoch or not info.follows)
+            if is_current and info.seen_format > records.LEDGER_FORMAT:
                 state.note_format(info.seen_format)
         await asyncio.sleep(FOLLOW_S)
 
@@ -43,7 +46,21 @@ class Enrolment:
         self._sees_rescue = False
         own = state.settings.url if state.is_voter else None
         client = LedgerClient(peers, own, LEDGER_DEADLINE_S, self._own_endpoint)
-        self.ledger = MonotonicLedger(CheckedLedger(client, state.note_format))
+        self.ledger = MonotonicLedger(CheckedLedger(client, self._note_format))
+        self._client = client
+        self._forgetting: asyncio.Task[None] | None = None
+
+    def _note_format(self, found: int) -> None:
+        self._state.note_format(found)
+        if found < self._state.data.memory.seen_format and (not self._forgetting or self._forgetting.done()):
+            self._forgetting = spawn(self._forget_a_lost_format())
+
+    async def _forget_a_lost_format(self) -> None:
+        """Not until the rescue is finished, since that takes the highest format that any node has seen."""
+        seen = await self._client.read(records.RESCUE, records.FORMAT)
+        rescue, data = seen.decoded(records.RESCUE, records.Rescue), self._state.data
+        if rescue and rescue.is_finished:
+            data.remember(seen_format=min(data.memory.seen_format, stated(seen)))
 
     def _own_endpoint(self) -> str:
         state = self._state
