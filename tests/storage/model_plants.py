@@ -48,6 +48,7 @@ PLANTS = {
     "deaf to new names": [
         patch.object(hearing, "ask", ask_as_0_4_0),
         patch.object(running._Watch, "_glance", lambda _: None),
+        patch.object(running._Watch, "_require_the_links", lambda _: None),
     ],
     "the walk is forgotten": [patch.object(running._Watch, "_me", property(unaware_of_damage))],
     "any leader": [patch.object(joining._Start, "_require_sound_leader", lambda *_: None)],

@@ -264,6 +264,8 @@ class World:
     def closed_peer_ports(self, _):
         return []
 
+    cut_off = closed_peer_ports
+
     # etcd.
 
     def ping(self, j, *_):

@@ -1,5 +1,6 @@
 import asyncio
 import json
+import math
 import os
 import time
 from functools import partial
@@ -11,7 +12,8 @@ import pytest
 from layerfold.errors import LayerfoldError
 from layerfold.protocol import records
 from layerfold.storage import connect, membership, messages, roles
-from tests.kit.node_faults import run_killed_at_each_step
+from layerfold.storage.node.etcd import running
+from tests.kit.node_faults import one_node_in_this_process, run_killed_at_each_step
 from tests.storage.rig import Node, Rig, until
 from tests.storage.versions import History, encode
 
@@ -304,14 +306,17 @@ def close_peer_ports(monkeypatch):
 
 
 async def test_no_node_is_renamed_whose_restart_would_wait_for_a_frozen_one(tmp_path, monkeypatch):
-    async with Rig(tmp_path, 3) as rig:
+    monkeypatch.setattr(running, "FROZEN_GLANCES", math.inf)  # It stays frozen for the whole command.
+    async with Rig(tmp_path, 3) as rig, one_node_in_this_process(rig, rig.nodes[0]):
+        await rig.ready()
         close_peer_ports(monkeypatch)
         before, old = await rig.storage(), rig.nodes[2]
         rig.nodes.append(new := Node(rig, old.name))
         new.data = rig.directory / "heir"
         new.start([node for node in rig.nodes if node is not old])
         await new.says("not in the cluster")
-        [etcd] = psutil.Process(rig.nodes[0].process.pid).children()
+        children = [(one, one.as_dict(["cmdline"], [])) for one in psutil.Process().children()]
+        [etcd] = (one for one, about in children if "--name=s0" in about["cmdline"])
         etcd.suspend()
         with pytest.raises(LayerfoldError, match=r"too few nodes are caught up \(s0"):
             await membership.replace(rig.cluster, old.name, old.name, new.url, 25)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from unittest.mock import AsyncMock, Mock
 
 import psutil
@@ -11,7 +12,7 @@ from msgspec.structs import replace
 from layerfold.protocol import records
 from layerfold.storage import membership, messages, outage, roles
 from layerfold.storage.node import refill, serving, state
-from layerfold.storage.node.etcd import child, database, joining, links, states
+from layerfold.storage.node.etcd import child, database, joining, links, running, states
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember
 from tests.kit.node_faults import one_node_in_this_process, overwrite, value_at
 from tests.storage import model, model_world
@@ -37,6 +38,7 @@ async def hanging(rig, node, monkeypatch):
             for one in psutil.Process().children()
             if one.name() == "etcd" and str(node.data) in str(one.cmdline())
         )
+        monkeypatch.setattr(running, "FROZEN_GLANCES", math.inf)  # On such a disk it could not be ended.
         etcd.suspend()
         monkeypatch.setattr(state, "HUNG_S", -600)
         yield

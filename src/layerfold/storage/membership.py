@@ -127,6 +127,7 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
             f"only {len(answering)} of {len(voters)} nodes answer, and the ledger needs a majority: "
             "start the lost ones again at their addresses, with empty disks"
         )
+    found = await _with_learners_stopped(cluster, found)
     # Members that ran on without a majority may now be asked to stop, and then they need the word too.
     ran_on = {found[name].life for name in answering - set(names) if found[name].running}
     deadline = time.monotonic() + STOPPING_S
@@ -141,6 +142,25 @@ async def declare_lost(cluster: Cluster, names: Collection[str]) -> None:
             return
         await asyncio.sleep(0.2)
         found = await cluster.peers.survey(voters)
+
+
+async def _with_learners_stopped(
+    cluster: Cluster, found: dict[str, messages.NodeInfo]
+) -> dict[str, messages.NodeInfo]:
+    """Only a node that waits can act on the word, and a learner whose voters have no quorum runs on."""
+    learners = {info.life: info for info in found.values() if info.running and info.learner}
+    if not learners or any(info.in_rescue for info in found.values()):
+        return found
+    with contextlib.suppress(Unavailable):
+        await cluster.ledger.read(records.STORAGE)
+        return found
+    for info in learners.values():
+        await cluster.peers.call(info.url + messages.RESTART, info.life, bool, 5.0)
+    deadline = time.monotonic() + STOPPING_S
+    while any(info.life in learners for info in found.values()) and time.monotonic() < deadline:
+        await asyncio.sleep(PAUSE_S)
+        found = await cluster.peers.survey(cluster.peers.map.everyone)
+    return found
 
 
 async def let_nodes_see_the_rescue_end(cluster: Cluster) -> None:

@@ -141,7 +141,7 @@ class Report(Struct, frozen=True):
     misses_a_node: bool = False
     """So it cannot start by the second way, and loses every tie between logs."""
     cut_from: frozenset[str] = frozenset()
-    """The nodes that it hears only through a third. Empty once its member runs."""
+    """The nodes that it hears only through a third, or whose members its own could not call."""
     goes_alone: bool = False
     """Its member went on as the only voter, and too few have joined it yet. Its log may not show that."""
     proven_removals: int = 0

@@ -230,12 +230,26 @@ def own_member(members: list[EtcdMember], peer_url: str) -> EtcdMember | None:
     return next((member for member in members if peer_url in member.peer_urls), None)
 
 
-async def is_frozen(peers: Peers, peer_url: str) -> bool:
-    """Whether an etcd member accepts connections and then says nothing."""
+async def _connects(peer_url: str) -> bool:
     try:
         async with asyncio.timeout(1.0):
             (await asyncio.open_connection(*address(peer_url)))[1].close()
     except OSError:
+        return False
+    return True
+
+
+async def is_cut_off(peer_url: str) -> bool:
+    """etcd opens its ports before it reads its files, so a member that is only slow takes connections."""
+    if await _connects(peer_url):
+        return False
+    await asyncio.sleep(1.0)  # It may have just been started.
+    return not await _connects(peer_url)
+
+
+async def is_frozen(peers: Peers, peer_url: str) -> bool:
+    """Whether an etcd member accepts connections and then says nothing."""
+    if not await _connects(peer_url):
         return False
     try:
         await peers.call(f"{peer_url}/version", None, dict, TIMEOUT_S)

@@ -13,7 +13,14 @@ from layerfold.storage import messages
 from layerfold.storage.client.peers import INFO_S, Down, Peers
 from layerfold.storage.messages import NodeInfo, Roll
 from layerfold.storage.node.etcd import certificates, child, copying, database, folder, space, upkeep, wal
-from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, PeerMember, is_frozen
+from layerfold.storage.node.etcd.admin import (
+    TIMEOUT_S,
+    EtcdAdmin,
+    EtcdMember,
+    PeerMember,
+    is_cut_off,
+    is_frozen,
+)
 from layerfold.storage.node.etcd.asker import Asker
 from layerfold.storage.node.etcd.inspection import Finding, Inspection
 from layerfold.storage.node.etcd.states import Launch, Survey
@@ -49,6 +56,7 @@ class Hands:
         self._tls = certificates.follow(state.settings.cluster_tls)
         self._running = contextlib.AsyncExitStack()
         self._rescue_id = ""
+        self._process: child.Etcd | None = None
         self.ending: asyncio.Task[Ending] | None = None
         """Of the member that runs."""
 
@@ -88,6 +96,10 @@ class Hands:
     async def frozen(self, peer_urls: Collection[str]) -> list[str]:
         found = await asyncio.gather(*(is_frozen(self._peers, url) for url in peer_urls))
         return list(itertools.compress(peer_urls, found))
+
+    async def cut_off(self, others: Survey) -> list[str]:
+        found = await asyncio.gather(*(is_cut_off(info.peer_url) for info in others.values()))
+        return list(itertools.compress(others, found))
 
     async def closed_peer_ports(self, others: Survey) -> list[str]:
         return await upkeep.closed_peer_ports(self._peers, others)
@@ -182,7 +194,7 @@ class Hands:
         command += [child.AS_THE_ONLY_VOTER] if launch.begins_rescue or launch.as_the_only_voter else []
         tuning = child.BESIDE_BLOBS if state.holds_blobs else child.ON_ITS_OWN_MACHINE
         process = await stack.enter_async_context(child.running(command, tuning, descriptors))
-        self.ending = asyncio.create_task(self._until_it_ends(process, copies))
+        self._process, self.ending = process, asyncio.create_task(self._until_it_ends(process, copies))
         stack.callback(self.ending.cancel)
 
     async def _until_it_ends(self, process: child.Etcd, copies: certificates.Copies | None) -> Ending:
@@ -207,8 +219,10 @@ class Hands:
                 self._tls.catch_up(tls.stamps_of(self._tls.identity))
         except OSError as error:
             return Ending(str(error))
-        written = await asyncio.to_thread(process.written)
-        return Ending("the cluster has a new certificate authority", written=written)
+        return Ending("the cluster has a new certificate authority", written=await self.written())
+
+    async def written(self) -> child.Written | None:
+        return await asyncio.to_thread(self._process.written) if self._process else None
 
     async def has_usable_disk(self) -> bool:
         try:

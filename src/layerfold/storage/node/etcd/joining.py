@@ -691,7 +691,7 @@ class _Start:
             is_spared=memory.learner and not memory.may_vote,
             in_rescue=memory.in_rescue,
             misses_a_node=self._wait.misses_a_node,
-            cut_from=frozenset(self._wait.relays if phase != "running" else ()),
+            cut_from=self._wait.record.cut_from.union(self._wait.relays if phase != "running" else ()),
             # Without a log, nothing shows that its note is of the others' history.
             proven_removals=memory.proven_removals if position or phase == "running" else 0,
             peer_url=self._peer_url,

@@ -13,6 +13,7 @@ from layerfold.storage.messages import Obstacle, majority
 from layerfold.storage.node.datadir import Proof
 from layerfold.storage.node.etcd import folder, hearing, outgrown, startup, votes
 from layerfold.storage.node.etcd.admin import EtcdAdmin, EtcdMember, own_member
+from layerfold.storage.node.etcd.child import Written
 from layerfold.storage.node.etcd.hands import Hands
 from layerfold.storage.node.etcd.hearing import listed
 from layerfold.storage.node.etcd.states import Joining, Next, Record, Running, Stop, Stopping, Survey, Voting
@@ -26,6 +27,8 @@ GLANCE_EVERY_S = 9.9
 """Between comparisons of the live keys with one other member's. Just under five looks."""
 CALM_AFTER_S, CALM_GLANCE_EVERY_S = 60.0, 29.9
 """For a member that has served this long with no doubt. Every client's call compares members as well."""
+FROZEN_GLANCES = 3
+"""About 20 s from the first to the last, so that a pause or a busy machine costs no start."""
 RECOMPARE_S = 3.0
 """The least time between comparisons of the whole ledger that end badly or that others ask for."""
 CATCHING_UP = "catching up with the ledger"
@@ -35,9 +38,15 @@ FULL_RESCUE = "the ledger is full, so the rescue waits: if this lasts, raise etc
 
 class _MustStop(Exception):
     def __init__(
-        self, words: str, cause: Cause | None = None, *, replaces: bool = False, same_life: bool = False
+        self,
+        words: str,
+        cause: Cause | None = None,
+        *,
+        replaces: bool = False,
+        same_life: bool = False,
+        written: Written | None = None,
     ):
-        self.stop = Stop(Obstacle(words, cause), replaces, same_life)
+        self.stop = Stop(Obstacle(words, cause), replaces, same_life, written)
 
 
 def step(turn: Turn, state: Running) -> Next:
@@ -83,8 +92,11 @@ class _Watch:
                     return Next(self.state)
         if self._me.now_s - self.state.glanced_s > self._glance_every_s():
             self.state = replace(self.state, glanced_s=self._me.now_s)
+            self._require_to_answer()
             with contextlib.suppress(Unavailable):
                 self._glance()
+            with contextlib.suppress(Unavailable):
+                self._require_the_links()
         me = self._me
         return Next(self.state, SETTLED_WATCH_S if me.is_settled else WATCH_S if me.serving else JOINING_S)
 
@@ -285,7 +297,7 @@ class _Watch:
             return
         outgrown.inherit_former_voters(turn, others.values())
         self._inherit_proof(others)
-        turn.node(NodeState.amend_report, formed=True, learner=False)
+        turn.node(NodeState.amend_report, formed=True, learner=False, cut_from=frozenset())
         self.state = replace(state, record=Record())
         turn.node(NodeState.set_serving, True)
         turn.say(*(Obstacle(LAST_COPY, "damaged") if self._me.has_damaged_folder else Obstacle()))
@@ -335,6 +347,28 @@ class _Watch:
                 raise _MustStop("the others have gone on from their own disks, without its rescue")
         if self._me.serving:
             turn.do(Hands.glance, [witness for witness in found.values() if witness.serving])
+
+    def _require_to_answer(self) -> None:
+        """A frozen member keeps its vote and its place in a start, since its node still speaks for it."""
+        if isinstance(state := self.state, Voting):
+            is_frozen = not self._me.is_settled and self._turn.do(Hands.frozen, [self._peer_url])
+            self.state = replace(state, frozen_glances=state.frozen_glances + 1 if is_frozen else 0)
+            if self.state.frozen_glances >= FROZEN_GLANCES:
+                raise _MustStop("its etcd member has stopped answering", written=self._turn.do(Hands.written))
+
+    def _require_the_links(self) -> None:
+        """Leave its place to a node that waits, if those that have the places cannot call each other."""
+        turn, me = self._turn, self._me
+        if me.is_settled or me.memory.in_rescue or me.memory.learner or not me.memory.formed:
+            return
+        others = hearing.survey(turn)
+        running = {name: info for name, info in others.items() if info.running}
+        waiting = [info for info in others.values() if info.report and not info.running]
+        if not waiting or len(running) + len(waiting) + 1 < len(me.voters):  # A start would then wait.
+            return
+        if (cut := turn.do(Hands.cut_off, running)) and not self._has_quorum():
+            self.state = replace(self.state, record=self.state.record._replace(cut_from=frozenset(cut)))
+            raise _MustStop(f"it cannot call the etcd peer port of {listed(cut)}")
 
     def _has_quorum(self) -> bool:
         try:

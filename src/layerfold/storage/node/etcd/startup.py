@@ -111,7 +111,12 @@ def decide(
     if me in chosen and (to_restart := _may_outvote(voters, reports, lost) or sorted(useless)):
         return Decision("stop others", f"waiting for {_listed(to_restart)} to restart etcd")
     own = reports[me]
-    if me in chosen or (own.position and votes.may_be_needed(own, reports.values(), len(voters))):
+    # Whoever has yet to take its place would stop it again.
+    is_too_soon = _may_vote_unplaced(own, voters) and (
+        chosen or any(reports[name].phase == "starting" for name in active)
+    )
+    is_needed = own.position and votes.may_be_needed(own, reports.values(), len(voters))
+    if me in chosen or (is_needed and not is_too_soon):
         return Decision("start")
     return Decision("wait", f"waiting for {_listed(sorted([*active, *chosen]))} to make a ledger majority")
 
@@ -188,9 +193,14 @@ def _may_outvote(voters: Collection[str], reports: Mapping[str, Report], lost: C
     Those are learners, and one that started empty under an identity whose removal an old log lacks.
     """
     running = {name: one for name, one in reports.items() if one.phase == "running" and name not in lost}
-    asked = [name for name, one in running.items() if one.learner and not one.is_spared]
+    asked = [name for name, one in running.items() if _may_vote_unplaced(one, voters)]
     empty = {name for name, one in running.items() if not (one.learner or one.position or one.roll)}
-    return sorted(empty.difference(voters).union(asked if len(voters) % 2 == 0 else ()))
+    return sorted(empty.difference(voters).union(asked))
+
+
+def _may_vote_unplaced(report: Report, voters: Collection[str]) -> bool:
+    """A learner that has asked for its vote, where one more would let the rest do without the best log."""
+    return report.learner and not report.is_spared and len(voters) % 2 == 0
 
 
 def _is_spared(report: Report) -> bool:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from layerfold.storage.listing import Newness
 from layerfold.storage.messages import NodeInfo, Obstacle, Position, Roll
 from layerfold.storage.node.etcd.admin import EtcdMember
+from layerfold.storage.node.etcd.child import Written
 from layerfold.storage.node.etcd.wal import Identity
 
 Survey = Mapping[str, NodeInfo]
@@ -32,6 +33,8 @@ class Record(NamedTuple):
     is_outgrown: bool = False
     """The folder has a ledger that the cluster left behind, so it counts as empty."""
     last: Obstacle | None = None
+    cut_from: frozenset[str] = frozenset()
+    """The nodes whose members its own could not call, when it last ran. See `cuts.py`."""
 
     def broken(self) -> "Record":
         """etcd cannot run on the folder."""
@@ -68,6 +71,8 @@ class Stop(NamedTuple):
     why: Obstacle
     replaces: bool = False
     same_life: bool = False
+    written: Written | None = None
+    """If it may start again in place."""
 
 
 @dataclass(frozen=True)
@@ -153,6 +158,8 @@ class Voting:
     record: Record
     glanced_s: float
     compared_s: float = -math.inf
+    frozen_glances: int = 0
+    """In a row, at which its etcd took a connection and said nothing."""
 
 
 @dataclass(frozen=True)

@@ -94,7 +94,7 @@ def _attach(turn: Turn) -> Next:
 
 def _has_only_paused(turn: Turn, state: Stopping) -> bool:
     """A member that provably forgot nothing needs no start-up rule. See journal/restart-in-place.md."""
-    written = turn.me.ending.written if turn.me.ending and not state.stop else None
+    written = cause.written if (cause := state.stop or turn.me.ending) else None
     if not (written and state.was_judged) or turn.me.memory.in_rescue or turn.me.has_damaged_folder:
         return False
     turn.do(Hands.pause)

@@ -15,7 +15,7 @@ from layerfold.storage.client.peers import Down, Peers
 from layerfold.storage.messages import NodeInfo, majority
 from layerfold.storage.node.datadir import Proof
 from layerfold.storage.node.etcd import folder, grace, suspension
-from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember
+from layerfold.storage.node.etcd.admin import TIMEOUT_S, EtcdAdmin, EtcdMember, own_member
 from layerfold.storage.node.etcd.states import Survey
 from layerfold.storage.node.state import NodeState
 from layerfold.support import logs
@@ -196,26 +196,64 @@ class Suspender:
         return is_allowed and len(staying) < len(voters) and serving >= majority(len(staying))
 
     async def _suspend(self, name: str, found: Survey) -> None:
-        """Only the leader does, so that two removals seldom race."""
+        """Only the leader does, so that two removals seldom race. A silent leader first loses the lead."""
         status = await self._own.status()
-        if status.leader != status.header.member_id:
+        leads = status.leader == status.header.member_id
+        if leads:
+            await self._own.ping()  # Its list of members is then up to date.
+        members = await self._own.members()
+        voters = [member for member in members if not member.is_learner]
+        if not (silent := next((member for member in voters if member.name == name), None)):
+            return await self._leave_a_removal(name, members, found) if leads else None
+        if not (leads or status.leader == silent.id) or not self._may_go(name, voters, found):
             return
-        await self._own.ping()  # Its list of members is then up to date.
-        voters = [member for member in await self._own.members() if not member.is_learner]
-        if not self._may_go(name, voters, found):
+        if await self._is_heard_by_others(name, found):
             return
-        # Across a cut link it would join through another node at once, only to be suspended again.
+        if not leads:
+            return await self._take_the_lead(silent, members)
+        self._proof_due_s = 0.0  # It may have come and gone since the last look.
+        await self._own.remove(silent)
+        logs.event(log, "vote_suspended", logging.WARNING, node=self._state.settings.name, of=name)
+
+    async def _is_heard_by_others(self, name: str, found: Survey) -> bool:
+        """Across a cut link it would join through another node at once, only to be suspended again."""
         witnesses = [
             info for info in found.values() if info.serving and not info.is_hung and name not in found
         ]
         asked = (
             self._peers.call(info.url + messages.LIFE_OF, name, str, 2 * TIMEOUT_S) for info in witnesses
         )
-        if any(await asyncio.gather(*asked, return_exceptions=True)):
+        return any(await asyncio.gather(*asked, return_exceptions=True))
+
+    async def _take_the_lead(self, leader: EtcdMember, members: list[EtcdMember]) -> None:
+        """Its node cannot vouch for it, and need not: no other cluster's etcd would know this member."""
+        settings = self._state.settings
+        if leader.client_urls and (own := own_member(members, settings.etcd_peer_url)):
+            unvouched = Peers([settings.url], settings.cluster_tls)
+            try:
+                await EtcdAdmin(unvouched, leader.client_urls[0]).hand_lead_to(own)
+            finally:
+                await unvouched.close()
+            logs.event(log, "ledger_lead_taken", logging.WARNING, node=settings.name, of=leader.name)
+
+    async def _leave_a_removal(self, name: str, members: list[EtcdMember], found: Survey) -> None:
+        """A start passes over a node only if the log has a removal, and a newcomer may die with no vote.
+
+        So this does what the newcomer would have done, had it died twice: it adds a learner, and removes it.
+        """
+        state, voting = self._state, sum(not member.is_learner for member in members)
+        if state.data.memory.proven_removals or not suspension.outlasts_losses(len(state.map.voters), voting):
             return
-        self._proof_due_s = 0.0  # It may have come and gone since the last look.
-        await self._own.remove(next(member for member in voters if member.name == name))
-        logs.event(log, "vote_suspended", logging.WARNING, node=self._state.settings.name, of=name)
+        if not all(info.knows_of_suspension for info in found.values()) or name not in state.map.voters:
+            return
+        if await self._is_heard_by_others(name, found):
+            return
+        if voting == len(members):
+            members = await self._own.add_learner(state.map.voters[name])
+        alive = {info.peer_url for info in found.values() if _takes_part(info)}
+        for learner in (one for one in members if one.is_learner and alive.isdisjoint(one.peer_urls)):
+            self._proof_due_s = 0.0
+            await self._own.remove(learner)
 
     async def _note_a_commit(self, voters: list[EtcdMember]) -> None:
         state = self._state

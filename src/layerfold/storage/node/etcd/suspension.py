@@ -59,10 +59,10 @@ def decide(
             return Decision("note a change")
         is_stopped = reports[best].phase == "waiting"
         return Decision("wait" if is_stopped else "stop others", f"waiting for {best} to note who votes")
-    if _is_the_survivor(best, nodes, reports, lost):
-        if not reports[best].goes_alone and (running := _may_be_running(reports, reports)):
+    if _is_the_survivor(voter := _best_voter(reports), nodes, reports, lost):
+        if not reports[voter].goes_alone and (running := _may_be_running(reports, reports)):
             return Decision("stop others", f"waiting for {_listed(running)} to restart etcd")
-        return Decision("go on alone") if me == best else Decision("wait", f"waiting for {best} to start")
+        return Decision("go on alone") if me == voter else Decision("wait", f"waiting for {voter} to start")
     if not (left := voters_left(nodes, reports, lost)):
         return startup.decide(me, nodes, reports, lost, passes_over)
     unfit = _unfit(left, reports)
@@ -146,6 +146,16 @@ def _best(reports: Mapping[str, Report]) -> str:
         return votes.end_of(one), one.roll.removals if one.roll else -1, name
 
     return max(reports, key=rank)
+
+
+def _best_voter(reports: Mapping[str, Report]) -> str:
+    """A learner's log may be as long as any voter's, or longer. No commit has rested on it."""
+    best = reports[name := _best(reports)]
+    if not (best.learner and (roll := best.roll) and roll.settled == roll.counted):
+        return name
+    voting = {other: one for other, one in reports.items() if one.peer_url in roll.counted}
+    own = voting and voting[voter := _best(voting)].roll
+    return voter if own and own.counted == roll.counted and knows_the_removals(own, roll) else name
 
 
 def _listed(names: Collection[str]) -> str:
