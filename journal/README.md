@@ -166,6 +166,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A rescued ledger that has forgotten versions](forgotten-versions.md)
 - [Suspending a silent node's vote](suspended-votes.md)
 - [When a silent node's vote goes](when-to-suspend.md)
+- [Simulating the nodes' starts on their real code](simulating-starts.md)
 - [Starting the ledger across one cut link](one-cut-link.md)
 - [A fourth voter, for a power cut from which a site never returns](a-fourth-voter.md)
 

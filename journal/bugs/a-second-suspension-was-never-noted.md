@@ -10,6 +10,6 @@
 
 **Not chosen.** Comparing the log's count of removals at every look is exact, but it reads up to 128 MB of log in Python.
 
-**Test.** `tests/storage/test_suspended_votes.py`: `test_a_second_suspension_of_one_node_is_noted_like_the_first`.
+**Test.** `tests/storage/test_suspended_votes.py`: `test_a_second_suspension_of_one_node_is_noted_like_the_first`, and `second_death` in [the simulation](../simulating-starts.md).
 
 **Cost.** While a vote is lacking, each voter commits two empty entries and reads its log every 30 to 40 s. A sound cluster pays nothing.

@@ -129,9 +129,9 @@ class VirtualLoop(asyncio.AbstractEventLoop):
 
     def _unwind(self):
         """End every task here, or the garbage collector would run its `finally` blocks in a later test."""
-        for process in self.processes:
-            process.resume()
         while self._tasks:
+            for process in self.processes:  # A task's last act may be to kill one.
+                process.resume()
             for task in list(self._tasks):
                 task.cancel()
             while self.ready:
