@@ -234,6 +234,20 @@ async def test_replace_all_does_not_sign_the_leaked_authority_into_the_new_keyri
         await leak.replace_all(folder, operator, None, int, 0, print, print)
 
 
+def test_a_stale_copy_of_the_authority_signs_nothing(folder, tmp_path_factory, monkeypatch):
+    leaked = shutil.copytree(folder / "authority", tmp_path_factory.mktemp("offline") / "authority")
+    with monkeypatch.context() as an_hour_later:
+        an_hour_later.setattr(authority, "CLOCK_SLACK", authority.CLOCK_SLACK - timedelta(hours=1))
+        deployment.write(folder, deployment.read_hosts(folder), new_authority=True)
+    shutil.copytree(leaked, folder / "authority", dirs_exist_ok=True)
+    before = contents(folder)
+    with pytest.raises(LayerfoldError, match=r"has been replaced.*--new-authority"):
+        deployment.write(folder, deployment.read_hosts(folder))
+    assert contents(folder) == before
+    deployment.write(folder, deployment.read_hosts(folder), new_authority=True)
+    assert (folder / "operator/ca.crt").read_text() == (folder / "authority/ca.crt").read_text()
+
+
 def test_a_withdrawn_seal_key_is_not_handed_out_again(folder):
     (folder / "operator/seal.key").write_text("ab" * 32)
     before = contents(folder)

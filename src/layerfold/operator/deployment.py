@@ -17,7 +17,7 @@ from layerfold.storage import sites
 from layerfold.support import config, files
 from layerfold.support.tls import Identity, is_loopback
 from layerfold.trust import seal
-from layerfold.trust.authority import CA_FILE, Authority, is_elsewhere, is_foreign
+from layerfold.trust.authority import CA_FILE, Authority, is_elsewhere, is_foreign, was_replaced
 from layerfold.trust.hosts import Hosts, Ports, address, listen_address, node_name, peer_port
 from layerfold.trust.keys import create_key
 
@@ -55,6 +55,11 @@ def write(folder: Path, hosts: Hosts, new_authority: bool = False) -> Written:
         raise LayerfoldError(
             f"{folder / 'authority'} is missing, and a new one would lock out the running hosts: "
             f"put it back, or delete {folder / HOSTS_FILE} to sign every certificate again"
+        )
+    if not new_authority and was_replaced(folder / "authority" / CA_FILE, folder / "operator" / CA_FILE):
+        raise LayerfoldError(
+            f"{folder / 'authority'} has been replaced since, and would let a leaked key in again: "
+            "put the newer one there, or if that is lost, pass --new-authority"
         )
     try:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)

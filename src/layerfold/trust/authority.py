@@ -120,6 +120,14 @@ def holds_one_of_ours(path: Path) -> bool:
     return any(map(is_ours, _load(path)))
 
 
+def was_replaced(own: Path, trusted: Path) -> bool:
+    """The file `trusted` has a later authority of ours than `own`."""
+    if not (own.exists() and trusted.exists()):
+        return False
+    made_at = _load(own)[0].not_valid_before_utc
+    return any(is_ours(one) and one.not_valid_before_utc > made_at for one in _load(trusted))
+
+
 def is_ours(certificate: x509.Certificate) -> bool:
     return bool(_OUR_ISSUER.fullmatch(certificate.issuer.rfc4514_string()))
 
