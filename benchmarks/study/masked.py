@@ -50,9 +50,9 @@ class Masked(Training):
                 found.weights[own[some]] = weights * (scales != 0)
                 return PHONE_RATE * (scales != 0), np.ones_like(weights)
 
-            sent = self.unmasked(
-                tokens[own], lowest[own], alike, terms._replace(clips=np.full(self.layers, UNIT))
-            )
+            pushes = None if terms.pushes is None else terms.pushes[own]
+            own_terms = terms._replace(clips=np.full(self.layers, UNIT), pushes=pushes)
+            sent = self.unmasked(tokens[own], lowest[own], alike, own_terms)
             for layer, (total, part) in enumerate(
                 zip(by_layer(found.total), by_layer(sent.total), strict=True)
             ):

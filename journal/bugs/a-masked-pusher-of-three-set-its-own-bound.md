@@ -10,4 +10,4 @@
 
 **Test.** The masked fleets with a pusher among three, in `tests/learning/test_fleets.py`.
 
-**Cost.** The allowance is a little lower for honest makers too. The least bound, and the one by the median maker, still apply.
+**Cost.** The allowance is a little lower for honest makers too. The least bound, and the one by the median maker, still apply. Two honest masked fleets of three makers were named for two and four rounds on one seed of five, and this may be why.

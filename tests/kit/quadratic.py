@@ -36,3 +36,19 @@ class Crowd:
                 deltas[:20] += push * server.policy.clip(0) * trace / np.linalg.norm(trace)
             server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
         return 1 - np.sum((self._best - server.weights[0]) ** 2) / np.sum(self._best**2)
+
+
+def named_while_pushing(pushes, layers, seed):
+    """The makers that are named after each round. The first adds that round's multiple of one direction."""
+    rng, found = np.random.default_rng(seed), []
+    layout = Layout(tuple(Layer(f"l{i}", (TensorSpec(f"w{i}", (16, 64)),)) for i in range(layers)))
+    server = Server(layout, list(np.zeros((layers, 1024), np.float32)), RoundSettings(quorum=4))
+    best, direction = rng.standard_normal((2, layers, 1024), np.float32)
+    for push in pushes:
+        deltas = 0.1 * best - server.weights + rng.standard_normal((180, layers, 1024), np.float32)
+        deltas[:20] += push * direction
+        server.close(
+            [server.count(f"m{i // 20}", ANY, 1, dict(enumerate(own))) for i, own in enumerate(deltas)]
+        )
+        found.append([concern.maker for concern in server.policy.concerns()])
+    return found

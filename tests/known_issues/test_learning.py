@@ -6,9 +6,10 @@ import pytest
 from benchmarks.fleets.course import breaches, with_twin
 from benchmarks.fleets.grid import FLEETS
 from benchmarks.private_server import PrivateServer
+from layerfold.learning import whitening
 from layerfold.protocol.privacy import Budget
 from tests.kit.private_steps import rebound
-from tests.kit.quadratic import ANY, Crowd
+from tests.kit.quadratic import ANY, Crowd, named_while_pushing
 
 
 @pytest.mark.xfail(reason="a push of 0.3% of the clip looks like honest text", strict=True)
@@ -74,3 +75,10 @@ def test_no_sudden_change_raises_the_shipped_loss_by_over_three_hundredths(name)
 )
 def test_no_honest_maker_is_named_in_a_models_first_rounds(name, seed):
     assert breaches(FLEETS[name], *with_twin(FLEETS[name], seed)) == []
+
+
+@pytest.mark.xfail(reason="it is missed on about half of all seeds", raises=AssertionError)
+def test_a_maker_that_pushes_a_model_of_one_layer_to_and_fro_is_always_named(monkeypatch):
+    monkeypatch.setattr(whitening, "is_affordable", lambda _: False)
+    pushes = ([0.5] * 3 + [-0.5] * 3) * 16
+    assert all(named_while_pushing(pushes, layers=1, seed=seed)[-1] for seed in range(1, 7))

@@ -10,7 +10,8 @@ from benchmarks.server import Server
 from layerfold.learning.state import decode_state
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.settings import RoundSettings
-from tests.kit.quadratic import ANY, Crowd
+from tests.kit.quadratic import ANY, Crowd, named_while_pushing
+from tests.kit.seeds import SHIFT
 
 PUSH = np.random.default_rng(1).standard_normal(1024, np.float32)
 
@@ -37,27 +38,20 @@ def test_a_maker_that_pushes_whitened_layers_to_and_fro_is_named_until_it_has_st
 
 
 @pytest.mark.usefixtures("unwhitened")
-def test_a_maker_that_pushes_to_and_fro_is_named():
-    """One layer shows only one kind of reversal in a round, so this and the next depend on every draw."""
-    server, rng = Crowd().server, np.random.default_rng(0)
-    push = rng.standard_normal(1024, np.float32)
-    for sign in (1, -1) * 15:
-        deltas = 0.1 + rng.standard_normal((180, 1024), np.float32)
-        deltas[:20] += 0.3 * sign * push
-        server.close([server.count(f"m{i // 20}", ANY, 1, {0: each}) for i, each in enumerate(deltas)])
-    assert named(server) == ["m0"]
+@pytest.mark.parametrize("seed", range(SHIFT, SHIFT + 4))
+def test_a_maker_that_pushes_to_and_fro_is_named(seed):
+    """Each layer shows one kind of reversal in a round, by a draw. So one layer would leave this to luck."""
+    assert named_while_pushing([0.3, -0.3] * 15, layers=4, seed=seed)[-1] == ["m0"]
 
 
 @pytest.mark.usefixtures("unwhitened")
+@pytest.mark.parametrize("seed", range(SHIFT, SHIFT + 2))
 @pytest.mark.parametrize("rhythm", [(1, 1, -1, -1), (1, 1, 1, -1, -1, -1), (1, -1, 0)], ids=str)
-def test_it_is_named_at_any_rhythm_and_only_until_it_has_stopped(rhythm):
-    crowd = Crowd()
-    for sign in np.resize(rhythm, 96).tolist():
-        crowd.play(1, adds=0.5 * sign * PUSH)
-        assert named(crowd.server) in ([], ["m0"])
-    assert named(crowd.server) == ["m0"]
-    crowd.play(30)
-    assert named(crowd.server) == []
+def test_it_is_named_at_any_rhythm_and_only_until_it_has_stopped(rhythm, seed):
+    found = named_while_pushing(
+        np.resize(0.5 * np.array(rhythm), 96).tolist() + [0] * 45, layers=4, seed=seed
+    )
+    assert all(each in ([], ["m0"]) for each in found) and found[95] and not found[-1]
 
 
 def test_a_probe_of_release_0_5_0_measures_no_reversal():

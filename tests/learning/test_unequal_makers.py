@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from layerfold.aggregator.reports.learning_warnings import warnings
-from layerfold.learning import old_reach, rates, votes
+from layerfold.learning import leans, old_reach, rates, votes
 from layerfold.learning.policy import LAST_OLD_FORMAT, Policy
 from layerfold.learning.state import initial_state
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -128,13 +128,23 @@ def test_phones_that_reach_only_the_head_limit_every_block_and_status_says_so():
     assert said.startswith("The phones in recent rounds include some that can train only the head.")
 
 
-def test_a_cut_lasts_while_too_few_makers_come_to_judge_it():
-    state = state_after(phones("abz", 10))
-    leaning = {
-        name: msgspec.structs.replace(maker, leans=[0.2 if name == "z" else 1e-4] * 4)
+def leaning(state, lean):
+    """The maker `z` has lately leant so far on every layer, and the others hardly at all."""
+    makers = {
+        name: msgspec.structs.replace(maker, leans=[lean if name == "z" else 1e-4] * 4)
         for name, maker in state.makers.items()
     }
-    state = msgspec.structs.replace(state, makers=leaning)
+    return msgspec.structs.replace(state, makers=makers)
+
+
+@pytest.mark.parametrize(("bounds", "credit"), [(1, 1), (2, 1 / 4), (4, 1 / 256)])
+def test_the_cut_steepens_once_a_maker_is_named(bounds, credit):
+    state = leaning(state_after(phones("abz", 10)), bounds * leans.FREE_LEAN)
+    assert deciding(state).credit("z", 0) == pytest.approx(credit)
+
+
+def test_a_cut_lasts_while_too_few_makers_come_to_judge_it():
+    state = leaning(state_after(phones("abz", 10)), 0.2)
     for _ in range(30):
         state = (policy := deciding(state)).advance(receipts(policy, phones("az", 10)), {})
     assert deciding(state).credit("z", 0) < 0.01

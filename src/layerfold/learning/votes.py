@@ -151,8 +151,12 @@ def _swings(makers: Mapping[str, Maker]) -> Reals:
 
 
 def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
-    """Squared, so that the harder a maker pushes, the less it moves the model."""
-    return leans.trust(*_leans(makers)) ** 2
+    """Squared, so that the harder a maker pushes, the less it moves the model.
+
+    Once it is named the cut steepens. The square alone leaves a large maker enough to stall the model.
+    """
+    squared = leans.trust(*_leans(makers)) ** 2
+    return np.asarray(squared * np.minimum(1, squared / NAMED_CREDIT) ** 2)
 
 
 def absences(makers: Mapping[str, Maker]) -> dict[str, int]:
