@@ -1,6 +1,7 @@
 """The choices of placement, with no servers."""
 
 import functools
+import math
 import random
 from collections import Counter
 from unittest.mock import Mock
@@ -135,15 +136,25 @@ def test_a_visitor_stands_in_only_once_the_placed_servers_have_had_their_time():
     residence.on_wanted = lambda: woken.append(1)
     residence.follow(Place(("home",), "standby"))
     for at_s in 100, 104:
-        residence.note_unserved(at_s, at_s)
+        residence.note_unserved("ask", at_s, at_s)
         assert not residence.is_wanted(at_s)
-    residence.note_served()
-    residence.note_unserved(106, 106)
+    residence.note_served("ask")
+    residence.note_unserved("ask", 106, 106)
     assert not residence.is_wanted(106)
-    residence.note_unserved(111, 111)
+    residence.note_unserved("ask", 111, 111)
     assert woken and residence.is_wanted(111) and not residence.is_wanted(111 + STANDING_IN_S)
-    residence.note_unserved(0, 500)  # As behind a firewall between the servers.
+    residence.note_unserved("ask", 0, 500)  # As behind a firewall between the servers.
     assert residence.is_wanted(500)
+
+
+def test_check_ins_that_pass_do_not_hide_that_no_upload_does():
+    residence = Residence("me", patience_s=5)
+    residence.follow(Place(("home",), "standby"))
+    for at_s in range(100, 106):
+        assert not residence.is_wanted(at_s)
+        residence.note_served("ask")
+        residence.note_unserved("upload", math.inf, at_s)
+    assert residence.is_wanted(105)
 
 
 def warned(per_s, count, sites, values=0, models=1, download_bytes=0, nodes=3, link_gbit_s=10):

@@ -25,7 +25,7 @@ from layerfold.aggregator.commons import Commons
 from layerfold.aggregator.counting import claims
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.counting.tally import Tally
-from layerfold.aggregator.fitness import Ailment, Fitness
+from layerfold.aggregator.fitness import BETTER_THAN_NONE, Ailment, Fitness
 from layerfold.aggregator.masking import drawing
 from layerfold.aggregator.masking.relief import relieve_a_cut_off_leader
 from layerfold.aggregator.patience import Patience
@@ -165,7 +165,7 @@ class Aggregator:
     @property
     def gives_way(self) -> str | None:
         """Why it leaves its phones to another member, though it would be better than none."""
-        why = self.fitness.of(Ailment.SCRATCH_FAILED, Ailment.WRONG_DATE)
+        why = self.fitness.of(*BETTER_THAN_NONE)
         is_another_well = why and (state := self.tracker.state) and self._is_another_well(state.view)
         return why if is_another_well else self.fitness.of(Ailment.SLOW)
 

@@ -28,6 +28,10 @@ class Ailment(enum.IntEnum):
     DRAINING = enum.auto()
 
 
+BETTER_THAN_NONE = Ailment.SCRATCH_FAILED, Ailment.WRONG_DATE
+"""A server with one of these leaves its phones to any other that is well."""
+
+
 class Fitness:
     def __init__(self) -> None:
         self._words = {Ailment.OUT_OF_TOUCH: "starting"}
@@ -49,6 +53,11 @@ class Fitness:
                 raise Refusal(Reason.DRAINING, self._words[ailment], 0)
             raise Refusal(Reason.UNAVAILABLE, self._words[ailment])
 
+    def doubting(self, refusal: Refusal) -> Refusal:
+        """`bad_token` is final, so it must not rest on a wrong date."""
+        why = self.of(Ailment.WRONG_DATE)
+        return Refusal(Reason.UNAVAILABLE, why) if why and refusal.reason is Reason.BAD_TOKEN else refusal
+
     @property
     def trouble(self) -> str | None:
         """Why it cannot serve. Anyone may read this."""
@@ -61,8 +70,8 @@ class Fitness:
 
     def why_unready(self, is_another_well: bool) -> str | None:
         """Why a balancer should send nothing here."""
-        scratch = Ailment.SCRATCH_FAILED if is_another_well else Ailment.SCRATCH_HANGS
-        return self.of(Ailment.DRAINING) or self.trouble or self.of(scratch, Ailment.SLOW)
+        lesser = BETTER_THAN_NONE if is_another_well else (Ailment.SCRATCH_HANGS,)
+        return self.of(Ailment.DRAINING) or self.trouble or self.of(*lesser, Ailment.SLOW)
 
     def may_lead(self, is_any_well: bool) -> bool:
         """If nobody can store, someone must still apply the retention that may make room."""

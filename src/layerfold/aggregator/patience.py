@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, TypeVarTuple
 
-from layerfold.aggregator.fitness import Ailment, Fitness
+from layerfold.aggregator.fitness import Fitness
 from layerfold.aggregator.state.tracker import Tracker
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
@@ -44,8 +44,6 @@ class Patience:
             late.has_ledger = has_ledger
             raise late from None
         except Refusal as refusal:
-            if refusal.reason is Reason.BAD_TOKEN:  # That is final, so it must not rest on a wrong date.
-                self._fitness.require_none(Ailment.WRONG_DATE)
-            raise
+            raise self._fitness.doubting(refusal) from None
         finally:
             self._waiting -= 1

@@ -88,7 +88,7 @@ def answering(handler: Handler) -> Handler:
         try:
             response = await handler(request)
         except Exception as error:
-            response = problem_answer(request, as_refusal(error))
+            response = problem_answer(request, request.app[HOST].first.fitness.doubting(as_refusal(error)))
         if not request.content.is_eof():
             response.force_close()
             if connection := connection_of(request):

@@ -25,6 +25,7 @@ from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.placement.bodies import Passage
 from layerfold.aggregator.placement.lines import Line
 from layerfold.aggregator.placement.messages import Admit, Ask, Hello, LookUp, Reply, Rouse, Upload, Weigh
+from layerfold.aggregator.placement.residence import Way
 from layerfold.aggregator.placement.tunnels import Tunnels
 from layerfold.aggregator.uploads.attempt import Attempt
 from layerfold.aggregator.uploads.path import DIGEST, RECEIPT_WAIT_S
@@ -114,7 +115,7 @@ class PassingOn:
         for task in self._rousing:
             task.cancel()
 
-    def _lines_to(self, names: list[str], aggregator: Aggregator) -> Iterator[Line]:
+    def _lines_to(self, names: list[str], aggregator: Aggregator, way: Way) -> Iterator[Line]:
         """The lines to those servers, in order. They end early where this server's own turn comes."""
         for name in names:
             if name == self._steward.name:
@@ -125,15 +126,15 @@ class PassingOn:
                 yield line
         lines = [self.lines.get(name) for name in names]
         down_s = (math.inf if not line or line.is_up else line.down_since_s for line in lines)
-        aggregator.residence.note_unserved(max(down_s, default=math.inf), now_s())
+        aggregator.residence.note_unserved(way, max(down_s, default=math.inf), now_s())
 
     async def _ask(self, names: list[str], ask: Ask) -> Reply | None:
         """None if the request is this server's to answer."""
         aggregator = self._steward.aggregator(ask.scope)
-        for line in self._lines_to(names, aggregator):
+        for line in self._lines_to(names, aggregator, "ask"):
             with contextlib.suppress(OutOfReach):
                 if not (reply := await line.ask(ask)).is_unfit:
-                    aggregator.residence.note_served()
+                    aggregator.residence.note_served("ask")
                     return reply
         return None
 
@@ -309,9 +310,9 @@ class PassingOn:
         aggregator = self._steward.aggregator(head.scope)
         aggregator.fitness.require_none(Ailment.DRAINING)
         names = self._steward.for_turn(head.scope, ticket.maker, ticket.phone)
-        for line in self._lines_to(names, aggregator):
+        for line in self._lines_to(names, aggregator, "upload"):
             if tunnel := await self._accepted(line, head, passage):
-                aggregator.residence.note_served()
+                aggregator.residence.note_served("upload")
                 room_bytes = _ROOMY_BYTES if self.open_bodies <= _ROOMY_BODIES else _LEAST_ROOM_BYTES
                 try:
                     async with line.while_it_lasts():

@@ -6,10 +6,14 @@ beats nor counts. Nothing here guards an update: a server that is wrong about it
 
 import math
 from collections.abc import Callable, Iterable
+from typing import Literal
 
 from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.state.view import View
 from layerfold.protocol import records
+
+Way = Literal["ask", "upload"]
+"""An ask goes over an open line, and an upload needs a new connection. One can fail while the other works."""
 
 STANDING_IN_S = 15.0
 """After the last time that no placed server would take a request."""
@@ -25,7 +29,8 @@ class Residence:
         """With none, the model lives on every server."""
         self.on_wanted = on_wanted
         self._stands_in_until_s = -math.inf
-        self._unserved_since_s = self._last_unserved_s = -math.inf
+        self._unserved_s: dict[Way, tuple[float, float]] = {}
+        """The first and the last failure, since one was served."""
         self._needed_since_s = math.inf
         self._last_beat = -1, 0.0
         """The newest revision of any member's beat, and when it was first seen."""
@@ -64,12 +69,13 @@ class Residence:
         if self.place and self.place.standby == self._name:
             self._stand_in(now_s)
 
-    def note_unserved(self, since_s: float, now_s: float) -> None:
+    def note_unserved(self, way: Way, since_s: float, now_s: float) -> None:
         """No placed server took a request. None has been in reach from `since_s`."""
-        if now_s - self._last_unserved_s > STANDING_IN_S:
-            self._unserved_since_s = now_s
-        self._last_unserved_s = now_s
-        if now_s - min(since_s, self._unserved_since_s) >= self._patience_s:
+        first_s, last_s = self._unserved_s.get(way, (now_s, now_s))
+        if now_s - last_s > STANDING_IN_S:
+            first_s = now_s
+        self._unserved_s[way] = first_s, now_s
+        if now_s - min(since_s, first_s) >= self._patience_s:
             self._stand_in(now_s)
 
     def note_cut_off(self, since_s: float, now_s: float) -> None:
@@ -85,8 +91,8 @@ class Residence:
         if now_s - self._needed_since_s >= 2 * self._patience_s:
             self._stand_in(now_s)
 
-    def note_served(self) -> None:
-        self._last_unserved_s = -math.inf
+    def note_served(self, way: Way) -> None:
+        self._unserved_s.pop(way, None)
 
     def note_visit(self, view: View, now_s: float) -> None:
         """A round must close even if its servers are gone, nobody mends the table, and no phone calls."""
