@@ -473,8 +473,8 @@ def test_the_charts_job_replaces_one_pod_at_a_time_and_stops_at_a_broken_one(kub
         lambda: as_a_kubelet() == 5 and len(release.get("pods")) == 5 and images() == {"layerfold:2": 5}
     )
     release.install("image=layerfold:4")
-    assert run_the_job(180, most_away=5).count("replaced") == 5
-    eventually(lambda: not as_a_kubelet() and images() == {"layerfold:4": 5})
+    assert run_the_job(180, most_away=5).count("replaced") == 5 and images() == {"layerfold:4": 5}
+    eventually(lambda: not as_a_kubelet())
 
 
 def test_each_pod_has_only_its_own_keys(kubernetes, tmp_path):

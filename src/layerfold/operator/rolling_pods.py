@@ -11,9 +11,11 @@ import aiohttp
 
 from layerfold.errors import LayerfoldError, Unavailable, describe
 from layerfold.operator import rolling
+from layerfold.protocol.wording import listed
 
 _CALL_S = 30
 _RETRY_S = 1.0
+_ENDING_S = 120
 _AGGREGATORS = "app.kubernetes.io/component=aggregator"
 Item = dict[str, Any]
 
@@ -142,9 +144,18 @@ async def roll(
             if (pod := (await api.pods())[server]).is_outdated:
                 await api.end(pod)
 
+        async def not_made_again() -> str | None:
+            away = [server.name for server, pod in (await api.pods()).items() if not pod.name]
+            return f"the old pod of {listed(away)} has not ended" if away else None
+
         while True:
             pods = await api.pods()
             nodes_first = sorted(pods, key=lambda one: one.role == "aggregator")
             if not (outdated := {server: [server] for server in nodes_first if pods[server].is_outdated}):
-                return await rolling.until_none(api.why_pools_are_behind, wait_s)
+                break
             tell(f"{(await rolling.restart_one(outdated, pods, api.look, end, wait_s)).name}: replaced")
+        try:  # One that was not ready has not been waited for.
+            await rolling.until_none(not_made_again, min(wait_s, _ENDING_S))
+        except LayerfoldError:  # A dead machine's never ends, which is no reason to undo an upgrade.
+            tell(f"Its machine may be down: {await not_made_again() or 'a pod was slow to end'}.")
+        await rolling.until_none(api.why_pools_are_behind, wait_s)
