@@ -11,4 +11,6 @@
 
 **Test.** `test_a_full_pipe_holds_nothing_up_and_every_line_is_written_or_counted` in `tests/support/test_logs.py` now follows the lines' numbers through every count, so each line must be written or counted in its place. Its second case logs the last line while the pipe is still full, and fails without the fix.
 
+A second reader found that our first version also passed a logger that never writes again after an overflow. The first case therefore still demands that the last line is written.
+
 **Cost.** None that we could see. A process whose log is never read still ends after 2 s, with no count.

@@ -187,3 +187,18 @@ async def test_bits_that_a_round_takes_beyond_its_setting_need_no_more_memory(wo
     as_set.scheme._due_bits = 8
     assert book.scheme.sum_bytes(0) > as_set.scheme.sum_bytes(0)
     assert memory.plan(settings, book).least_bytes == memory.plan(settings, as_set).least_bytes
+
+
+def test_logs_are_not_sized_for_a_server_that_is_too_small_to_take_the_model():
+    async def main(world):
+        [server] = await world.start(servers=1)
+        settings, book = replace(server.core.settings, memory_gb=8), server.core.tracker.state.book
+        least_bytes = memory.plan(settings, book).least_bytes
+
+        def plan_beside(memory_bytes):
+            pot = memory.Pot(lambda: [records.Member("other", memory_bytes=memory_bytes)])
+            return memory.Budget(settings, pot).plan_for_logs(book, 0, ())
+
+        assert plan_beside(least_bytes // 10) == plan_beside(settings.memory_bytes) != plan_beside(10**9)
+
+    simulate(main)

@@ -42,6 +42,7 @@ def test_a_full_pipe_holds_nothing_up_and_every_line_is_written_or_counted(read_
         assert line["event"] == "logs_dropped" or line["number"] == due
         due += line.get("lines", 1)
     assert due == LINES + 1 > len(lines)
+    assert not read_before_the_last or lines[-1].get("number") == LINES
 
 
 def test_a_process_ends_while_its_log_is_stuck():

@@ -323,8 +323,14 @@ class Budget:
         return self._taken.get(self)
 
     def plan_for_logs(self, book: Book, kit_bytes: int, members: Iterable[Member]) -> Plan:
-        """The smallest aggregator may have to replay them."""
-        return plan(self._smallest(members), book, kit_bytes, *self._beside_bytes())
+        """The smallest aggregator that could join the model may have to replay them."""
+        others_bytes = self._others_bytes()
+        able = (
+            one
+            for one in self._servers()
+            if not shortage(self._least_of([one]), book, kit_bytes, others_bytes)
+        )
+        return plan(self._least_of([*members, *able]), book, kit_bytes, *self._beside_bytes())
 
     def room(self, members: Iterable[Member]) -> Room:
         """Of the smallest aggregator, for one more model."""
@@ -350,8 +356,11 @@ class Budget:
         return _lack(settings, self._needed_bytes(settings, {"kit": Kit("", kit_bytes, 0)}, False))
 
     def _smallest(self, members: Iterable[Member]) -> AggregatorSettings:
+        return self._least_of([*members, *self._servers()])
+
+    def _least_of(self, members: Iterable[Member]) -> AggregatorSettings:
         settings = self._settings
-        for one in (*members, *self._servers()):
+        for one in members:
             if 0 < one.memory_bytes < settings.memory_bytes:
                 settings = replace(settings, name=one.name, memory_gb=one.memory_bytes / 1e9)
         return settings

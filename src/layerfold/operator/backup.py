@@ -22,7 +22,7 @@ from layerfold.operator.backup_folder import (
     readable_part,
     summary,
 )
-from layerfold.operator.backup_history import History
+from layerfold.operator.backup_history import History, deleted_scopes
 from layerfold.operator.backup_keeping import Keep
 from layerfold.operator.backup_model import back_up_model
 from layerfold.operator.backup_pruning import Pruned, prune
@@ -279,7 +279,7 @@ async def _back_up_all(
         except Missing as error:
             broken[name] = error
     listed = scopes.models(seen)
-    gone = set(listed.deleted).union(*(index.deleted for index in listing.indexes.values()))
+    gone = deleted_scopes(listing.indexes.values()).union(listed.deleted)
     deleted = tuple(sorted(gone.difference(listed.every_scope)))
     with contextlib.suppress(Unavailable):  # A full ledger takes no write. A restored one catches up.
         await verdicts.catch_up_all(ledger, blobs)

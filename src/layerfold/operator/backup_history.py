@@ -36,6 +36,14 @@ def _descends(later: Index, earlier: Index) -> bool:
     return later.newness[0] > earlier.newness[0] or _was_taken_after(later, earlier)
 
 
+def deleted_scopes(indexes: Iterable[Index]) -> set[str]:
+    """By the first model's backups, oldest first. One that has a model again takes its deletion back."""
+    deleted = set[str]()
+    for index in indexes:
+        deleted = deleted.union(index.deleted).difference(part.scope for part in index.models.values())
+    return deleted
+
+
 class History:
     def __init__(self, backups: Mapping[Path, Index], heeded: Mapping[int, Collection[str]]) -> None:
         """`heeded` has, by the number that a restore chose, the backups whose safeguards it took in."""
@@ -157,4 +165,8 @@ def _lacks_key(maker: str, key_id: str) -> Level:
 
 
 def _seats_without(name: str, key: str) -> Level:
-    return lambda index: name in index.config.holders and key not in index.config.holders[name].keys
+    def level(index: Index) -> float:
+        seats = index.config.holders
+        return bool(seats) and not (name in seats and key in seats[name].keys)
+
+    return level
