@@ -6,8 +6,10 @@
 
 **Cause.** Leans need three makers on a layer, and are 0 otherwise. Those zeros were remembered as good conduct, so the pusher had its whole weight back within those rounds.
 
-**Fix.** A round that judges nobody leaves the remembered leans as they are. The rise is now 0.02, all from the push's first rounds.
+**Fix.** A round that has too few makers to judge keeps 0.99 of the remembered leans, and not 0.9. The rise is now 0.02, all from the push's first rounds.
 
-**Test.** `test_a_cut_lasts_while_too_few_makers_come_to_judge_it` in `tests/learning/test_unequal_makers.py`.
+**Test.** `test_a_cut_outlasts_rounds_that_cannot_judge_it_but_not_for_good` in `tests/learning/test_unequal_makers.py`.
 
-**Cost.** A maker that mends its app stays cut until a third is back. If the third stays away for about a hundred rounds it is forgotten, and then nobody is cut, as with any two makers.
+**Cost.** A maker that mends its app while it cannot be judged may stay cut for 300 rounds. If the third stays away for about a hundred rounds it is forgotten, and then nobody is cut, as with any two makers.
+
+**Tries.** We first kept the leans whole in any round that measured none. A model that tested that fix found a cut that never ended: under the optimiser `mean`, no round measures any. Such rounds now forget at the usual pace.

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from layerfold.aggregator.reports.learning_warnings import warnings
-from layerfold.learning import leans, old_reach, rates, votes
+from layerfold.learning import leans, old_reach, probe, rates, votes
 from layerfold.learning.policy import LAST_OLD_FORMAT, Policy
 from layerfold.learning.state import initial_state
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
@@ -143,11 +143,21 @@ def test_the_cut_steepens_once_a_maker_is_named(bounds, credit):
     assert deciding(state).credit("z", 0) == pytest.approx(credit)
 
 
-def test_a_cut_lasts_while_too_few_makers_come_to_judge_it():
-    state = leaning(state_after(phones("abz", 10)), 0.2)
-    for _ in range(30):
-        state = (policy := deciding(state)).advance(receipts(policy, phones("az", 10)), {})
-    assert deciding(state).credit("z", 0) < 0.01
+@pytest.mark.parametrize(
+    ("optimiser", "makers", "rounds", "is_cut"),
+    [("muon", "az", 40, True), ("muon", "abz", 300, False), ("mean", "abz", 50, False)],
+    ids=["a third is away", "a third trains other layers for good", "nothing is measured"],
+)
+def test_a_cut_outlasts_rounds_that_cannot_judge_it_but_not_for_good(optimiser, makers, rounds, is_cut):
+    ones = np.ones(32, np.float32)
+    paces = {at: Pace(0.01, 1.0, 9, probe=probe.take(LAYOUT.layers[at], ones, ones, ones)) for at in range(3)}
+    state = leaning(state_after(phones("abz", 10), paces=paces), 0.2)
+    fleet = [one for maker in makers for one in phones(maker, 10, reach=3 * (maker == "b"))]
+    for _ in range(rounds):
+        policy = deciding(state, learning={"optimiser": optimiser})
+        state = policy.advance(receipts(policy, fleet), {})
+    credit = deciding(state).credit("z", 0)
+    assert credit < 0.01 if is_cut else credit == 1
 
 
 def searched(**settings):

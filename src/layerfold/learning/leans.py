@@ -25,6 +25,8 @@ STRAY_DEVIATIONS = 8.0
 LEAST_FOR_STRAYS = 16
 """Fewer phones do not show how far honest ones scatter."""
 MEMORY = 0.9
+UNJUDGED_MEMORY = 0.99
+"""For a round with too few makers to judge. Otherwise a pusher is back while a third maker is away."""
 USUAL_LEANS = 2.5
 """A maker may lean so many times as far as the median maker does."""
 CHANCE = 4.0
@@ -78,6 +80,8 @@ class Pushes:
 
     That is the median maker's push against it on the same layers, times this maker's steepness.
     """
+    memory: float
+    """How much of the remembered leans this round leaves."""
 
     @classmethod
     def of(
@@ -129,16 +133,13 @@ class Pushes:
         surplus = (weights * np.abs(leans) * (1 - trust(leans, variances))[:, None]).sum(axis=0)
         noise = SURPLUS_OVER_NOISE * np.sqrt(squares.sum(axis=0))
         damping = np.divide(noise, surplus, out=np.ones_like(noise), where=surplus > noise)
-        return cls(leans, variances, believed, damping, recent_leans, recent_swings)
+        memory = UNJUDGED_MEMORY if meters and not present.any() else MEMORY
+        return cls(leans, variances, believed, damping, recent_leans, recent_swings, memory)
 
 
-def remembered(leans: Reals, variances: Reals, new_leans: Reals, new_variances: Reals) -> tuple[Reals, Reals]:
-    """A round with too few makers to judge clears none, or a pusher is back while a third is away."""
-    if not (new_leans.any() or new_variances.any()):
-        return leans, variances
-    return MEMORY * leans + (1 - MEMORY) * new_leans, MEMORY**2 * variances + (
-        1 - MEMORY
-    ) ** 2 * new_variances
+def remembered(old: Reals, new: Reals, memory: float) -> tuple[Reals, Reals]:
+    """`old` and `new` each hold the leans, and then their variances."""
+    return memory * old[0] + (1 - memory) * new[0], memory**2 * old[1] + (1 - memory) ** 2 * new[1]
 
 
 def trust(leans: Reals, variances: Reals) -> Reals:

@@ -114,7 +114,8 @@ def observe(
     habits = leans.habits(_habits(earlier), now[0], now[1], number, is_settled)
     swings = leans.swings(_swings(earlier), recent_swings)
     reversals = leans.reversals(_reversals(earlier), recent, swings, is_settled)
-    found = (each.tolist() for each in (*leans.remembered(*before, *now), habits, reversals, swings))
+    kept = leans.remembered(before, now, pushes.memory)
+    found = (each.tolist() for each in (*kept, habits, reversals, swings))
     return {
         name: replace(
             makers[name],
