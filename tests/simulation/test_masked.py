@@ -295,6 +295,21 @@ async def test_one_phones_false_norm_cuts_no_maker_and_moves_no_clip(
         assert [policy.credit(maker, 0) for maker in phones] == [1] * len(phones) and not policy.concerns()
 
 
+@pytest.mark.parametrize("rivals", [1, 2])
+@simulated
+async def test_one_phones_false_norm_keeps_no_rate_from_rising(world, rivals):
+    phones, rates = dict.fromkeys(["acme", "bolt", "core"][: 1 + rivals], 3), []
+    learning = LearningSettings(optimiser="momentum")
+    await world.start(
+        servers=1, makers=tuple(phones), goal=3 + 3 * rivals, max_maker_share=1, learning=learning
+    )
+    world.check_version = lambda *_, **__: None
+    for octaves in 0, 0, 70, 70, 70:
+        state, _ = await play_with_a_liar(world, phones, octaves)
+        rates.append(state.paces[0].rate)
+    assert rates[1] < rates[2] < rates[3] < rates[4]
+
+
 @simulated
 async def test_the_norm_of_a_lone_makers_only_bucket_falls_no_faster_than_it_can_rise(world):
     await world.start(servers=1, goal=3, learning=LearningSettings(optimiser="mean"))

@@ -88,6 +88,21 @@ def believed(
     return result
 
 
+def for_its_rate(
+    layer: int, opening: Opening, buckets: Sequence[Bucket], terms: Terms, state: LearningState
+) -> Opening:
+    """A layer steps before the others are opened. Up to the clip, a stated norm really does size the sum.
+
+    Beyond it, a norm must be borne out. An outsized one holds the rate until its maker is cut.
+    """
+    bounded = believed({layer: opening}, {layer: buckets}, terms, state).openings[layer].makers
+    makers = {
+        maker: replace(found, norm=min(found.norm, max(bounded[maker].norm, terms.layers[layer].clip)))
+        for maker, found in opening.makers.items()
+    }
+    return replace(opening, makers=makers)
+
+
 def _opened(opening: Opening, buckets: Iterable[Bucket]) -> Counter[str]:
     gone = {str(cell) for one in opening.dropped for cell in one.cells}
     return Counter(one.maker for one in buckets if gone.isdisjoint(one.cells))

@@ -465,7 +465,8 @@ class MaskedScheme(Scheme[CellTotals]):
         def learn() -> Released:
             self.require_learning()
             cohort = lessons.opened(self._cohort, layer, found)
-            rule = self.policy.rules(lessons.pooled(cohort, self.policy, {layer: found}))[layer]
+            believed = norms.for_its_rate(layer, found, buckets, round.terms, self.learning)
+            rule = self.policy.rules(lessons.pooled(cohort, self.policy, {layer: believed}))[layer]
             self._rules[layer] = rule
             return Released(replace(blank, opening=replace(found, damping=rule.damping)), mean)
 
