@@ -82,3 +82,12 @@ def test_a_maker_that_pushes_a_model_of_one_layer_to_and_fro_is_always_named(mon
     monkeypatch.setattr(whitening, "is_affordable", lambda _: False)
     pushes = ([0.5] * 3 + [-0.5] * 3) * 16
     assert all(named_while_pushing(pushes, layers=1, seed=seed)[-1] for seed in range(1, 7))
+
+
+@pytest.mark.xfail(run=False, reason="it moved 0.42 as far. It takes 5 minutes: use --runxfail")
+def test_in_thin_rounds_the_bottom_third_moves_half_as_far_as_the_top_third():
+    from benchmarks.study import rounds, run  # They need PyTorch.
+
+    thin = run.Run(model="quarter", text="third", phones=256, rounds=300, threads=1, score_every=25)
+    moved = rounds.Training(thin).train().moved[-1]
+    assert sum(moved[:8]) >= sum(moved[16:24]) / 2
