@@ -170,3 +170,10 @@ def test_every_round_with_a_commit_publishes_whatever_is_written_and_whichever_c
         if waiting := sorted(committed - {stalling}):
             advance(rng.choice(waiting), mark)
     assert committed <= {stalling}
+
+
+@pytest.mark.parametrize(("number", "kind"), [(900, "manifest"), (900, "receipts"), (5, "declared")])
+def test_a_rescue_and_a_declaration_of_spending_may_use_the_kept_room(number, kind):
+    node = Node(free_gb=4, closes_gb={A: 3})
+    assert node.takes(log(5)) and not node.takes(file(900))
+    assert node.takes(file(number, kind=kind))

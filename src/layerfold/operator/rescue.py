@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import json
 from msgspec.structs import asdict, replace
 
-from layerfold.errors import LayerfoldError, Unavailable
+from layerfold.errors import LayerfoldError, NoRoom, Unavailable
 from layerfold.operator import coming_back, dropped_receipts, forgotten, lost_models, models
 from layerfold.operator.catalogue import current_round, makers_channels, shipping
 from layerfold.operator.restore import renumbered
@@ -72,6 +72,8 @@ async def declare_lost(
             cluster.blobs.use(seen.required(records.STORAGE, records.StorageMap))
             if not await _finish_another(cluster, lost, operator_key, above):
                 await _finish_the_first(cluster, lost, seen, operator_key, above)
+        except NoRoom as error:  # Waiting frees nothing, and each try would use up a version's number.
+            raise NoRoom(f"{error}. Free some space on the nodes, and run this again") from None
         except Unavailable as error:
             if time.monotonic() > deadline_s:
                 raise Unavailable(f"{error}. See `layerfold nodes list`, and run this again") from None

@@ -224,11 +224,11 @@ def _version_closed_by(name: str) -> int:
 
 
 def _is_lasting(parsed: object, model: _Model) -> bool:
-    """A published version's file, or the manifest by which a rescue skips the open round."""
+    """A published version's file, a declaration of spending, or one by which a rescue skips the round."""
     if not isinstance(parsed, names.VersionFileName):
         return False
-    skips = parsed.kind == "manifest" and 0 <= model.latest < parsed.version - 1
-    return parsed.version <= model.latest or skips
+    skips = parsed.kind in ("manifest", "receipts") and 0 <= model.latest < parsed.version - 1
+    return parsed.version <= model.latest or skips or parsed.kind == "declared"
 
 
 def _is_needed_to_close(name: str, parsed: object) -> bool:
