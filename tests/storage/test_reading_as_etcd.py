@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from layerfold.local.ports import Ports
-from layerfold.storage.client.peers import Peers
+from layerfold.storage.client.peers import Peers, Rejected
 from layerfold.storage.messages import Position
 from layerfold.storage.node.etcd import child, folder, roll, wal
 from layerfold.storage.node.etcd.admin import EtcdAdmin
@@ -156,3 +156,19 @@ def test_a_database_that_came_with_an_ignored_snapshot_mentions_nothing(crashed)
     (crashed / f"member/snap/{entry}.snap.db").write_bytes(b"a later node")
     assert folder.mentioned(data, ["a later node", "peerURLs"], False) == {"peerURLs"}
     assert folder.mentioned(data, ["a later node"], True), "a member that runs is about to load it"
+
+
+async def test_an_addition_that_etcd_refused_is_no_member(tmp_path):
+    """etcd commits a change of members, and checks it only as it applies it."""
+    async with etcd_on(path := tmp_path / "etcd", "--snapshot-count=5000") as admin:
+        [own] = await admin.members()
+        with pytest.raises(Rejected, match="Peer URLs already exists"):
+            await admin.add_learner(own.peer_urls[0])
+        with contextlib.ExitStack() as stack:
+            stack.callback((ports := Ports()).release)
+            first, second = (f"http://127.0.0.1:{ports.reserve()}" for _ in range(2))
+            listed = await admin.add_learner(first)
+            with pytest.raises(Rejected, match="too many learner"):
+                await admin.add_learner(second)
+            await admin.barrier()
+            assert roll.replay(path).ids == {one.peer_urls[0]: one.id for one in listed}

@@ -2,6 +2,7 @@
 
 import functools
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -69,13 +70,22 @@ def _replayed(folder: Path, _: object) -> Replay:
             removals += members.pop(change.member_id, None) is not None and change.entry <= tail.committed
         elif change.kind in (_ADD_VOTER, _ADD_LEARNER):
             if not (member := msgspec.json.decode(change.context, type=_Member)).is_promote:
-                members.setdefault(change.member_id, member)
+                if not _is_refused(member, members.values()):
+                    members.setdefault(change.member_id, member)
             elif change.member_id in members:
                 members[change.member_id].is_learner = False
     lists.append(_voters(members))
     roll = Roll(tail.end, lists[-1], lists[0].union(*lists), lists[0], removals) if members else None
     ids = {url: member_id for member_id, one in members.items() for url in one.peer_urls or ()}
     return Replay(roll, ids, tail.changes[-1].entry if tail.changes else 0)
+
+
+def _is_refused(added: _Member, members: Iterable[_Member]) -> bool:
+    """etcd checks an addition only as it applies it, so its log keeps one that it has refused."""
+    urls = set(added.peer_urls or ())
+    return any(
+        (added.is_learner and one.is_learner) or urls.intersection(one.peer_urls or ()) for one in members
+    )
 
 
 def _members_in(store: bytes) -> tuple[dict[int, _Member], int]:
