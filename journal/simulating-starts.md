@@ -27,20 +27,20 @@ On real processes one such history takes a minute or two, and some need a kill w
 ## What it checks
 
 - **Safety.** A client counts without rest, and each write rests on the one before. No read may go back, and no rescue may be needed. With the wait for a silent voter taken out, this check fails, as a test shows.
-- **Progress.** Once the faults end, a write is confirmed within 60 s, and all nodes vote within 120 s. A minute after one node falls silent, any of the rest may lose power, some with old or empty disks, and must come back with no command. Only if they stop sooner may the operator be needed. The storm then runs the command that `status` names, which must work.
+- **Progress.** Once the faults end, a write is confirmed within 60 s, and all nodes vote within 120 s. A minute after one node falls silent, any of the rest may lose power, some with old or empty disks, and must come back with no command. Beside one link that stays cut, any nodes may stop and must come back. Only if nodes stop sooner after a silence may the operator be needed. The storm then runs the command that `status` names, which must work.
 
 A storm has three to seven voters. It kills, freezes a node, its etcd or both, darkens a host, cuts a link on one port or all, and puts back old or empty disks. It strikes after a random time, or just after a node's next step or the next change of members.
 
 ```sh
-python -m tests.starts.storm 0 199   # the seeds that fail
+python -m tests.starts.storm 0 299   # the seeds that fail
 python -m tests.starts.storm 20      # all that happens in one
 ```
 
 ## What it found
 
-`histories.py` has ten stalls that had been shown on real processes, some in more than one form. On 0.7.0 all of them stall here too. Of the storms, 10 of seeds 0 to 39 stall on 0.7.0, and none loses a write.
+`histories.py` has ten stalls that had been shown on real processes, some in more than one form. On 0.7.0 all of them stall here too. Of the storms, 6 of seeds 0 to 39 stall on 0.7.0, and none loses a write. With the fixes, all of seeds 0 to 299 pass.
 
-It also found one stall that nobody knew, and that has not been tried on real processes. It is the last row below. Reading one storm showed that [a first fix](bugs/a-frozen-etcd-kept-its-place.md) had made a new wait.
+It also found two stalls that nobody knew. [A death behind a cut link](bugs/a-death-behind-a-cut-link-went-unseen.md) then showed on real processes too. The other is the last row below, and has not been tried on them. Reading one storm showed that [a first fix](bugs/a-frozen-etcd-kept-its-place.md) had made a new wait.
 
 These are still open, as expected failures in `test_histories.py`:
 
@@ -54,7 +54,7 @@ These are still open, as expected failures in `test_histories.py`:
 
 - Blobs, load, TLS, damaged or full disks, snapshots of etcd's log, and TCP's slow return after a long cut.
 - Rescues, ledger nodes, `move-ledger`, `start_without_silent_s`, and nodes of an earlier release.
-- In the storms: SIGTERM, changes of the nodes, two nodes that stay silent, and a link that stays cut. Only the written histories have those.
+- In the storms: changes of the nodes, and two nodes that stay silent. Only the written histories have those. Nothing has a lost disk beside a link that stays cut, or two such links.
 - The stand-in's leader sends its whole log at once, so no member is ever long in catching up.
 - It does not prove that a wait is necessary. It allows the operator whenever nodes stop within 40 s or so of another's falling silent.
 - The hardest histories have not been repeated on real processes under load, nor with seven or nine nodes.

@@ -113,6 +113,18 @@ async def return_across_a_cut_link_from_the_leader(world):
     await world.require("it is ready", lambda: returning.is_ready)
 
 
+async def death_behind_a_cut_link(world):
+    """The only node that watches it has long found it silent."""
+    at = world.hosts.index(leader := world.leader)
+    watcher, dies = (world.hosts[(at + step) % 3] for step in (1, 2))
+    world.network.cut(watcher.name, dies.name)
+    await asyncio.sleep(CALM_S)
+    dies.kill()
+    await asyncio.sleep(CALM_S)
+    world.cut_the_power([leader])
+    await world.require_service()
+
+
 async def dead_newcomer(world):
     old, new = list(world.hosts), world.newcomer()
     await asyncio.sleep(3)

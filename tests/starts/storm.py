@@ -33,7 +33,9 @@ class Storm:
 
     async def run(self):
         for _ in range(EPISODES):
-            await self._rng.choice([self._passing_faults, self._beside_a_lasting_fault])()
+            await self._rng.choice(
+                [self._passing_faults, self._beside_a_lasting_fault, self._beside_a_lasting_cut]
+            )()
             await self._world.heal()
             self._lost.clear()
 
@@ -64,6 +66,19 @@ class Storm:
             world.cut_the_power(stopped, self._other_disks(stopped))
             await world.require_service()
             await world.require("the rest are ready", lambda: all(host.is_ready for host in rest))
+
+    async def _beside_a_lasting_cut(self):
+        world = self._world
+        self._cut_a_link(self._rng.choice(self._hosts))
+        for _ in range(self._rng.randint(1, 2)):
+            await self._pause()
+            stopped = self._some(self._hosts)
+            if self._rng.random() < 0.3:
+                world.note(f"SIGTERM: {' '.join(host.name for host in stopped)}")
+                await asyncio.gather(*(host.stop() for host in stopped))
+            world.cut_the_power(stopped)
+            await asyncio.sleep(REVOUCH_S)
+            await world.require_service()
 
     async def _pause(self):
         """For a while, or until just after some node's next step, or the next change of members."""
@@ -146,4 +161,5 @@ if __name__ == "__main__":
         sys.exit(print("\n".join(play(first))))
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         failed = [print(line, flush=True) for line in pool.map(_verdict, range(first, last[0] + 1)) if line]
-    sys.exit(f"{len(failed)} of {last[0] - first + 1} seeds failed" if failed else 0)
+    print(f"{len(failed)} of {last[0] - first + 1} seeds failed")
+    sys.exit(bool(failed))

@@ -26,6 +26,7 @@ def play(history, seeds=SEEDS):
         histories.start_across_a_cut_link_from_the_leader,
         histories.start_across_a_closed_peer_port,
         histories.return_across_a_cut_link_from_the_leader,
+        histories.death_behind_a_cut_link,
         histories.dead_newcomer,
         histories.best_logs_cut_on_the_peer_port,
     ],

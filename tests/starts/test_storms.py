@@ -17,9 +17,12 @@ def test_no_write_is_lost_and_the_ledger_comes_back(seed):
     storm.play(seed)
 
 
-def test_a_seed_repeats_whatever_the_order_of_sets():
+def test_a_seed_repeats_whatever_the_order_of_sets(pytestconfig):
     command = [sys.executable, "-m", "tests.starts.storm", "2"]
-    runs = [subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": one}) for one in "12"]
+    runs = [
+        subprocess.check_output(command, cwd=pytestconfig.rootpath, env=os.environ | {"PYTHONHASHSEED": one})
+        for one in "12"
+    ]
     assert runs[0] == runs[1]
 
 

@@ -47,7 +47,7 @@ class Suspender:
     def _forget(self) -> None:
         self._silences = grace.Silences(self._state.settings.suspend_vote_after_s)
         self._members_seen: list[int] = []
-        self._proof_due_s = 0.0
+        self._proof_due_s = self._retell_s = 0.0
         self._told_of: object = None
         self._is_all_well = False
 
@@ -139,7 +139,10 @@ class Suspender:
                 self._state.amend_report(goes_alone=False)
             self._is_all_well = not (due_s or lacks_a_vote)
             ids = sorted(member.id for member in members)
-            if not self._is_all_well and self._told_of != (list(due_s), ids):
+            # The others may have found that only a link was cut, and stopped looking.
+            is_stale = time.monotonic() >= self._retell_s and any(one.name in due_s for one in voters)
+            if is_stale or (not self._is_all_well and self._told_of != (list(due_s), ids)):
+                self._retell_s = time.monotonic() + CALM_POLL_S - POLL_S
                 await self._tell(info.url for info in found.values() if info.serving)
             self._told_of = list(due_s), ids
             if ids != self._members_seen or self._has_missed_a_proof(found):
