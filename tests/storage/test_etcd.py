@@ -89,6 +89,7 @@ def test_a_ledger_of_3_4_skips_no_line(fake_etcd, tmp_path):
 async def test_an_older_line_is_refused_before_it_touches_the_ledger(tmp_path, fake_etcd):
     async with Rig(tmp_path, 1) as rig:
         (node,) = rig.nodes
+        assert (await rig.blobs.health())[0].etcd_version == str(child.installed())
         await until(lambda: database.cluster_version(node.data / "etcd/member/snap/db") > "3.4.0")
         node.kill()
         fake_etcd("echo etcd Version: 3.4.23")
