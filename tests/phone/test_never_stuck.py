@@ -68,7 +68,7 @@ class Library:
         """None if a server told it to come back."""
         small = {"battery_joules": 1, "flops_per_joule": 1}
         models = [{"model": name} | (small if name == "de" else {}) for name in names]
-        done = await self.app.call("turn", urls=self.urls, models=models, patience_s=1)
+        done = await self.app.call("turn", urls=self.urls, models=models, patience_s=1, keeps_order=False)
         return None if done.status == "not_now" and done.reason else done.status
 
 
@@ -112,6 +112,8 @@ async def test_no_history_of_failures_keeps_a_phone_out(phone_in, kind):
             urls = rng.choice([[url], [url], [url, home]])
             phone = Python(cluster, name, urls, cluster_id)
             phone = Library(await first.another(name), urls) if kind == "library" else phone
+            if seed % 2:  # It learns what `de` costs, and `de` then stops giving way.
+                history += [(None, names, await phone.call(names)) for names in (["de"], ["de", "fr"])]
             for _ in range(rng.randint(1, 4)):
                 link.place, link.kill = rng.choice([None, *PLACES]), rng.choice([None, None, phone.kill])
                 names = rng.choice([MODELS, ["default"], ["de"], ["default", "fr"]])
@@ -138,7 +140,7 @@ async def test_a_model_that_gave_way_to_one_that_cannot_be_had_is_tried_in_the_n
         phone = Library(app, [url]) if kind == "library" else phone
         if kind == "library":
             assert await phone.call(["de"]) == "too_costly"
-            assert await phone.call(["fr"]) == "refused"
+            assert await phone.call(["de", "fr"]) == "refused"  # So `de` no longer gives way.
         link.place = "-manifest."
         assert await phone.call(["default"]) not in ("ok", None)
         link.place = None
@@ -156,7 +158,7 @@ async def test_a_model_that_was_too_costly_to_offer_shares_no_rest(phone_in):
 
     async with front_end(cluster.urls[0], Link("")) as url, front_end("", rest) as resting:
         assert await Library(app, [url]).call(["de"]) == "too_costly"
-        assert await Library(app, [url]).call(["fr"]) == "refused"
+        assert await Library(app, [url]).call(["de", "fr"]) == "refused"  # So `de` no longer gives way.
         for _ in range(3):
             done = await app.call("turn", urls=[resting], models=low)
     assert 0 < done.next_turn_s <= 900 and asked == ["/v1/check-in"]
