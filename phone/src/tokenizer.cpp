@@ -36,6 +36,29 @@ std::string replaced(std::string_view text, std::string_view old, std::string_vi
     return result.append(text);
 }
 
+/// Adds the longest added token at each first place that has one. `between` gets the text around them, and
+/// whether that is the text's start.
+void find_added(std::string_view text, const Tokenizer::Added& added, Tokens& tokens,
+                const std::function<void(std::string_view, bool is_first)>& between) {
+    size_t done = 0;
+    for (size_t at = 0; at < text.size() && !added.empty();) {
+        auto longest = added.end();
+        for (size_t size = 1; at + size <= text.size(); size++) {
+            auto next = added.lower_bound(text.substr(at, size));
+            if (next == added.end() || next->first.compare(0, size, text.substr(at, size))) break;
+            if (next->first.size() == size) longest = next;
+        }
+        if (longest == added.end()) {
+            at++;
+            continue;
+        }
+        if (at > done) between(text.substr(done, at - done), !done);
+        tokens.push_back(longest->second);
+        done = at += longest->first.size();
+    }
+    if (done < text.size()) between(text.substr(done), !done);
+}
+
 }  // namespace
 
 Tokenizer::Tokenizer(const std::string& rules, const std::string& pieces)
@@ -52,13 +75,23 @@ Tokenizer::Tokenizer(const std::string& rules, const std::string& pieces)
         is_byte_level_ = json.at("is_byte_level");
         takes_whole_words_ = json.at("takes_whole_words");
         unknown_ = pieces_->unk_id();
-        for (const Json& each : list(json.at("splits"), MOST_SPLITS)) splits_.emplace_back(each.get<std::string>());
+        // Release 0.7.0 wrote none of the optional fields, and found added tokens by the first pattern.
+        const Json::array_t& splits = list(json.at("splits"), MOST_SPLITS);
+        for (size_t i = !json.at("added").empty(); i < splits.size(); i++)
+            splits_.emplace_back(splits[i].get<std::string>());
+        is_space_normalised_ = json.value("is_space_normalised", true);
+        std::string parts = json.value("part_prefix", prefix_ == Prefix::if_missing ? "first" : "never");
+        prefixes_first_part_ = parts != "never", prefixes_later_parts_ = parts == "always";
         for (const Json& each : list(json.at("start"), MOST_START_TOKENS))
             start.push_back(whole(each, 0, size() - 1));
         if (!json.at("end").is_null()) end = whole(json.at("end"), 0, size() - 1);
         for (size_t token = 0; token < size(); token++) bytes_[token] = decoded(token);
-        for (const auto& [text, token] : json.at("added").items())
-            bytes_[added_[text] = whole(token, 0, size() - 1)] = text;
+        auto add = [&](Added& added, const Json& given) {
+            for (const auto& [text, token] : given.items())
+                bytes_[added[text] = whole(token, 0, size() - 1)] = replaced(text, space_, " ");
+        };
+        add(raw_added_, optional(json, "raw_added"));
+        add(normal_added_, json.at(json.contains("normal_added") ? "normal_added" : "added"));
     });
 }
 
@@ -81,13 +114,19 @@ std::string Tokenizer::normalised(std::string_view text) const {
 }
 
 Tokens Tokenizer::encode(std::string_view given, bool is_start, const Cancellation& cancellation) const {
-    std::string text = normalised(given);
     Tokens tokens;
-    if (text.empty()) return tokens;
-    bool has_space = text[0] == ' ' || text.rfind(space_, 0) == 0;
-    if (is_start && (prefix_ == Prefix::always || (prefix_ == Prefix::if_missing && !has_space)))
-        text.insert(0, " ");
-    split(replaced(text, " ", space_), 0, tokens, cancellation);
+    find_added(as_utf8(given), raw_added_, tokens, [&](std::string_view stretch, bool is_first_stretch) {
+        cancellation.check();
+        std::string text = normalised(stretch);
+        if (prefix_ == Prefix::always && (is_start || !is_first_stretch)) text.insert(0, space_);
+        if (is_space_normalised_) text = replaced(text, " ", space_);
+        find_added(text, normal_added_, tokens, [&](std::string_view between, bool is_first) {
+            std::string part = replaced(between, " ", space_);
+            bool is_prefixed = is_first && is_first_stretch ? is_start && prefixes_first_part_ : prefixes_later_parts_;
+            if (is_prefixed && part.rfind(space_, 0) != 0) part.insert(0, space_);
+            split(part, 0, tokens, cancellation);
+        });
+    });
     return tokens;
 }
 
@@ -100,11 +139,7 @@ void Tokenizer::split(std::string_view text, size_t level, Tokens& tokens, const
         cancellation.check();
         require(match->start >= done && match->end > match->start, LF_UNUSABLE, "a pattern goes backward");
         split(text.substr(done, match->start - done), level + 1, tokens, cancellation);
-        std::string_view part = text.substr(match->start, match->end - match->start);
-        if (auto added = level ? added_.end() : added_.find(part); added != added_.end())
-            tokens.push_back(added->second);
-        else
-            split(part, level + 1, tokens, cancellation);
+        split(text.substr(match->start, match->end - match->start), level + 1, tokens, cancellation);
         done = match->end;
     }
     split(text.substr(done), level + 1, tokens, cancellation);

@@ -17,6 +17,8 @@ using Tokens = std::vector<int32_t>;
 
 class Tokenizer {
   public:
+    using Added = std::map<std::string, int32_t, std::less<>>;
+
     Tokenizer(const std::string& rules, const std::string& pieces);
 
     /// Any bytes may be given, and a special token's name is text like any other.
@@ -43,10 +45,10 @@ class Tokenizer {
     std::shared_ptr<sentencepiece::SentencePieceProcessor> pieces_;
     std::string form_, space_;
     Prefix prefix_;
-    bool is_byte_level_, takes_whole_words_;
+    bool is_byte_level_, takes_whole_words_, is_space_normalised_, prefixes_first_part_, prefixes_later_parts_;
     int32_t unknown_;
-    std::map<std::string, int32_t, std::less<>> added_;
-    std::vector<Pattern> splits_;  ///< The first finds added tokens, if there are any.
+    Added raw_added_, normal_added_;
+    std::vector<Pattern> splits_;
     std::vector<std::string> bytes_;
 };
 

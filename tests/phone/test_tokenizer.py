@@ -2,16 +2,19 @@
 
 import json
 import random
+import re
 import subprocess
 from pydoc_data.topics import topics
 
 import pytest
 import tokenizers
 import transformers
+from tokenizers import pre_tokenizers
 from xxhash import xxh3_64_intdigest
 
 from benchmarks.phone_task import Task, hub_version, run
 from layerfold.client.training_words import Words
+from layerfold.kit.patterns import Unlike, for_pcre2
 from layerfold.kit.tokenizer import Unfit, portable
 from layerfold.protocol.messages import Profile
 from tests.kit.keyboards import FAMILIES, SCRIPTS, tokenizer_of
@@ -47,6 +50,83 @@ def test_the_tokens_are_hugging_faces_in_every_script(family, tmp_path):
     found = tokenized(tokenizer, [text.encode() for text in texts], tmp_path)
     pairs = zip(texts, found, strict=True)
     assert [text for text, own in pairs if own["tokens"] != by_hugging_face(tokenizer, text)] == []
+
+
+def differing(tokenizer, texts, folder):
+    pairs = zip(texts, tokenized(tokenizer, [text.encode() for text in texts], folder), strict=True)
+    return [text for text, own in pairs if own["tokens"] != by_hugging_face(tokenizer, text)]
+
+
+@pytest.mark.parametrize("family", [*FAMILIES, "spaced bytes", "first", "never", "both"])
+def test_added_tokens_get_hugging_faces_ids(family, tmp_path):
+    words = ["lol", "lo", "lol!", "😀", "a b", " so", "▁▁", "e\u0301t", "ﬁn", "\n\n", "你好", "ok"]
+    for seed in range(4):
+        rng, form = random.Random(seed), {"spaced bytes": "gpt2", "both": "llama2"}.get(family, family)
+        tokenizer = tokenizer_of(form if form in FAMILIES else "unigram", [*HELP, *SCRIPTS[:-3] * 3], 400)
+        if family == "spaced bytes":
+            tokenizer.backend_tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=True)
+        elif family not in FAMILIES:
+            scheme = "always" if family == "both" else family
+            tokenizer.backend_tokenizer.pre_tokenizer = pre_tokenizers.Metaspace(prepend_scheme=scheme)
+        chosen = rng.sample(words, 7)
+        tokenizer.add_tokens([tokenizers.AddedToken(word, normalized=rng.random() < 0.5) for word in chosen])
+        parts = [*words, " ", " ", "▁", "ét", "fin", "the", "Köln", "как"]
+        texts = ["".join(rng.choices(parts, k=rng.randint(1, 6))) for _ in range(400)]
+        assert differing(tokenizer, texts, tmp_path) == [], seed
+
+
+def test_thousands_of_added_tokens_are_found(tmp_path):
+    (tokenizer := tokenizer_of("gpt2", HELP, 300)).add_tokens([f"<unused{n}>" for n in range(6400)])
+    assert differing(tokenizer, ["so <unused7><unused6399> <unused6400>"], tmp_path) == []
+
+
+def cut_by(pattern):
+    """Each word of up to two bytes is one token, so nearly any other cut gives other ids."""
+    letters = sorted(pre_tokenizers.ByteLevel.alphabet())
+    merges = [(first, second) for first in letters for second in letters]
+    vocabulary = {piece: token for token, piece in enumerate([*letters, *map("".join, merges)])}
+    made = tokenizers.Tokenizer(tokenizers.models.BPE(vocabulary, merges))
+    steps = (
+        pre_tokenizers.Split(tokenizers.Regex(pattern), "isolated"),
+        pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False),
+    )
+    made.pre_tokenizer = pre_tokenizers.Sequence(list(steps))
+    return transformers.PreTrainedTokenizerFast(tokenizer_object=made)
+
+
+UPPER, LOWER = (rf"[{own}\p{{Lm}}\p{{Lo}}\p{{M}}&&[^\p{{Han}}]]" for own in (r"\p{Lu}\p{Lt}", r"\p{Ll}"))
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        r" ?[^(\s|[.,!?…。，、।۔،])]+",
+        rf"\p{{Han}}+|{UPPER}*{LOWER}+(?i:'s|'ll)?|{UPPER}+{LOWER}*|\s+(?!\S)",
+        r"'(?i:[sdmt]|ll|ve)|[^\r\n\p{L}\p{N}]?+\p{L}++|\p{N}{1,3}+|\s++$|\s*[\r\n]",
+        r"^.|\h{2}?o|\w{,2}\d|(?<=a|bc)[[:alpha:]]|[]\-x]\u0301|\p{Hiragana}|{",
+    ],
+    ids=["nested class", "intersection", "repeated repeat", "odds and ends"],
+)
+def test_a_pattern_cuts_where_oniguruma_does(pattern, tmp_path):
+    rng, characters = random.Random(0), "".join(SCRIPTS) + "\u180e\u0085、〆ーſ_]-{\n" * 3
+    texts = [*SCRIPTS, *("".join(rng.choices(characters, k=20)) for _ in range(1500))]
+    assert differing(cut_by(pattern), texts, tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    ("pattern", "named"),
+    [
+        (r"\ba", r"\b"),
+        (r"(a)\1", r"\1"),
+        (r"(?m:.)", "(?m:"),
+        (r"(?i:ss)", "(?i:"),
+        (r"a|(?=\d)", "no characters"),
+        (r"(?:\w\W){9}", "more than PCRE2"),
+    ],
+)
+def test_a_pattern_that_may_mean_another_thing_is_refused_by_name(pattern, named):
+    with pytest.raises(Unlike, match=re.escape(named)):
+        for_pcre2(pattern)
 
 
 def test_bytes_that_are_not_utf8_are_read_as_replacement_characters(tmp_path):

@@ -15,6 +15,7 @@ import tokenizers
 from sentencepiece.sentencepiece_model_pb2 import ModelProto, TrainerSpec
 
 from layerfold.errors import LayerfoldError
+from layerfold.kit.patterns import Unlike, for_pcre2
 
 _BYTE_LEVEL_WORDS = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+"
 _BYTE = re.compile("<0x[0-9A-F]{2}>")
@@ -33,14 +34,22 @@ class Rules(msgspec.Struct, kw_only=True):
     format: int = 1
     size: int
     """Of the vocabulary. A later piece stands for what it drops."""
+    raw_added: dict[str, int] = {}
+    """Added tokens that are found in the text as it is. The stretches between them go on one by one."""
     form: Literal["", "NFC", "NFKC"] = ""
     prefix: Literal["never", "if_missing", "always"] = "never"
-    """When a text gets a space before it."""
+    """When a text gets a space before it. With `always`, each stretch does now."""
     space: str = " "
     """How a space is written."""
+    is_space_normalised: bool = False
+    """It is written so before `normal_added` are looked for."""
+    normal_added: dict[str, int] = {}
+    part_prefix: Literal["never", "first", "always"] = "never"
+    """Which of the parts between added tokens get a space, if they begin with none."""
     splits: list[str] = []
-    """Patterns, which each cut the text at both ends of every match. The first finds any `added` tokens."""
+    """Patterns, which each cut the text at both ends of every match."""
     added: dict[str, int] = {}
+    """For the library of release 0.7.0, which finds them by one more pattern at the start of `splits`."""
     is_byte_level: bool = False
     takes_whole_words: bool = False
     """A word that is a token is never merged from smaller ones."""
@@ -66,7 +75,11 @@ def portable(tokenizer: Any, start: Sequence[int]) -> Portable:
         _normalise(rules, step)
     for step in _steps(whole["pre_tokenizer"], "pretokenizers"):
         _split(rules, step)
-    _add_tokens(rules, [each for each in whole["added_tokens"] if not each["special"]])
+    has_bare_prefix = rules.prefix == "always" and rules.space == " "
+    if has_bare_prefix or (rules.is_byte_level and rules.space != " "):
+        raise Unfit("it writes a space in two ways")
+    added = [each for each in whole["added_tokens"] if not each["special"]]
+    _add_tokens(rules, added, tokenizer.backend_tokenizer.normalizer)
     if len(rules.splits) > _MOST_SPLITS:
         raise Unfit(f"it cuts text in more than {_MOST_SPLITS} steps")
     pieces = _pieces(model, size, {each["id"] for each in whole["added_tokens"] if each["special"]})
@@ -84,12 +97,12 @@ def _steps(step: Step | None, key: str) -> Iterator[Step]:
 
 def _normalise(rules: Rules, step: Step) -> None:
     match step:
-        case {"type": "NFC" | "NFKC" as form} if rules.form != "NFKC":
+        case {"type": "NFC" | "NFKC" as form} if rules.form != "NFKC" and not rules.is_space_normalised:
             rules.form = form
-        case {"type": "Prepend", "prepend": "▁"}:
+        case {"type": "Prepend", "prepend": "▁"} if rules.prefix == "never":
             rules.prefix = "always"
         case {"type": "Replace", "pattern": {"String": " "}, "content": "▁"}:
-            rules.space = "▁"
+            rules.space, rules.is_space_normalised = "▁", True
         case _:
             raise Unfit(f"it has a normaliser of the kind {step['type']}")
 
@@ -100,10 +113,11 @@ def _split(rules: Rules, step: Step) -> None:
     match step:
         case {"type": "ByteLevel"} if not (step["add_prefix_space"] and rules.splits):
             rules.is_byte_level = True
-            rules.prefix = "if_missing" if step["add_prefix_space"] else rules.prefix
-            rules.splits += [_BYTE_LEVEL_WORDS] * step["use_regex"]
+            if step["add_prefix_space"]:
+                rules.prefix, rules.part_prefix = "if_missing", "always"
+            rules.splits += [for_pcre2(_BYTE_LEVEL_WORDS)] * step["use_regex"]
         case {"type": "Metaspace", "replacement": "▁"} if not rules.splits:
-            rules.space = "▁"
+            rules.space, rules.part_prefix = "▁", step["prepend_scheme"]
             if step["prepend_scheme"] != "never" and rules.prefix == "never":
                 rules.prefix = "if_missing"
             rules.splits += ["▁[^▁]*"] * step["split"]
@@ -112,14 +126,25 @@ def _split(rules: Rules, step: Step) -> None:
         case {"type": "Split", "pattern": {"String": " "}, "invert": False} if rules.space != " ":
             pass  # No space is left to split at.
         case {"type": "Split", "pattern": {"Regex": str(pattern)}, "behavior": "Isolated"}:
-            rules.splits.append(pattern)
+            try:
+                rules.splits.append(for_pcre2(pattern))
+            except Unlike as unlike:
+                raise Unfit(f"the pattern of its Split step has {unlike}") from None
         case _:
             raise Unfit(f"it cuts text with a step of the kind {step['type']}")
 
 
-def _add_tokens(rules: Rules, added: list[Step]) -> None:
+def _add_tokens(rules: Rules, added: list[Step], normaliser: Any) -> None:
     if odd := [each["content"] for each in added if each["lstrip"] or each["rstrip"] or each["single_word"]]:
         raise Unfit(f"its added token {odd[0]!r} depends on the text around it")
+    for each in added:
+        text = each["content"]
+        if not each["normalized"]:
+            rules.raw_added[text] = each["id"]
+        elif (form := normaliser.normalize_str(text) if normaliser else text) in rules.normal_added:
+            raise Unfit(f"its added token {text!r} is another's once it is normalised")
+        else:
+            rules.normal_added[form] = each["id"]
     rules.added = {each["content"].replace(" ", rules.space): each["id"] for each in added}
     if longest_first := sorted(rules.added, key=len, reverse=True):
         rules.splits.insert(0, "|".join(map(re.escape, longest_first)))
