@@ -55,8 +55,10 @@ class Suggester::Search {
         expand({1, start, -1, "", 0}, start);
         for (size_t pass = 0; pass < MOST_PASSES; pass++) {
             std::vector<std::pair<Run, Tree::Place>> taken;
-            while (taken.size() < TOKENS_A_PASS && !open_.empty() && open_.begin()->chance > bar()) {
-                Run run = std::move(open_.extract(open_.begin()).value());
+            while (taken.size() < TOKENS_A_PASS) {
+                auto next = taken.empty() ? open_.begin() : likeliest_free();
+                if (next == open_.end() || next->chance <= bar()) break;
+                Run run = std::move(open_.extract(next).value());
                 taken.emplace_back(run, tree_.after(run.parent, run.token));
             }
             tree_.read();
@@ -83,6 +85,14 @@ class Suggester::Search {
         std::stable_sort(all.begin(), all.end(), [](auto& one, auto& other) { return one.chance > other.chance; });
         all.resize(std::min(all.size(), count_));
         return all;
+    }
+
+    /// Runs that spell only the target's start are the likeliest, and could take every place of every pass. So
+    /// after a pass's first run, those go first that have spelled it all.
+    std::multiset<Run>::iterator likeliest_free() const {
+        auto found = std::find_if(open_.begin(), open_.end(),
+                                  [&](const Run& run) { return run.bytes.size() >= target_.size(); });
+        return found != open_.end() && found->chance > bar() ? found : open_.begin();
     }
 
     double bar() const { return found_.size() < count_ ? 0 : best().back().chance; }
@@ -190,18 +200,23 @@ Tokens Suggester::context_of(std::string_view before) const {
 }
 
 size_t Suggester::begun_bytes(std::string_view typed) const {
-    return words_.cut(as_utf8(end_of(typed))).begun.size();
+    return words_.begun(as_utf8(end_of(typed))).size();
 }
 
 std::vector<Suggestion> Suggester::suggest(std::string_view typed, size_t count) {
-    std::string text = tokenizer().normalised(end_of(typed));
-    auto [before, begun, is_spaced] = words_.cut(text);
+    std::string text = as_utf8(end_of(typed)), as_typed(words_.begun(text));
+    text.resize(text.size() - as_typed.size());
+    text = tokenizer().normalised(text);
+    std::string begun = tokenizer().normalised(as_typed);
+    auto [before, is_spaced] = words_.context(text, !begun.empty());
     std::string lead = is_spaced || (before.empty() && tokenizer().adds_a_space()) ? " " : "";
-    std::string target = lead + std::string(begun);
+    std::string target = lead + begun;
     Tokens usual = tokenizer().encode(target, false);
     size_t most_tokens = model_.window / 2;
     if (usual.size() > most_tokens / 2) return {};
-    return Search(*this, target, lead.size(), count, most_tokens).run(tree_.go_to(context_of(before)), usual);
+    auto found = Search(*this, target, lead.size(), count, most_tokens).run(tree_.go_to(context_of(before)), usual);
+    for (Suggestion& each : found) each.word.replace(0, begun.size(), as_typed);
+    return found;
 }
 
 }  // namespace layerfold

@@ -9,8 +9,8 @@ constexpr size_t LONGEST_PART_BYTES = 3;
 
 #define LETTER R"([\p{L}\p{M}\x{200C}\x{200D}])"
 #define JOINT R"(['\x{2019}\-\x{2010}\x{2011}\x{AD}\x{B7}\x{5BE}\x{5F3}\x{5F4}])"
-// A joiner or a variation selector that follows no letter belongs to an emoji.
-#define WORD R"((?![\x{200D}\x{FE0F}]))" LETTER "++(?:" JOINT LETTER "++)*+"
+// A mark or a joiner that follows no letter begins no word. It may belong to an emoji.
+#define WORD R"((?=\p{L}))" LETTER "++(?:" JOINT LETTER "++)*+"
 #define UNSPACED \
     R"([\p{sc=Han}\p{sc=Hira}\p{sc=Kana}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}\p{sc=Tibetan}])"
 
@@ -32,11 +32,14 @@ Words::Start Words::start_of(std::string_view bytes) const {
     return {word ? word->end : 0, is_part && (text.empty() || open_.find(text))};
 }
 
-Words::Typed Words::cut(std::string_view text) const {
+std::string_view Words::begun(std::string_view text) const {
     auto word = last_.find(text);
-    std::string_view before = text.substr(0, word ? word->start : text.size()), begun = text.substr(before.size());
-    if (!before.empty() && before.back() == ' ') return {before.substr(0, before.size() - 1), begun, true};
-    return {before, begun, !word && !before.empty() && !opening_.find(before)};
+    return text.substr(word ? word->start : text.size());
+}
+
+Words::Context Words::context(std::string_view before, bool has_begun) const {
+    if (!before.empty() && before.back() == ' ') return {before.substr(0, before.size() - 1), true};
+    return {before, !has_begun && !before.empty() && !opening_.find(before)};
 }
 
 std::vector<uint8_t> Words::lengths(const Tokens& tokens, const Tokenizer& tokenizer) const {

@@ -11,17 +11,18 @@ class Words {
         size_t word_bytes;  ///< 0 if not with a word.
         bool may_go_on;     ///< Nothing follows the word but a joint, or part of a character.
     };
-    /// Typed text, cut where the word at its end begins.
-    struct Typed {
-        std::string_view before, begun;
-        bool is_spaced;  ///< A space belongs between the two, and neither has it.
+    /// What comes before a word.
+    struct Context {
+        std::string_view before;
+        bool is_spaced;  ///< A space belongs between it and the word, and it has none.
     };
 
     Words();
 
     Start start_of(std::string_view bytes) const;
-    /// `text` is UTF-8.
-    Typed cut(std::string_view text) const;
+    /// The word that `text` ends in, if any. Texts are UTF-8.
+    std::string_view begun(std::string_view text) const;
+    Context context(std::string_view before, bool has_begun) const;
     /// As `lf_text` has them.
     std::vector<uint8_t> lengths(const Tokens&, const Tokenizer&) const;
 

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import onnx
 import pytest
+import tokenizers
 import torch
 import transformers
 
@@ -23,6 +24,8 @@ pytestmark = needs_library
 
 def made_of(family, folder):
     model, tokenizer = learned(family)
+    if family == "gpt2":
+        tokenizer.backend_tokenizer.normalizer = tokenizers.normalizers.NFKC()
     made = make_runnable(copy.deepcopy(model), tokenizer)
     (path := folder / "model.onnx").write_bytes(made.data)
     return SimpleNamespace(model=model, tokenizer=tokenizer, path=path, start=[0] * (family == "gpt2"))
@@ -89,6 +92,27 @@ def check_any_text(made):
         assert answer["chances"] == sorted(answer["chances"], reverse=True)
 
 
+def check_the_manual_key_by_key(made):
+    """A begun word that the vocabulary can spell always has a suggestion, if only itself."""
+    known = ["see you tomorrowtonightlater", "как тдела aus Grüßeköln", "I don't tonigthereknow"]
+    odd = [
+        "Ko\u0308ln Gru\u0308ß",
+        "see 1\ufe0f\u20e3 you ☺\ufe0e",
+        "ﬁ™ \u09df\u095b a\u0323\u0307",
+        "see \u0301",
+    ]
+    keys = [
+        (text[:end], text in known) for text in known + odd + SCRIPTS[2:7] for end in range(len(text) + 1)
+    ]
+    answers = suggested(made.path, [typed for typed, _ in keys])[0]
+    for (typed, is_known), answer in zip(keys, answers, strict=True):
+        begun = typed.encode()[len(typed.encode()) - answer["begun_bytes"] :].decode()
+        assert not begun or begun[0].isalpha(), typed
+        assert all(word.startswith(begun) and word[0].isalpha() for word in answer["words"]), typed
+        if is_known and len(made.tokenizer(begun).input_ids) < 14 and not begun.endswith("'"):
+            assert answer["words"], typed
+
+
 def check_bad_files(made):
     def status_of(name, data):
         if data is not None:
@@ -124,6 +148,7 @@ def test_a_runnable_model_suggests_what_its_weights_have_learned(family, tmp_pat
     check_words(made)
     check_that_the_cache_changes_nothing(made)
     check_any_text(made)
+    check_the_manual_key_by_key(made)
     check_bad_files(made)
 
 

@@ -39,7 +39,9 @@ def _is_unspaced(text: str) -> bool:
 
 
 def _first_word(text: str) -> str:
-    """The word that `text` begins with, if any."""
+    """The word that `text` begins with, if any. A mark or a joiner begins none."""
+    if not text[:1].isalpha():
+        return ""
     length = 0
     for place, character in enumerate(text.partition(_PART)[0]):
         if _is_letter(character):
