@@ -5,3 +5,10 @@ These scripts import or patch the product as it was when they were written. Run 
 ```sh
 git worktree add ../then $(git log -1 --format=%h -- journal/experiments/SCRIPT)
 ```
+
+A `.patch` is a design that lost: `git apply` it there. The entry that links to a file has its figures. Those of release 0.8.0 are:
+
+| File | What it tries | Entry |
+|---|---|---|
+| `crowded_visitor_sends_phones_home.patch` | An overloaded visitor that passes no check-in on | [Handshakes go last](../handshakes-last.md) |
+| `unequal_on_text.py` | Unequal makers on a transformer and real text | [A rule for makers that are not alike](../unequal-makers.md) |

@@ -1,4 +1,4 @@
-"""Q1 and S31: during an upgrade, a round with its quorum publishes on nearly full disks.
+"""During an upgrade, a round with its quorum publishes on nearly full disks.
 
 The nodes run this release, and the aggregators the previous one, whose Python is in OLD_PYTHON. Phones send
 until the nodes refuse commits. With --control the aggregators run this release too. With --all-old the
