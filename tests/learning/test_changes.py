@@ -15,6 +15,19 @@ RECIPES = [{"rate": 1e-3}, {"rate": 1e-6}, {"steps": 512}, {"steps": 1, "window"
 """None gives a phone less text than 16 steps of 128 tokens do."""
 
 
+@pytest.mark.parametrize("optimiser", [None, "momentum", "adam", "muon"])
+def test_a_sixteenth_of_the_text_shortens_the_steps_and_leaves_the_loss_alone(optimiser, request):
+    settings = {}
+    if optimiser:
+        settings["optimiser"] = optimiser
+        request.getfixturevalue("unwhitened")
+    changed, twin = (Course().play(100, steps=16, **settings) for _ in range(2))
+    assert max(changed.play(1, steps=1).loss() / twin.play(1).loss() for _ in range(30)) < 1.5
+    assert not changed.server.state.paces[0].whitening
+    head, twins_head = changed.step_lengths(20)[-1], twin.step_lengths(20)[-1]
+    assert head == pytest.approx(twins_head / 4, rel=0.4)
+
+
 @pytest.mark.parametrize("change", RECIPES, ids=str)
 def test_another_recipe_leaves_whitened_steps_about_as_long_unless_it_ends_the_whitening(change):
     changed, twin = (Course().play(100, steps=16) for _ in range(2))

@@ -79,8 +79,18 @@ def test_one_makers_reach_counts_for_its_phones_and_no_more_and_that_maker_is_na
         honest.round(100, layer=2)
         short.round(100, layer=2, profile=Profile(1, 2))
     top = honest.server.rates[2]
-    assert short.server.rates == pytest.approx([top * (2 / 3) ** 6] * 2 + [top]) and top > 0.01
+    assert short.server.rates == pytest.approx([top * (2 / 3) ** 6] * 2 + [top])
+    assert min(top, honest.server.rates[1]) > 0.01
     assert short.server.policy.concerns() == [Concern("odd", "reach", (0, 1))]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="it looks like a maker of cheap phones")
+def test_a_large_maker_that_understates_its_reach_slows_nobody_else():
+    honest, lying = Story(), Story()
+    for _ in range(12):
+        honest.round(100, layer=2)
+        lying.round(100, layer=2, profile=Profile(1, 2))
+    assert lying.server.rates == pytest.approx(honest.server.rates)
 
 
 @pytest.mark.parametrize("honest_rounds", [0, 10])

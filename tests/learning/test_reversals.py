@@ -49,7 +49,7 @@ def test_a_maker_that_pushes_to_and_fro_is_named(seed):
 @pytest.mark.parametrize("rhythm", [(1, 1, -1, -1), (1, 1, 1, -1, -1, -1), (1, -1, 0)], ids=str)
 def test_it_is_named_at_any_rhythm_and_only_until_it_has_stopped(rhythm, seed):
     found = named_while_pushing(
-        np.resize(0.5 * np.array(rhythm), 96).tolist() + [0] * 45, layers=4, seed=seed
+        np.resize(0.5 * np.array(rhythm), 96).tolist() + [0] * 36, layers=4, seed=seed
     )
     assert all(each in ([], ["m0"]) for each in found) and found[95] and not found[-1]
 
