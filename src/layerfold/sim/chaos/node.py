@@ -231,7 +231,8 @@ class Wrapper:
             found = real_unmask(round, at, frame, buckets, cells, policy, *more)
             if found.mean is not None:
                 credits = {maker: policy.credit(maker, at) for maker in round.terms.makers}
-                self._note("means", Mean(round.digest.hex(), at, credits, found.mean.tobytes()))
+                strays = {mark.hex(): share for mark, share in found.strays.items()}
+                self._note("means", Mean(round.digest.hex(), at, credits, found.mean.tobytes(), strays))
             return found
 
         patch.object(unmasking, "unmask", unmask).start()

@@ -1,0 +1,39 @@
+# One masked phone got its whole maker cut
+
+**Found by** a model that went through the figures that masked phones share, after [masked agreements were mended](masked-pushers-were-never-cut.md).
+
+**How it showed.** One of a maker's twelve phones sent three times its codes, reversed. The maker kept 0.16 of its weight in the next round. A phone that did so in every round left its maker next to nothing, and `status` blamed the maker.
+
+**Cause.** A phone can turn its bucket's sum any way, at up to the clip's length. A maker's lean was that of its total, so the push counted as all of its phones'.
+
+**Fix.** `aggregator/masking/strays.py` has two rules.
+
+- A bucket that is over four deviations from its maker's middle bucket is a *stray*. It loses weight in the same round, by the square of how far it is. Agreements are those of what is applied, so whatever push remains still counts against the maker. No bucket's sum is kept, so a stray is opened a second time and partly taken out. This changes the mean, and therefore begins after `upgrade finish`.
+- One bucket has no others to differ from. If such layers would cut a maker below 0.75, they are left out of its leans once, and it is split. A split maker's buckets are believed.
+
+**Options.** [`experiments/turned_buckets.py`](../experiments/turned_buckets.py) trains four makers of 40 phones for 100 rounds, on the product's learning rule and buckets without rounding. From round 31 one bucket's mean has a push of a fixed direction, in usual norms. Each cell has the other makers' last loss, and the attacked maker's least credit, on seed 0.
+
+| Push | Before | The median of its buckets' agreements | Strays lose weight |
+|---|---|---|---|
+| None | 2.322, 1 | 2.319, 1 | 2.322, 1 |
+| 3, the clip | 2.358, 0.000 | **4.290**, 1 | 2.359, 1 |
+| 0.3 | 2.338, 0.000 | **2.635**, 1 | 2.373, 0.84 |
+| 0.15 | 2.342, 0.005 | Not run | 2.429, 0.93 |
+| 0.08 | 2.373, 0.16 | Not run | 2.366, 0.89 |
+| 0.04 | 2.435, 0.82 | Not run | 2.435, 0.82 |
+| All of the maker's phones add 0.5 | 2.343, 0.000 | 2.341, 0.000 | 2.346, 0.000 |
+
+The first guess was the median, as [for norms](one-phones-false-norm-erased-its-maker.md). It spares the maker and ruins the model: a false norm is only a statement, but a turned sum is really in the mean, and the cut was all that answered it.
+With six deviations in place of four, a push of 0.3 left the maker 0.48. Splitting every maker whose only bucket was far from the others split two to four of four honest makers, so a split now waits for a cut.
+On seed 1 the least credits at pushes of 3 and 0.3 were 0.79 and 0.77.
+
+**Test.** `tests/simulation/test_turned_buckets.py`, and the last test of `tests/learning/test_masked_figures.py`, which checks the mean. The chaos checker takes the strays' shares from the aggregator, as it takes credits, and requires each maker to have a bucket at full weight.
+
+**Cost.**
+
+- A maker that pushes with one bucket a layer is cut a round later. The loss then rose by 0.038 in place of 0.022. On real servers such a maker was still named in 47 of 50 rounds.
+- A push of 0.15 to 0.3 costs the model more than when it got the maker cut, though no more than a fainter one always did.
+- With four honest makers split, 2 to 6 buckets lost some weight in 100 rounds, on three seeds. On one of two seeds an honest maker was split.
+- Each bucket takes two more products of the layer's size. We did not time them.
+
+**What remains.** A maker with too few phones for two buckets is cut if its phone turns the sum a second time. That sum is exactly what the whole maker would send if it pushed, and such a maker must be cut. So is a larger maker if hostile phones are in most of its buckets. Until `upgrade finish`, only the second rule applies.
