@@ -10,4 +10,4 @@
 
 **Test.** `test_a_rush_after_the_deadline_gets_no_more_receipts_than_its_sum_has_room_for` in `tests/simulation/test_noised.py`, and the test after it for the room.
 
-**Cost.** Phones past the room get `maker_full`, as they do before the deadline. A round whose terms 0.7.0 drew up for such a small goal may need `end-round`.
+**Cost.** Phones past the room get `maker_full`, as they do before the deadline. The first fix also [stranded a round that 0.7.0 had opened](old-rooms-stranded-a-private-round.md).

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from layerfold.aggregator.reports.status import Reporter
+from layerfold.aggregator.schemes.noised import NoisedScheme
 from layerfold.masks import rooms
 from layerfold.privacy import noised_scores
 from layerfold.protocol import records, tokens
@@ -417,6 +418,19 @@ async def test_a_rush_after_the_deadline_gets_no_more_receipts_than_its_sum_has_
 async def test_a_maker_has_room_for_a_quorum_however_its_phones_spread_over_the_layers(world):
     await world.start(servers=1, goal=8, quorum=8, deadline_s=5)
     await fill(world, 7, layers=[1], name="low")
+    await fill(world, 8, layers=[2], name="high")
+    assert fates(await world.published(1)) == (True, 8, [])
+
+
+@simulated
+async def test_a_round_whose_rooms_an_older_release_drew_too_small_still_reaches_its_quorum(world):
+    with (
+        mock.patch.object(NoisedScheme, "_enough_phones", 0),
+        mock.patch("layerfold.privacy.worth.least_phones", lambda *_: 1),
+    ):
+        await world.start(servers=1, goal=8, quorum=8, deadline_s=5)
+        await fill(world, 7, layers=[1], name="low")
+    await asyncio.sleep(10)
     await fill(world, 8, layers=[2], name="high")
     assert fates(await world.published(1)) == (True, 8, [])
 

@@ -214,13 +214,16 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return super().can_invite(caller, request) and bool(self._cover(caller.maker))
 
-    def most_phones(self, maker: str) -> int | None:
-        """Under stand-ins' noise, they all go into one bucket."""
+    def most_phones(self, maker: str, is_short: bool = False) -> int | None:
+        """Under stand-ins' noise, they all go into one bucket.
+
+        Only release 0.7.0 draws up rooms too small to close a round, and it lifts them when that is short.
+        """
         stated = {}
         if self._drawn:
             record = self._drawn.record
             stated = record.bucket_phones if self.awaits(maker) else record.most_phones
-        return stated.get(maker) or rooms.whole(self.settings.goal)
+        return max(stated.get(maker) or rooms.whole(self.settings.goal), is_short * self._enough_phones)
 
     def closed_layers(self, maker: str) -> Collection[int]:
         return ()

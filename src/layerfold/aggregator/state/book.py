@@ -198,8 +198,9 @@ class Book:
         elapsed_s = self.elapsed_s(now_s)
         if self.counted:
             self._first_update_s = min(self._first_update_s, elapsed_s)
-        room = self.scheme.most_phones(maker)
-        if self.is_informed and self.is_due(now_s) and not self.is_enough:
+        is_short = self.is_informed and self.is_due(now_s) and not self.is_enough
+        room = self.scheme.most_phones(maker, is_short)
+        if is_short:
             return room
         share = maker_caps.maker_limit(
             self.settings, len(self.by_maker), self._expected_makers, elapsed_s - self._first_update_s

@@ -218,8 +218,8 @@ class Scheme(ABC, Generic[TotalT]):
     def can_invite(self, caller: Caller, request: CheckIn) -> bool:
         return True
 
-    def most_phones(self, maker: str) -> int | None:
-        """The maker's sums have room for no more, whatever `max_maker_share` allows."""
+    def most_phones(self, maker: str, is_short: bool = False) -> int | None:
+        """The maker's sums have room for no more. `is_short` says that the round is due and not enough."""
         return None
 
     def rounds_out(self, maker: str) -> int:
