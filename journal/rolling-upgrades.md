@@ -115,6 +115,19 @@ The 21 s cannot be traced, since that record was not kept, and a seed's faults d
 
 One thing to know for a crowded host: a node whose restart outlasts the wait for a suspension loses its vote, and must then copy the ledger. Its restart then took 30 to 45 s here. Receipts went on meanwhile.
 
+## From the real 0.7.0
+
+A made-up next release cannot show what breaks beside the last real one. So `python -m tests.upgrade_drill FOLDER` has 0.7.0 found the cluster, and then takes every server and key holder forward, back and forward, and finishes. It reuses chaos, whose checker recomputes the steps and the masked means, where a script of its own would only have counted receipts. The runs below were made on the way to 0.8.0, each once, on three cores that other tests shared.
+
+| Options | Receipts | Versions | Other faults | Violations and stalls | Longest wait | Longest time with no receipt |
+|---|---|---|---|---|---|---|
+| `--masked --seed 1` | 4,304 | 19 | A rescue and a restore, afterwards | 0 | 2.4 s | 3.7 s |
+| `--masked --private --seed 2 --seconds 150` | 2,283 | 95 | 20 | 0 | 7.5 s | 8.6 s |
+| `--private --models 4 --seed 3 --seconds 150` | 8,029 | 245 | 11 | 0 | **13.4 s** | 9.9 s |
+| `--masked --models 2 --seed 4 --seconds 100` | 7,316 | 194 | 16 | 0 | 5.6 s | 5.7 s |
+
+The 13.4 s are over the aim of 10 s. That run also restarted most storage nodes at once, and the wait was not traced. The drill has no partitions or full disks, its phones and commands are this release's, and every server and holder takes its turn by chaos's own restarts, not by `install`. The audit's two upgrade drills, which have 0.7.0's own apps, passed on seed 1.
+
 ## Wrong guesses
 
 - We gave the check its own call whenever a read had 126 operations or more, taking that to be rare. A busy aggregator fills its calls to exactly that, so it would have paid a second round trip at peak load. No test or run showed it, and we found it by reading the callers. A test now counts the calls.
