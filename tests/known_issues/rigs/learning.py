@@ -55,10 +55,6 @@ def option(name, default):
     return type(default)(sys.argv[sys.argv.index(name) + 1]) if name in sys.argv else default
 
 
-if OLD := option("--old", ""):
-    os.environ["PYTHONPATH"] = os.pathsep.join([f"{OLD}/src", os.getcwd()])
-
-
 def isolate():
     if os.environ.get("RIG_INSIDE"):
         return subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
@@ -198,13 +194,11 @@ class Rig:
 
 
 @contextlib.asynccontextmanager
-async def running(makers=MAKERS, aggregators=1, holders=0):
+async def running(makers=MAKERS, aggregators=1):
     """One storage node. Aggregators commit and poll often, only so that rounds are quick."""
     often = {"commit_interval_s": 0.02, "poll_s": 0.02}
     with tempfile.TemporaryDirectory() as scratch:
-        async with LocalCluster(
-            Path(scratch, "cluster"), 1, aggregators, makers, "sqlite", often, holders=holders
-        ) as cluster:
+        async with LocalCluster(Path(scratch, "cluster"), 1, aggregators, makers, "sqlite", often) as cluster:
             async with open_session() as session, aiohttp.ClientSession() as http:
                 rig = Rig(Path(scratch), cluster, session, http)
                 async with rig.reader:
@@ -339,18 +333,3 @@ class Language:
             asked = [ref["version"] for ref in (invitation.get("compare") or {}).get("versions", ())]
             report = {BASE: self.score(w, text)} | {n: self.score(compared[n], text) for n in asked}
         return deltas, 1 if invitation.get("private_layers") else steps, report
-
-
-def weights_on(layer, receipts):
-    """Each maker's phones' weights on that layer, as their receipts state them."""
-    found = {}
-    for receipt, _ in receipts:
-        for one in receipt["layers"]:
-            if one["layer"] == layer:
-                found.setdefault(receipt["maker"], []).append(one["weight"])
-    return found
-
-
-def naming(warnings, makers):
-    """Those of `status`'s warnings that name one of these makers."""
-    return [line for line in warnings if any(maker in line for maker in makers)]
