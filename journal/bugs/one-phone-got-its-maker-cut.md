@@ -6,7 +6,9 @@
 
 **Cause.** A phone can turn its bucket's sum any way, at up to the clip's length. A maker's lean was that of its total, so the push counted as all of its phones'.
 
-**Fix.** `aggregator/masking/strays.py` has two rules.
+**Still open.** The attempt below was merged, and then undone. The test is in `tests/known_issues/test_masks.py`.
+
+**The attempt** ([its patch](../experiments/stray_buckets_lose_weight.patch)) had two rules.
 
 - A bucket that is over four deviations from its maker's middle bucket is a *stray*. It loses weight in the same round, by the square of how far it is. Agreements are those of what is applied, so whatever push remains still counts against the maker. No bucket's sum is kept, so a stray is opened a second time and partly taken out. This changes the mean, and therefore begins after `upgrade finish`.
 - One bucket has no others to differ from. If such layers would cut a maker below 0.75, they are left out of its leans once, and it is split. A split maker's buckets are believed.
@@ -27,13 +29,17 @@ The first guess was the median, as [for norms](one-phones-false-norm-erased-its-
 With six deviations in place of four, a push of 0.3 left the maker 0.48. Splitting every maker whose only bucket was far from the others split two to four of four honest makers, so a split now waits for a cut.
 On seed 1 the least credits at pushes of 3 and 0.3 were 0.79 and 0.77.
 
-**Test.** `tests/simulation/test_turned_buckets.py`, and the last test of `tests/learning/test_masked_figures.py`, which checks the mean. The chaos checker takes the strays' shares from the aggregator, as it takes credits, and requires each maker to have a bucket at full weight.
+**Its tests** were `tests/simulation/test_turned_buckets.py`, and the last test of `tests/learning/test_masked_figures.py`, which checks the mean. The chaos checker takes the strays' shares from the aggregator, as it takes credits, and requires each maker to have a bucket at full weight.
 
-**Cost.**
+**Its cost.**
 
 - A maker that pushes with one bucket a layer is cut a round later. The loss then rose by 0.038 in place of 0.022. On real servers such a maker was still named in 47 of 50 rounds.
 - A push of 0.15 to 0.3 costs the model more than when it got the maker cut, though no more than a fainter one always did.
 - With four honest makers split, 2 to 6 buckets lost some weight in 100 rounds, on three seeds. On one of two seeds an honest maker was split.
 - Each bucket takes two more products of the layer's size. We did not time them.
 
-**What remains.** A maker with too few phones for two buckets is cut if its phone turns the sum a second time. That sum is exactly what the whole maker would send if it pushed, and such a maker must be cut. So is a larger maker if hostile phones are in most of its buckets. Until `upgrade finish`, only the second rule applies.
+**What it left.** A maker with too few phones for two buckets is cut if its phone turns the sum a second time. That sum is exactly what the whole maker would send if it pushed, and such a maker must be cut. So is a larger maker if hostile phones are in most of its buckets. Until `upgrade finish`, only the second rule applies.
+
+**Why it was undone.** A model trying to break it found that it cuts honest phones. Cells fill in the order of arrival, so a bucket is no random sample of its maker. When the last fifth of every maker's phones had deltas twice as long, as slow phones with more text would, those buckets passed for strays. With 960 phones and default buckets, 192 honest ones kept 0.02 of their weight in every round, and neither the manifest nor `status` said so. That takes no attacker, so it is worse than the bug. The chaos checker had also been made to accept any share that the aggregator stated, and so could not have seen it.
+
+A next try should deal phones to several open cells at random, compare directions and not lengths, and record each cut in the manifest.

@@ -57,7 +57,7 @@ def median_votes(means, voters):
 
 
 def credits_by_layer(remembered, variances):
-    """For `votes.steering_credits`, with a number for each maker and layer."""
+    """For `votes._steering_credits`, with a number for each maker and layer."""
     usual = leans._median(np.abs(remembered), variances > 0)
     bounds = np.maximum(0.005, 5 * usual) + 4 * np.sqrt(variances)
     return (bounds / np.maximum(np.abs(remembered), bounds)) ** 2

@@ -1,13 +1,17 @@
 """Open bugs of masked rounds. `journal/what-holders-cannot-promise.md` has what was tried."""
 
+from contextlib import nullcontext
 from unittest import mock
 
 import msgspec
 import numpy as np
 import pytest
 
-from layerfold.masks import figures, noise, rooms
+from layerfold.learning.policy import Policy
+from layerfold.learning.state import decode_state
+from layerfold.masks import arithmetic, figures, noise, rooms
 from layerfold.privacy import accounting
+from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import ComeBack, Compare
 from layerfold.protocol.privacy import Budget
 from layerfold.protocol.scores import Comparison, RoundScores, Score
@@ -15,7 +19,7 @@ from tests.kit.masked import Operator, Parties
 from tests.kit.masked_scenes import check_in, fates, fill
 from tests.kit.masked_world import simulated
 from tests.kit.noised import TALLOW
-from tests.kit.turned import played
+from tests.simulation.world import counted
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
@@ -38,8 +42,23 @@ def test_an_operator_that_can_predict_nine_deltas_of_a_bucket_cannot_read_the_te
 
 
 @simulated
-async def test_one_phone_cannot_get_a_maker_cut_that_has_too_few_phones_for_two_buckets(world):
-    assert min([credit async for credit, _ in played(world, 5, {0: -3}, 4)]) > 0.75
+async def test_one_phone_that_turns_its_bucket_does_not_get_its_whole_maker_cut(world):
+    phones, prepare = {"acme": 12, "bolt": 3, "core": 3}, arithmetic.Frame.prepare
+    await world.start(
+        servers=1, goal=18, makers=tuple(phones), max_maker_share=1, learning=LearningSettings()
+    )
+    world.check_version = lambda *_, **__: None
+    turning = mock.patch.object(arithmetic.Frame, "prepare", lambda *given: -3 * prepare(*given))
+    for version in 1, 2, 3:
+        await world.terms()
+        for maker, count in phones.items():
+            for at in range(count):
+                with turning if (version, maker, at) == (3, "acme", 0) else nullcontext():
+                    update = world.update(f"{maker}{at}", deltas={0: np.full(4, 1e-6, "f4")}, maker=maker)
+                await counted(world.servers[0], update)
+        manifest = await world.published(version)
+    state = decode_state(world.storage.find(manifest.learning.name))
+    assert Policy(state, world.layout, world.history.round.settings).credit("acme", 1) > 0.5
 
 
 @simulated

@@ -1,7 +1,6 @@
 """What learning reads from a maker's buckets is what it would have read from the same phones unmasked."""
 
 from types import SimpleNamespace
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -9,7 +8,6 @@ import pytest
 from benchmarks.server import Server
 from layerfold.aggregator.masking import unmasking
 from layerfold.learning import probe
-from layerfold.learning.policy import LAST_OLD_FORMAT, Policy
 from layerfold.masks import arithmetic
 from layerfold.protocol.layout import Layer, Layout, TensorSpec
 from layerfold.protocol.learning_settings import LearningSettings
@@ -38,19 +36,14 @@ def cells_of(operator, layer):
     return buckets, SimpleNamespace(codes=codes, phones=lambda cells: sum(sizes[one] for one in cells))
 
 
-def trained(layer):
+@pytest.mark.parametrize("layer", [0, 1], ids=["sampled whole", "sampled in part"])
+def test_a_makers_norm_and_agreements_under_masks_are_those_of_its_phones_unmasked(layer):
     shape, rng = LAYOUT.layers[layer], np.random.default_rng(1)
     settings = RoundSettings(quorum=2, learning=LearningSettings(first_clip=3.0))
     server = Server(LAYOUT, [np.zeros(one.size, np.float32) for one in LAYOUT.layers], settings)
     for coherence in 0.9, 0.01:  # The trace and the last mean then differ.
         deltas = [made_up_delta(rng, shape.size, coherence=coherence) for _ in range(10)]
         server.close([server.count("acme", Profile(2), 1, {layer: one}) for one in deltas])
-    return server
-
-
-@pytest.mark.parametrize("layer", [0, 1], ids=["sampled whole", "sampled in part"])
-def test_a_makers_norm_and_agreements_under_masks_are_those_of_its_phones_unmasked(layer):
-    shape, server = LAYOUT.layers[layer], trained(layer)
     operator = Operator(parties := Parties(3), parties.round(layout=LAYOUT), LAYOUT)
     operator.play("acme", 12, [layer], coherence=0.3).play("bolt", 40, [layer], norm=0.5, coherence=0.02)
 
@@ -65,31 +58,3 @@ def test_a_makers_norm_and_agreements_under_masks_are_those_of_its_phones_unmask
             due = np.mean([getattr(one, figure) for one in plain])
             assert getattr(pooled[maker], figure) == pytest.approx(due, abs=0.002 * probe.ONE)
     assert pooled["acme"].agreement > 0.2 * probe.ONE
-
-
-@pytest.mark.parametrize(("times", "is_old"), [(0, False), (9, False), (-9, False), (9, True)])
-def test_a_turned_bucket_is_taken_out_of_the_mean_once_no_old_server_can_disagree(times, is_old):
-    """One phone sends so many times the direction that earlier rounds took."""
-    shape, server, prepare = LAYOUT.layers[0], trained(0), arithmetic.Frame.prepare
-    parties = Parties(3, ("acme", "bolt", "core"))
-    operator = Operator(parties, parties.round(layout=LAYOUT), LAYOUT, aggregators=1)
-    with mock.patch.object(arithmetic.Frame, "prepare", lambda *given: (times or 1) * prepare(*given)):
-        operator.play("acme", 1, [0], coherence=1 if times else 0.01)
-    for maker, phones in ("acme", 59), ("bolt", 40), ("core", 20):
-        operator.play(maker, phones, [0], coherence=0.01)
-    policy = Policy(server.policy._state, LAYOUT, server.settings, LAST_OLD_FORMAT + (not is_old))
-    buckets, cells = cells_of(operator, 0)
-    found = unmasking.unmask(
-        operator.round, 0, operator.frames[0], buckets, cells, policy, shape, operator.shares(0)
-    )
-
-    [turned] = [one for one in buckets if "p0" in one.roll.phones]
-    assert not found.opening.dropped and list(found.strays) == [turned.mark] * bool(times and not is_old)
-    sent = {
-        one.phone: one.deltas[0] * (times or 1 if one.phone == "p0" else 1) for one in operator.sent.values()
-    }
-    weights = {phone: found.strays.get(one.mark, 1) for one in buckets for phone in one.roll.phones}
-    due = np.average([sent[phone] for phone in weights], axis=0, weights=list(weights.values()))
-    assert np.linalg.norm(found.mean - due) < 0.1 * np.linalg.norm(due)
-    apart = abs(found.opening.makers["acme"].agreement - found.opening.makers["bolt"].agreement) / probe.ONE
-    assert apart > 0.08 if is_old else apart < 0.02

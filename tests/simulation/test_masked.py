@@ -55,13 +55,12 @@ async def test_a_version_moves_by_the_mean_of_what_phones_masked(world):
 
 @simulated
 async def test_a_maker_that_reverses_its_updates_is_measured_from_its_buckets(world):
-    """Each maker has two. The word of a single bucket only gets its maker split."""
     makers = {"acme": -1, "bolt": 1, "core": 1}
-    await world.start(servers=1, goal=36, makers=tuple(makers), learning=LearningSettings())
+    await world.start(servers=1, goal=9, makers=tuple(makers), learning=LearningSettings())
     with mock.patch.object(probe, "_recent_kind", lambda _: 0):
         for version in 1, 2:
             await world.terms()
-            for (maker, sign), at in itertools.product(makers.items(), range(12)):
+            for (maker, sign), at in itertools.product(makers.items(), range(3)):
                 deltas = {0: np.float32([1, -2, 3, 4]) * 1e-6 * sign ** (version - 1)}
                 await counted(world.servers[0], world.update(f"{maker}{at}", deltas=deltas, maker=maker))
             manifest = await world.published(version)

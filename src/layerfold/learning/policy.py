@@ -131,11 +131,6 @@ class Policy:
         credits = self._credits.get(maker) if self._learning.weights != "examples" else None
         return credits[layer] if credits else 1.0
 
-    @property
-    def cuts_stray_buckets(self) -> bool:
-        """Release 0.7.0 would work out another mean for the same layer."""
-        return not self._is_old
-
     def clip(self, layer: int) -> float:
         """A change to this rule needs a new format of the state, since an upgrade can come in mid-round."""
         learning, norms = self._learning, self._state.median_norms

@@ -151,7 +151,7 @@ def _swings(makers: Mapping[str, Maker]) -> Reals:
     return np.reshape([maker.swings for maker in makers.values()], (-1, 2))
 
 
-def steering_credits(makers: Mapping[str, Maker]) -> Reals:
+def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
     """Squared, so that the harder a maker pushes, the less it moves the model.
 
     Once it is named the cut steepens. The square alone leaves a large maker enough to stall the model.
@@ -307,7 +307,7 @@ def credits(makers: Mapping[str, Maker], usual: Sequence[float]) -> dict[str, li
     """
     return {
         name: (trusted * np.multiply(maker.credits, list(map(_norm_credit, maker.norms, usual)))).tolist()
-        for (name, maker), trusted in zip(makers.items(), steering_credits(makers), strict=True)
+        for (name, maker), trusted in zip(makers.items(), _steering_credits(makers), strict=True)
     }
 
 
@@ -328,7 +328,7 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
     shares = np.reshape(
         [np.divide(each.reaching, each.reaching[-1]) for each in makers.values()], (-1, len(norms))
     )
-    steers = (steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
+    steers = (_steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
     steers |= leans.is_reversing(_reversals(makers), _swings(makers))
     for (name, maker), is_steering, share in zip(makers.items(), steers, shares, strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():

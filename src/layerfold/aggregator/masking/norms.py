@@ -74,7 +74,7 @@ def believed(
         slack = _least(is_outvoted, has_rivals) * min(lag, 1), _SLACK * max(lag, 1)
         if not state.median_norms[layer] and len(here) == 1:
             slack = 1 / _FIRST_SLACK, _FIRST_SLACK
-        makers, opened = dict(opening.makers), opened_buckets(opening, buckets.get(layer, ()))
+        makers, opened = dict(opening.makers), _opened(opening, buckets.get(layer, ()))
         for maker, ratio in here.items():
             others = [its for name, its in here.items() if name != maker]
             bounded = _within(ratio, slack, others, sorted(ratios[maker].values()), terms.most_layers)
@@ -103,7 +103,7 @@ def for_its_rate(
     return replace(opening, makers=makers)
 
 
-def opened_buckets(opening: Opening, buckets: Iterable[Bucket]) -> Counter[str]:
+def _opened(opening: Opening, buckets: Iterable[Bucket]) -> Counter[str]:
     gone = {str(cell) for one in opening.dropped for cell in one.cells}
     return Counter(one.maker for one in buckets if gone.isdisjoint(one.cells))
 

@@ -3,15 +3,14 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from layerfold.aggregator.masking import norms, strays
+from layerfold.aggregator.masking import norms
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.learning import probe
-from layerfold.learning.cohort import Reals
 from layerfold.learning.policy import Policy
 from layerfold.masks import arithmetic, rounding
 from layerfold.masks.opening import SHUT, Judged, Opened, Opener, Shares, Shut
@@ -32,8 +31,6 @@ class Unmasked(NamedTuple):
     mean: Floats | None
     total_hash: str
     """Of the sum of the codes in that mean, which whoever has the bodies can work out again."""
-    strays: Mapping[bytes, float] = {}
-    """By their marks: the buckets that have only this share of their weight in that mean."""
 
 
 def cells_of(bucket: Bucket) -> list[int]:
@@ -61,14 +58,6 @@ def _spoiled(judged: Iterable[Judged]) -> tuple[str, ...]:
     """The makers of the buckets that a phone may have spoiled, by its codes or by its shares."""
     failed = (one.bucket for one in judged if one.fate in SHUT)
     return tuple(sorted({bucket.maker for bucket in failed if bucket.weights and not bucket.flaw}))
-
-
-def _pooled(own: Sequence[strays.Heading], shares: Reals, norm: float, clip: float) -> Pooled:
-    """The agreements are of what is applied, so no push that is left in the mean goes unseen."""
-    weights = shares * [one.weight for one in own]
-    along = np.average([one.along for one in own], axis=0, weights=weights).tolist()
-    agreement, recent = (probe.agreement(length, min(norm, clip)) for length in along)
-    return Pooled(sum(one.phones for one in own), norm, agreement, round(float(weights.sum())), recent)
 
 
 def unmask(
@@ -106,51 +95,29 @@ def in_steps(
     rotated = np.zeros(arithmetic.padded(frame.values), np.float32)
     weight = 0.0
     directions = [frame.facing(meter.direction(is_recent)) for is_recent in (False, True)] if meter else []
-    judged, shut = list[Judged](), set[bytes]()
-    maker_norms, headings = dict[str, float](), defaultdict[str, list[strays.Heading]](list)
+    pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
-        opened, earlier = Opened(None, 0, 0, []), np.zeros(2)
+        opened = Opened(None, 0, 0, [])
         while some := list(itertools.islice(own, _BUCKETS_AT_ONCE)):
             yield [cells_of(one) for one in some if not one.flaw]
-            for bucket in some:
-                try:
-                    opened = opener.open([bucket], total_of, opened)
-                except Shut as error:  # All makers' together, so that the holders are asked again only once.
-                    shut |= error.marks
-                    continue
-                if (total := opened.total) is not None and opened.buckets[-1].fate == "opened":
-                    products = np.array([float(total @ one) for one in directions] or earlier)
-                    its = sum(bucket.weights)
-                    headings[maker].append(strays.Heading(bucket.size, its, (products - earlier) / its))
-                    earlier = products
+            try:
+                opened = opener.open(some, total_of, opened)
+            except Shut as error:  # All makers' together, so that the holders are asked again only once.
+                shut |= error.marks
         judged += opened.buckets
-        maker_norms[maker] = norms.of_maker(opened.buckets, clip, policy.usual_norm(layer))
+        norm, agreement, recent = norms.of_maker(opened.buckets, clip, policy.usual_norm(layer)), 0, 0
         if (total := opened.total) is not None:
+            if meter:
+                products = [float(total @ direction) / opened.weight for direction in directions]
+                agreement, recent = [probe.agreement(product, min(norm, clip)) for product in products]
             if (credit := policy.credit(maker, layer)) != 1:
                 total *= np.float32(credit)
             rotated += total
             weight += credit * opened.weight
             variance += credit**2 * opened.rounding
+        pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight, recent)
     if shut:
         raise Shut(shares, shut)
-
-    kept = {maker: np.ones(len(own)) for maker, own in headings.items()}
-    if policy.cuts_stray_buckets:
-        kept = strays.shares(headings, policy.usual_norm(layer) or clip)
-    applied = (one.bucket for one in judged if one.fate == "opened")
-    cuts = [one for one in zip(applied, itertools.chain(*kept.values()), strict=True) if one[1] < 1]
-    for at in range(0, len(cuts), _BUCKETS_AT_ONCE):  # No bucket's sum was kept, so these are opened again.
-        yield [cells_of(bucket) for bucket, _ in cuts[at : at + _BUCKETS_AT_ONCE]]
-        for bucket, share in cuts[at : at + _BUCKETS_AT_ONCE]:
-            opened, credit = opener.open([bucket], total_of), policy.credit(bucket.maker, layer)
-            assert opened.total is not None
-            rotated -= opened.total * np.float32(credit * (1 - share))
-            weight -= credit * (1 - share) * opened.weight
-            variance -= credit**2 * (1 - share**2) * opened.rounding
-    pooled = {
-        maker: _pooled(headings[maker], kept[maker], norm, clip) if maker in kept else Pooled(0, norm, 0)
-        for maker, norm in maker_norms.items()
-    }
     opening = Opening(pooled, dropped(judged), spoiled=_spoiled(judged))
     if not weight:
         yield Unmasked(opening, None, "")
@@ -158,10 +125,9 @@ def in_steps(
     mean = frame.restore(rotated)
     mean /= np.float32(weight)
     if round.terms.is_even:
-        rounding.remove(shape, mean, math.sqrt(max(variance, 0)) / weight)
-    yield [summed := _opened_cells(judged)]
-    by_mark = {bucket.mark: float(share) for bucket, share in cuts}
-    yield Unmasked(opening, mean, names.digest(cells.codes(summed)), by_mark)
+        rounding.remove(shape, mean, math.sqrt(variance) / weight)
+    yield [applied := _opened_cells(judged)]
+    yield Unmasked(opening, mean, names.digest(cells.codes(applied)))
 
 
 class NoisedLayer:

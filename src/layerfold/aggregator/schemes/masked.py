@@ -21,7 +21,6 @@ from layerfold.aggregator.masking import (
     norms,
     restarts,
     roster,
-    strays,
     unmasking,
 )
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
@@ -458,7 +457,7 @@ class MaskedScheme(Scheme[CellTotals]):
                 await total.bring(step, compute)
             return step
 
-        found, mean, total_hash, _ = await keys.open(layer, is_ended, unmask)
+        found, mean, total_hash = await keys.open(layer, is_ended, unmask)
         blank = replace(blank, total_hash=total_hash, opening=found)
         if mean is None or found.phones < quorum:
             return Released(blank, None)
@@ -533,25 +532,12 @@ class MaskedScheme(Scheme[CellTotals]):
                     openings, self._keys.plan.buckets, self._terms.round.terms, self.learning
                 )
             doubted.update(found.doubted)
-            state = self.policy.advance(lessons.pooled(self._cohort, self.policy, found.openings), {})
-            spared = strays.spared(self.learning.makers, state.makers, self._lone_layers(openings))
-            doubted.update(spared)
-            return replace(state, makers=state.makers | spared)
+            return self.policy.advance(lessons.pooled(self._cohort, self.policy, found.openings), {})
 
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
         return super().learnt(
             self._with_splits(self._with_rests(state), results, splits.PARTS, doubted), results
         )
-
-    def _lone_layers(self, openings: Mapping[int, Opening]) -> dict[str, list[int]]:
-        """By maker that is not split: the layers on which it had one bucket opened."""
-        found = dict[str, list[int]]()
-        for layer, own in openings.items():
-            buckets = self._keys.plan.buckets.get(layer, ()) if self._keys else ()
-            for maker, count in norms.opened_buckets(own, buckets).items():
-                if count == 1 and maker not in self._splits:
-                    found.setdefault(maker, []).append(layer)
-        return found
 
     def _with_splits(
         self, state: LearningState, results: Mapping[int, Reduced], parts: int, doubted: Collection[str] = ()

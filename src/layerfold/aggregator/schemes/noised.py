@@ -288,7 +288,7 @@ class NoisedScheme(BudgetedScheme[CellTotals], MaskedScheme):
             await total.bring([opened.opened_cells], compute)
             return await compute(opened.unmasked)
 
-        found, noised, total_hash, _ = await keys.open(layer, is_ended, unmask)
+        found, noised, total_hash = await keys.open(layer, is_ended, unmask)
         is_enough = found.phones >= self.quorum(self._view.round.least_phones)
         return Released(replace(blank, total_hash=total_hash, opening=found), noised if is_enough else None)
 

@@ -231,8 +231,7 @@ class Wrapper:
             found = real_unmask(round, at, frame, buckets, cells, policy, *more)
             if found.mean is not None:
                 credits = {maker: policy.credit(maker, at) for maker in round.terms.makers}
-                strays = {mark.hex(): share for mark, share in found.strays.items()}
-                self._note("means", Mean(round.digest.hex(), at, credits, found.mean.tobytes(), strays))
+                self._note("means", Mean(round.digest.hex(), at, credits, found.mean.tobytes()))
             return found
 
         patch.object(unmasking, "unmask", unmask).start()

@@ -109,8 +109,6 @@ class Mean(Struct, frozen=True):
     credits: dict[str, float]
     """What each maker's weights were multiplied by."""
     values: bytes
-    strays: dict[str, float] = {}
-    """By a bucket's first mark, in hex: what its own weight was multiplied by too."""
 
 
 class Swept(Struct, frozen=True):

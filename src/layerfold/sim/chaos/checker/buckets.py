@@ -164,9 +164,7 @@ class Buckets:
             return
         length = (15 / 32 * 2 ** terms["bits"] / terms["most_phones"] - 1) / 5 * math.sqrt(_PADDED)
         layer, step, parts = after.layout.layers[index], _MODULUS / 2 ** terms["bits"], []
-        for marks in _sound(given, sent):
-            if not (bucket := _members(marks, sent)):
-                continue
+        for bucket in filter(None, (_members(marks, sent) for marks in _sound(given, sent))):
             worth = sum(min(one.norm, outcome.clip) for one in bucket) / len(bucket) ** 2 / length / step
             parts.append(
                 means.Part(
@@ -174,7 +172,6 @@ class Buckets:
                     sum(one.counted.weight for one in bucket),
                     worth * _unrotated(_opened(bucket), digest, index)[: layer.size],
                     worth * math.sqrt(len(bucket) * (step**2 / 12 + 40.5)),
-                    marks[:_MARK_BYTES].hex(),
                 )
             )
             self.largest = max(self.largest, len(bucket))
@@ -183,7 +180,7 @@ class Buckets:
             return
         noted = self._means[digest, index][0]
         self.applied[after.version, index] = mean = np.frombuffer(noted.values, np.float32)
-        if not means.is_mean(layer, mean, parts, noted, outcome.clip):
+        if not means.is_mean(layer, mean, parts, noted.credits, outcome.clip):
             yield "did not take the weighted mean of its buckets"
 
 

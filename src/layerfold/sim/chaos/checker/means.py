@@ -1,7 +1,7 @@
 """Holds the mean of a masked layer against its buckets, as the checker opened them."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +9,6 @@ import numpy as np
 from layerfold.protocol.layout import Layer
 from layerfold.sim.chaos.checker.arithmetic import Floats
 from layerfold.sim.chaos.checker.optimisers import Doubles
-from layerfold.sim.chaos.record import Mean
 
 _TOLERANCE = 1e-4
 _NORM_UNIT = 2.0**-40
@@ -24,17 +23,12 @@ class Part(NamedTuple):
     mean: Doubles
     rounding: float
     """Its deviation, in each value of the mean."""
-    mark: str
-    """Its first phone's, in hex."""
 
 
-def is_mean(layer: Layer, mean: Floats, parts: Sequence[Part], noted: Mean, clip: float) -> bool:
-    """A stray bucket may have less than its weight, but no maker may have only strays."""
-    kept = [noted.strays.get(one.mark, 1.0) for one in parts]
-    whole = {one.maker for one, share in zip(parts, kept, strict=True) if share == 1}
-    if whole != {one.maker for one in parts} or not all(0 < share <= 1 for share in kept):
-        return False
-    weights = np.multiply(kept, [noted.credits[one.maker] * one.weight for one in parts])
+def is_mean(
+    layer: Layer, mean: Floats, parts: Sequence[Part], credits: Mapping[str, float], clip: float
+) -> bool:
+    weights = np.array([credits[one.maker] * one.weight for one in parts])
     if not (weights.sum() > 0 and (weights >= 0).all()):
         return False
     shares = weights / weights.sum()
