@@ -145,6 +145,7 @@ def suited(pace: Pace, setting: float, text: float) -> Pace:
     """
     if not pace.anchor:
         return pace
+    setting = max(setting, SMALLEST_RATE)  # or the ratio below could overflow
     old, is_searching = pace.setting or setting, pace.steps < SEARCH_STEPS
     new = setting if is_searching else statistics.median((1.0, old, setting))
     return replace(
