@@ -7,15 +7,19 @@ its models cannot read text, so some give the refusal that is listed here. test_
 import re
 import shlex
 import sys
+from pathlib import Path
 
 from safetensors.numpy import save_file
 
 from layerfold.local.ports import Ports
+from layerfold.operator import object_store
 from layerfold.protocol import advice
-from tests.kit import advised, several
+from tests.kit import advised, seaweed, several
 from tests.kit.operating import Terminal
+from tests.kit.stored_clusters import FolderStore
 
 ALERTS_MODEL = "{{ with $labels.model }} --name {{ . }}{{ end }}"
+STORE = "s3://vault/copy"
 FILLED = {
     re.escape(ALERTS_MODEL): " --name de",
     r"\{shlex.*\}": "safe/lost",
@@ -24,6 +28,11 @@ FILLED = {
     r"\{bare\}": " --without-masks",
     r"\{mend\}": "endorse",
     r"\{seats\}": "40",
+    r"\{goal\}": "10",
+    r"\{quorum\}": " --set quorum=10",
+    r"\{folder.path\}": "fetched",
+    r"\{store.address\}": STORE,
+    r"(?<=--key )KEY": "acme.key",
     r"\{' '.join\(\w+\)\}|NAME\.\.\.|\{one.name\}|\{there\[0\]\}|\bOLD\b": "gone",
     r"\{url\}|\bURL\b(\.\.\.)?": "UNUSED_URL",
     r"(?<=^init )MODEL": "tiny.safetensors",
@@ -45,7 +54,7 @@ REFUSED = {
     "compare trial": "there is no trial",
     "evaluate": ".txt",
     "export .*--disk": "no blobs folder",
-    "init|restore": "already has a model",
+    "init|restore (?!.*--check)": "already has a model",
     "kit": "no usable config|kit` extra",
     "nodes .*http": "start the storage node",
     "nodes (declare-lost|retire)": "there is no storage node",
@@ -91,6 +100,10 @@ async def test_every_advised_command_runs_as_printed_and_leaves_the_first_model_
     await cli.text("certs", "certs", "--storage=127.0.0.1", "--aggregator=127.0.0.2,127.0.0.3")
     request.addfinalizer((ports := Ports()).release)
     unused_url, before, wrong = f"http://127.0.0.1:{ports.reserve()}", await first_model(), []
+    for name, value in seaweed.environment(unused_url).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setattr(object_store, "ObjectStore", {STORE: FolderStore(Path("store"))}.__getitem__)
+    await cli.text("backup", "sent", "--to", STORE, "--encrypt-to", "acme.key.pub")
 
     commands = {pasted(command, unused_url): files for command, files in advised.quoted().items()}
     assert len(commands) > 60

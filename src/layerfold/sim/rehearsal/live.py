@@ -122,7 +122,7 @@ def _too_few(folder: Folder, settings: RoundSettings) -> str:
     quorum = f" --set quorum={goal}" * (settings.quorum > goal)
     advice = f"run `layerfold settings --set goal={goal}{quorum}` and `layerfold end-round`"
     if settings.budget or settings.masking or not goal:
-        advice = "use `layerfold rehearse`, which scales a round down and spends no privacy budget"
+        advice = "rehearse, which scales a round down and spends no budget: see `layerfold rehearse --help`"
     return (
         f"a round wants {settings.goal:,} phones, and these users can fill only {seats:,} of its places: "
         f"add users, or {advice}"
