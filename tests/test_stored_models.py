@@ -6,11 +6,11 @@ import shutil
 import msgspec
 import pytest
 
-from layerfold.client import Client, NotPrivate, used_text
+from layerfold.client import Client, NotMasked, NotPrivate, used_text
 from layerfold.operator.backup import Backup
 from layerfold.operator.restore import restore
 from layerfold.protocol import names, records, sealed_files, tokens
-from layerfold.protocol.messages import Profile
+from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.scores import ComparisonResult
 from layerfold.protocol.weights import decode_manifest
@@ -92,6 +92,21 @@ async def test_each_model_keeps_its_past_and_publishes_the_round_that_its_releas
             assert (await app.download((await app.release("noised")).target)).manifest.version == 1
             with pytest.raises(NotPrivate, match="own count"):  # Its saved turn leaves too little.
                 await app.submit(await app.invitation(Profile(2), ["private"]), {}, 1)
+
+
+async def test_a_saved_masked_update_is_sent_and_noted_whatever_its_terms_format(stored, tmp_path):
+    """It is the library's, since that saved its invitation too."""
+    notes = json.loads((tmp_path / "native/notes").read_text().partition("\n")[2])
+    invitation = msgspec.json.decode(notes["models"]["noised"]["invitation"], type=Invitation)
+    body = (tmp_path / "native/models/noised/body").read_bytes()
+    (folder := tmp_path / "new").mkdir()
+    async with opened(tmp_path) as cluster, app_of(cluster, "native", stored["root_key"], folder) as app:
+        assert names.matches((await app.upload(invitation, body)).digest, body)
+        assert invitation.terms.partition(".")[2] in (folder / "turns").read_text()
+        served = await cluster.operator_of("noised").file(invitation.terms, invitation.base.model)
+        if json.loads(bytes(served))["format"] == 1:
+            with pytest.raises(NotMasked, match="format 1"):
+                await app.encode(invitation, {}, 1)
 
 
 async def test_a_stored_backup_brings_back_every_model(stored, start_cluster, tmp_path):

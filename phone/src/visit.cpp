@@ -395,7 +395,7 @@ Receipt Visit::upload(Invited& invited) {
         phone_.require_privacy(invited), phone_.require_masks(invited);
         std::optional<Terms> terms;
         if (own.training_files.count(invited.terms) || (account_.most && !invited.terms.empty()))
-            terms.emplace(phone_.terms(invited));
+            terms.emplace(phone_.terms(invited, true));
         account_.require_a_turn(invited, terms, true);
         body = saved_body();
     } catch (const Failure&) {  // The disk fails, or the app has become stricter since it made the update.

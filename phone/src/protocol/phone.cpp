@@ -131,7 +131,7 @@ void Phone::require_masks(const Invited& invited) const {
                                                   : "the round needs the config's masks");
 }
 
-Terms Phone::terms(Invited& invited) {
+Terms Phone::terms(Invited& invited, bool is_made) {
     Folder& folder = folder_of_(invited.source.model);
     try {
         FileSource unsealed = invited.source.unsealed();
@@ -142,7 +142,7 @@ Terms Phone::terms(Invited& invited) {
     }
     auto seat = seat_of(invited.ticket);
     require(seat.has_value(), LF_NOT_MASKED, "the invitation's ticket cannot be read");
-    Terms terms(folder.text_of(invited.terms), seat->maker);
+    Terms terms(folder.text_of(invited.terms), seat->maker, is_made);
     terms.require_safe(app_.masking.value(), invited, app_.cluster, servers.world.unix_s());
     terms.require_own_voucher(*app_.masking, *seat);
     return terms;

@@ -48,8 +48,8 @@ class Phone {
     void require_privacy(const Invited&) const;
     /// Throws unless the app takes this kind of round, with masks or without.
     void require_masks(const Invited&) const;
-    /// A masked round's, fetched and found safe.
-    Terms terms(Invited&);
+    /// A masked round's, fetched and found safe. `is_made` says that the update exists already.
+    Terms terms(Invited&, bool is_made = false);
     /// False for a model that a restore has forgotten, along with what it spent.
     bool is_deleted(const std::string& scope);
     Release release(const std::string& name);

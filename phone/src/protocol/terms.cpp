@@ -73,14 +73,17 @@ Json Terms::Schedule::json() const {
             {"decay", uint64_t(decay * 1024)}};
 }
 
-Terms::Terms(const std::string& text, const std::string& maker) : digest(from_hex(blake3_hex(text))) {
+Terms::Terms(const std::string& text, const std::string& maker, bool is_made)
+    : digest(from_hex(blake3_hex(text))) {
     read_json(text, "the terms", LF_NOT_MASKED, [&](const Json& json) {
-        expect(json.at("format") == TERMS_FORMAT, "their format is not 2, so the app may need an update");
+        expect(json.at("format") == TERMS_FORMAT || (is_made && json.at("format") == 1),
+               "their format is not 2, so the app may need an update");
+        format = json.at("format");
         expect(json.at("makers").contains(maker), "they have no part for this phone's maker");
         cluster = json.at("cluster"), base = json.at("base"), round = serial(json.at("round")),
         recipe = Recipe::of(json.at("recipe"));
         for (const Json& each : optional(json, "compared")) compared.push_back(each);
-        kit = json.at("kit"), compared_precision = json.at("compared_precision");
+        if (format > 1) kit = json.at("kit"), compared_precision = json.at("compared_precision");
         std::set<std::string> seated;
         for (const Json& each : list(json.at("holders"), MOST_HOLDERS))
             expect(seated.insert(holders.emplace_back(offer_of(each)).holder).second,
@@ -113,8 +116,10 @@ void Terms::require_safe(const Masking& masking, const Invited& invited, const s
     insist(base == invited.base.manifest && round == invited.round && cluster == own_cluster &&
                layers.size() == invited.prices.size(),
            "the terms are for another cluster or round than the invitation");
-    insist(kit == (invited.kit ? invited.kit->name : ""), "the terms name another kit than the invitation");
-    insist(budget || usual_steps() >= LEAST_STEPS, "the terms have too few bits for their buckets");
+    if (format > 1) {
+        insist(kit == (invited.kit ? invited.kit->name : ""), "the terms name another kit than the invitation");
+        insist(budget || usual_steps() >= LEAST_STEPS, "the terms have too few bits for their buckets");
+    }
     insist(recipe.rate >= LEAST_RATE, "the recipe's rate is so small that deltas could round to zeros");
     const auto& asked = invited.private_layers;
     insist(budget ? invited.budget && invited.budget->epsilon == budget->epsilon &&

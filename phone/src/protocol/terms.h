@@ -42,7 +42,7 @@ struct Terms {
         uint64_t place;
     };
     std::string digest, cluster, base, kit, compared_precision;
-    uint64_t round;
+    uint64_t format, round;
     Recipe recipe;
     std::vector<std::string> compared;
     std::vector<Offer> holders;
@@ -55,8 +55,8 @@ struct Terms {
     double most_steps() const { return std::ldexp(15.0 / 32, bits) / most_phones - 1; }
     double usual_steps() const { return most_steps() / 5; }
 
-    /// This and the next two throw LF_NOT_MASKED.
-    Terms(const std::string& text, const std::string& maker);
+    /// This and the next two throw LF_NOT_MASKED. Format 1 serves only to send an update that is already made.
+    Terms(const std::string& text, const std::string& maker, bool is_made = false);
     void require_safe(const Masking&, const Invited&, const std::string& own_cluster, double date_s) const;
     /// So that a phone does not train only to be refused.
     void require_own_voucher(const Masking&, const Seat&) const;

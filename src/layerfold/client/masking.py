@@ -53,11 +53,13 @@ class Masking:
             if not keys or not all(re.fullmatch("[0-9a-f]{64}", key) for key in keys):
                 raise LayerfoldError(f"each key of the holder {name} must be 64 hex digits")
 
-    def accept(self, invitation: Invitation, data: Bytes, cluster: str, date_s: float) -> Round:
+    def accept(
+        self, invitation: Invitation, data: Bytes, cluster: str, date_s: float, is_made: bool = False
+    ) -> Round:
         """`data` is the file that the invitation's `terms` names."""
         round, ticket = Round(data), _ticket(invitation)
         round.require_safe(
-            self.holders, invitation.base.manifest, date_s, self.least_holders, self.least_phones
+            self.holders, invitation.base.manifest, date_s, self.least_holders, self.least_phones, is_made
         )
         if cluster not in ("", round.terms.cluster) or round.terms.round != invitation.round:
             raise NotMasked("the terms are for another cluster or another round")

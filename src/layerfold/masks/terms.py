@@ -269,13 +269,15 @@ class Round:
         date_s: float,
         least_holders: int | None = None,
         least_phones: int = LEAST_PHONES,
+        is_made: bool = False,
     ) -> None:
         """A phone's rule. `base` is the manifest that it trains from. By default all pinned holders must sit.
 
         With fewer seats, fewer holders need to collude, and the operator chooses which ones sit.
+        An earlier format serves only to send an update that `is_made` already.
         """
         terms = self.terms
-        if terms.format != TERMS_FORMAT:
+        if terms.format != TERMS_FORMAT and not is_made:
             raise NotMasked(f"the terms have format {terms.format}, under which the operator can hush phones")
         if terms.is_even and lengths.usual_steps(terms.bits, terms.most_phones) < lengths.LEAST_STEPS:
             raise NotMasked(f"{terms.bits} bits are too few for buckets of {terms.most_phones}")

@@ -329,18 +329,22 @@ class Phone:
         is_required = self.masking is not None and self.masking.is_required
         return is_required or (isinstance(given, Invitation) and bool(given.terms))
 
-    async def terms(self, invitation: Invitation) -> terms.Round:
-        """A masked round's. Raises `NotMasked` unless they are safe, and `not_found` once it is over."""
+    async def _accepted_terms(self, invitation: Invitation, is_made: bool) -> terms.Round:
         if not (self.masking and (name := invitation.terms)):
             why = "has no masks, and this app requires them" if self.masking else "needs `masking`"
             raise terms.NotMasked(f"round {invitation.round} {why}")
         asked = invitation.private_layers, invitation.budget
         if (key := f"{name} {invitation.base.manifest} {invitation.ticket} {asked}") not in self._terms:
             data = await self._small_file(invitation, name, terms.MOST_BYTES)
-            self._terms = {
-                key: self.masking.accept(invitation, data, self._anchor.cluster, self._world.unix_s())
-            }
+            round = self.masking.accept(invitation, data, self._anchor.cluster, self._world.unix_s(), is_made)
+            if round.terms.format != TERMS_FORMAT:
+                return round  # Not kept, or a new update could be made under it.
+            self._terms = {key: round}
         return self._terms[key]
+
+    async def terms(self, invitation: Invitation) -> terms.Round:
+        """A masked round's. Raises `NotMasked` unless they are safe, and `not_found` once it is over."""
+        return await self._accepted_terms(invitation, is_made=False)
 
     async def _small_file(self, invitation: Invitation, name: str, most_bytes: int) -> memoryview:
         origin = await self._origin(invitation)
@@ -710,7 +714,8 @@ class Phone:
             raise terms.NotMasked("this body has no masks, so it was not sent: make it with `encode`")
         await self._require_its_holders(_ticket(invitation), body)
         if self._required and isinstance(invitation, Invitation) and invitation.terms:
-            await self._require_a_turn(invitation, await self.terms(invitation), takes_it=True)
+            round = await self._accepted_terms(invitation, is_made=True)
+            await self._require_a_turn(invitation, round, takes_it=True)
 
     async def _counted_before(self, ticket: str, body: Body) -> Receipt | None:
         """Of a body that may not be sent. Its digest goes only to a round that has counted the phone."""

@@ -27,9 +27,12 @@ _ACCEPTED: dict[str, Round] = {}
 class HastyMasking(Masking):
     """For load tests. Checking nine offers would cost a phone more than all else, and each finds the same."""
 
-    def accept(self, invitation: Invitation, data: Bytes, cluster: str, date_s: float) -> Round:
+    def accept(
+        self, invitation: Invitation, data: Bytes, cluster: str, date_s: float, is_made: bool = False
+    ) -> Round:
         if not (round := _ACCEPTED.get(invitation.terms or "")):
-            round = _ACCEPTED[invitation.terms or ""] = super().accept(invitation, data, cluster, date_s)
+            round = super().accept(invitation, data, cluster, date_s, is_made)
+            _ACCEPTED[invitation.terms or ""] = round
             for name in list(_ACCEPTED)[:-_TERMS_KEPT]:
                 del _ACCEPTED[name]
         return round
