@@ -11,4 +11,5 @@ A `.patch` is a design that lost: `git apply` it there. The entry that links to 
 | File | What it tries | Entry |
 |---|---|---|
 | `crowded_visitor_sends_phones_home.patch` | An overloaded visitor that passes no check-in on | [Handshakes go last](../handshakes-last.md) |
+| `stray_buckets_lose_weight.patch` | Cutting a turned bucket in place of its maker | [One phone got its maker cut](../bugs/one-phone-got-its-maker-cut.md) |
 | `unequal_on_text.py` | Unequal makers on a transformer and real text | [A rule for makers that are not alike](../unequal-makers.md) |
