@@ -1,11 +1,14 @@
 """Histories that have stopped the ledger on real processes, step by step."""
 
 import asyncio
+import ssl
+from unittest import mock
 
 from layerfold.errors import Unavailable
 from layerfold.storage import membership
+from layerfold.storage.node.etcd import child
 from tests.starts.files import Image
-from tests.starts.network import PEER_PORT, PORTS
+from tests.starts.network import PEER_PORT, PORTS, Calls
 from tests.starts.world import CALM_S
 
 _AT_ONCE = {"every_s": 0.0005}
@@ -92,6 +95,42 @@ async def frozen_etcd_beside_a_dead_node(world):
     dead, frozen, _ = world.hosts
     dead.kill()
     frozen.freeze(node=False)
+    await world.require_service()
+
+
+async def long_stall_of_etcd_beside_a_dead_node(world):
+    """The cause is the host's, so each new etcd stalls too, once it has opened its ports."""
+    dead, stalled, _ = world.hosts
+    dead.kill()
+    await world.comes(lambda: stalled.raft and stalled.freeze(node=False), 300)
+    stalled.thaw()
+    await world.require_service()
+
+
+async def stall_of_an_etcd_that_cannot_restart_in_place(world):
+    dead, stalled, _ = world.hosts
+    dead.kill()
+    with mock.patch.object(child.Etcd, "written", lambda _: None):
+        stalled.freeze(node=False)
+        await asyncio.sleep(120)
+    stalled.thaw()
+    await world.require_service()
+
+
+async def failed_handshakes_beside_a_dead_node(world):
+    """As when certificates end. The members' open connections last, and a new etcd could make none."""
+
+    async def ask(calls, url, *rest):
+        if url.endswith("/version"):
+            raise ssl.SSLCertVerificationError("certificate has expired")
+        return await asks(calls, url, *rest)
+
+    dead, *others = world.hosts
+    members, asks = [host.etcd for host in others], Calls.ask
+    dead.kill()
+    with mock.patch.object(Calls, "ask", ask):
+        await asyncio.sleep(120)
+    assert [host.etcd for host in others] == members
     await world.require_service()
 
 

@@ -255,6 +255,9 @@ class World:
     def roll_at(self, at, *_):
         return self._roll_of(self._nodes[self._at[at]])
 
+    def has_frozen_member(self):
+        return self.node.phase == "frozen"
+
     def frozen(self, peer_urls):
         return [at for at in peer_urls if self._nodes[self._at[at]].phase == "frozen"]
 

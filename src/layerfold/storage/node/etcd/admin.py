@@ -11,7 +11,7 @@ from layerfold.errors import Unavailable
 from layerfold.protocol import records
 from layerfold.storage import gateway, listing, protobuf, scopes, transactions
 from layerfold.storage.client.ledger import FAIL_WITHOUT_LEADER, NEVER_WRITTEN
-from layerfold.storage.client.peers import Down, Peers, Rejected
+from layerfold.storage.client.peers import Down, Peers, Rejected, Untrusted
 from layerfold.storage.interfaces import Snapshot, Span, under
 from layerfold.storage.messages import Position
 from layerfold.storage.settings import address
@@ -247,12 +247,17 @@ async def is_cut_off(peer_url: str) -> bool:
     return not await _connects(peer_url)
 
 
-async def is_frozen(peers: Peers, peer_url: str) -> bool:
-    """Whether an etcd member accepts connections and then says nothing."""
+async def is_frozen(peers: Peers, peer_url: str, or_refuses: bool = True) -> bool:
+    """Whether an etcd member accepts connections and then says nothing.
+
+    One that refuses the call, or fails its handshake, is as little to be counted on. But it does run.
+    """
     if not await _connects(peer_url):
         return False
     try:
         await peers.call(f"{peer_url}/version", None, dict, TIMEOUT_S)
+    except (Untrusted, Rejected):
+        return or_refuses
     except Unavailable as error:
         return not isinstance(error, Down)
     return False

@@ -93,9 +93,8 @@ class Hands:
             return await self.relay(relay_url, messages.Relayed(name, "/v1/roll"), reply)
         return await self.call(url, messages.ROLL, None, reply, READ_LOG_S)
 
-    async def frozen(self, peer_urls: Collection[str]) -> list[str]:
-        found = await asyncio.gather(*(is_frozen(self._peers, url) for url in peer_urls))
-        return list(itertools.compress(peer_urls, found))
+    async def has_frozen_member(self) -> bool:
+        return await is_frozen(self._peers, self._state.settings.etcd_peer_url, or_refuses=False)
 
     async def cut_off(self, others: Survey) -> list[str]:
         found = await asyncio.gather(*(is_cut_off(info.peer_url) for info in others.values()))

@@ -57,8 +57,16 @@ def step(turn: Turn, state: Running) -> Next:
         except _MustStop as must:
             stop = must.stop
     turn.node(NodeState.set_serving, False)
-    was_judged = isinstance(watch.state, Voting) and watch.state.compared_s > -math.inf
-    return Next(Stopping(watch.state.record, was_judged, stop))
+    return Next(Stopping(watch.state.record, _was_judged(watch.state), stop))
+
+
+def may_pause(me: Me, was_judged: bool) -> bool:
+    """Whether the member may restart in place, if its log is whole."""
+    return was_judged and not (me.memory.in_rescue or me.has_damaged_folder)
+
+
+def _was_judged(state: Running) -> bool:
+    return isinstance(state, Voting) and state.compared_s > -math.inf
 
 
 class _Watch:
@@ -155,7 +163,7 @@ class _Watch:
         turn, me, memory = self._turn, self._me, self._me.memory
         if memory.in_rescue and self._is_needless(others, state.must_mark):
             raise _MustStop("enough disks have come back, so there is no rescue")
-        if sum(info.serving for info in others.values()) >= majority(len(me.voters)):
+        if self._is_spare(others):
             self._require_the_lists()
         voting = [i for i in others.values() if i.running and i.follows >= memory.follows and not i.learner]
         closed = turn.do(Hands.closed_peer_ports, others)
@@ -163,7 +171,7 @@ class _Watch:
             turn.say(hearing.no_majority(me, [me.name, *(info.name for info in voting)]))
         elif closed:
             turn.say(f"it cannot call the etcd peer port of {listed(closed)}")
-        is_excused = bool(closed) or self._is_only_waiting(others)
+        is_excused = bool(closed) or self._is_only_waiting(state, others)
         if (progress := turn.disk(folder.last_change_ns)) != state.progress or is_excused:
             self.state = replace(state, progress=progress, progressed_s=self._me.now_s)
         elif self._me.now_s - state.progressed_s > CATCH_UP_S:
@@ -190,12 +198,16 @@ class _Watch:
         self._turn.node(NodeState.amend_report, is_spared=False)
         self._turn.etcd(url, EtcdAdmin.promote, own)
 
-    def _is_only_waiting(self, others: Survey) -> bool:
+    def _is_spare(self, others: Survey) -> bool:
+        """Whether a majority serves without this member, so that it can start again through them."""
+        return sum(info.serving for info in others.values()) >= majority(len(self._me.voters))
+
+    def _is_only_waiting(self, state: Joining, others: Survey) -> bool:
         if self._me.memory.in_rescue:  # If it has lost its quorum, it must begin anew.
             return self._has_quorum()
-        if sum(info.serving for info in others.values()) >= majority(len(self._me.voters)):
+        if self._is_spare(others):
             return False
-        return not self._turn.do(Hands.frozen, [self._peer_url])
+        return state.is_in_place or not self._turn.do(Hands.has_frozen_member)
 
     def _founding_failed(self, others: Survey) -> bool:
         memory = self._me.memory
@@ -351,10 +363,14 @@ class _Watch:
     def _require_to_answer(self) -> None:
         """A frozen member keeps its vote and its place in a start, since its node still speaks for it."""
         if isinstance(state := self.state, Voting):
-            is_frozen = not self._me.is_settled and self._turn.do(Hands.frozen, [self._peer_url])
+            is_frozen = not self._me.is_settled and self._turn.do(Hands.has_frozen_member)
             self.state = replace(state, frozen_glances=state.frozen_glances + 1 if is_frozen else 0)
-            if self.state.frozen_glances >= FROZEN_GLANCES:
-                raise _MustStop("its etcd member has stopped answering", written=self._turn.do(Hands.written))
+            if self.state.frozen_glances < FROZEN_GLANCES:
+                return
+            written = self._turn.do(Hands.written) if may_pause(self._me, _was_judged(state)) else None
+            # Any other start might wait for a dead node, long after the freeze would have passed.
+            if written or self._is_spare(hearing.survey(self._turn)):
+                raise _MustStop("its etcd member has stopped answering", written=written)
 
     def _require_the_links(self) -> None:
         """Leave its place to a node that waits, if those that have the places cannot call each other."""

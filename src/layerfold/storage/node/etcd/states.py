@@ -135,6 +135,7 @@ class Confirming(_Announced):
 class Launching:
     record: Record
     launch: Launch
+    is_in_place: bool = False
 
 
 @dataclass(frozen=True)
@@ -149,6 +150,8 @@ class Joining:
     """It begins a rescue."""
     has_claimed: bool = False
     """See `EtcdAdmin.claim_place`."""
+    is_in_place: bool = False
+    """It has kept its place through a restart. A stop would give that up."""
 
 
 @dataclass(frozen=True)

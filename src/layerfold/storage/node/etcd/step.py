@@ -55,7 +55,8 @@ def _from(state: State, turn: Turn) -> Next:
         if isinstance(state, Launching):
             turn.say(running.CATCHING_UP)
             turn.do(Hands.launch, state.launch)
-            return Next(Joining(state.record, turn.me.now_s, turn.me.now_s, 0, state.launch.begins_rescue))
+            now_s, must_mark = turn.me.now_s, state.launch.begins_rescue
+            return Next(Joining(state.record, now_s, now_s, 0, must_mark, is_in_place=state.is_in_place))
         if isinstance(state, Running):
             return running.step(turn, state)
         return _stop(turn, state) if isinstance(state, Stopping) else joining.step(turn, state)
@@ -95,7 +96,7 @@ def _attach(turn: Turn) -> Next:
 def _has_only_paused(turn: Turn, state: Stopping) -> bool:
     """A member that provably forgot nothing needs no start-up rule. See journal/restart-in-place.md."""
     written = cause.written if (cause := state.stop or turn.me.ending) else None
-    if not (written and state.was_judged) or turn.me.memory.in_rescue or turn.me.has_damaged_folder:
+    if not (written and running.may_pause(turn.me, state.was_judged)):
         return False
     turn.do(Hands.pause)
     turn.do(Hands.require_usable_machine)
@@ -108,7 +109,8 @@ def _stop(turn: Turn, state: Stopping) -> Next:
     turn.say(*stop.why)
     if _has_only_paused(turn, state):
         turn.do(Hands.log_stop, stop.why.words)
-        return Next(Launching(record, Launch({turn.me.name: turn.me.settings.etcd_peer_url})))
+        launch = Launch({turn.me.name: turn.me.settings.etcd_peer_url})
+        return Next(Launching(record, launch, is_in_place=True))
     turn.do(Hands.halt, stop.same_life)
     if ending and ending.blame and not state.was_judged:
         blame = ending.blame if turn.do(Hands.has_usable_disk) else "machine"
