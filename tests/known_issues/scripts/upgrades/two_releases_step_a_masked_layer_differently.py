@@ -20,9 +20,13 @@ from tests.known_issues.rigs.masked_upgrade import opened
 
 from layerfold.masks import arithmetic
 
+if "--old" not in sys.argv:
+    print("NO SETUP: this needs --old FOLDER")
+    sys.exit(2)
+
 SETTINGS = {"max_maker_share": 1, "learning.optimiser": "momentum", "masks.bits": 12, "masks.most_phones": 30}
 NEW = os.getcwd()
-FIRST = os.pathsep.join([sys.argv[sys.argv.index("--old") + 1] + "/src", NEW]) if "--old" in sys.argv else NEW
+FIRST = os.pathsep.join([sys.argv[sys.argv.index("--old") + 1] + "/src", NEW])
 PHONES, PREPARE = {"acme": 60, "bolt": 20, "core": 20}, arithmetic.Frame.prepare
 
 
@@ -72,9 +76,6 @@ async def closed(folder, path):
 
 
 async def case():
-    if "--old" not in sys.argv:
-        print("NO SETUP: this needs --old FOLDER")
-        sys.exit(2)
     with tempfile.TemporaryDirectory() as scratch:
         await seal(folder := Path(scratch))
         shutil.copytree(folder / "cluster", folder / "copy")
