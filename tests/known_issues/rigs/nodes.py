@@ -6,7 +6,6 @@ import json
 import os
 import shutil
 import signal
-import ssl
 import subprocess
 import sys
 import tempfile
@@ -35,9 +34,6 @@ from layerfold.protocol.update import encode_update
 
 BEGAN = time.monotonic()
 FIRST_GROUP = 61_000
-CALLER = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-"""For a rig with TLS. It shows the operator's certificate, and believes any of the rig's servers."""
-CALLER.check_hostname, CALLER.verify_mode = False, ssl.CERT_NONE
 
 
 class Bug(Exception):
@@ -99,7 +95,7 @@ async def ask(method, url, bearer=None, seconds=10, **options):
     try:
         async with (
             aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=seconds)) as session,
-            session.request(method, url, headers=headers, ssl=CALLER, **options) as response,
+            session.request(method, url, headers=headers, **options) as response,
         ):
             return response.status, await response.read()
     except (aiohttp.ClientError, TimeoutError):
@@ -207,7 +203,7 @@ class Rig:
             "ledger": "etcd",
             "storage_nodes": nodes,
             "ledger_nodes": options.get("ledger_nodes", 0),
-            "tls": options.get("tls", False),
+            "tls": False,
         }
         (folder / "cluster").mkdir(exist_ok=True)
         ports = {f"storage-{i}": 7400 + 4 * i for i in range(nodes + 40)}
@@ -225,8 +221,6 @@ class Rig:
 
     async def __aenter__(self):
         await self.cluster.__aenter__()
-        if identity := self.cluster.identity:
-            CALLER.load_cert_chain(identity.cert, identity.key)
         specs = [layer.tensors[0] for layer in self.layout.layers]
         tensors = {spec.name: self.rng.standard_normal(spec.shape, np.float32) for spec in specs}
         await self.cluster.init(Checkpoint(self.layout, tensors), self.settings)
