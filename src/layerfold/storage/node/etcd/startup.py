@@ -111,9 +111,9 @@ def decide(
     if me in chosen and (to_restart := _may_outvote(voters, reports, lost) or sorted(useless)):
         return Decision("stop others", f"waiting for {_listed(to_restart)} to restart etcd")
     own = reports[me]
-    # Whoever has yet to take its place would stop it again.
+    # Whoever has yet to take its place would stop it again. One with no log may never take it.
     is_too_soon = _may_vote_unplaced(own, voters) and (
-        chosen or any(reports[name].phase == "starting" for name in active)
+        any(logs[name] for name in chosen) or any(reports[name].phase == "starting" for name in active)
     )
     is_needed = own.position and votes.may_be_needed(own, reports.values(), len(voters))
     if me in chosen or (is_needed and not is_too_soon):
