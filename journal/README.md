@@ -334,6 +334,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The last check of 0.5.0](final-check.md)
 - [The last check of 0.6.0](final-check-of-0.6.0.md)
 - [The last check of 0.7.0](final-check-of-0.7.0.md)
+- [The first tests of 0.8.0](first-tests-of-0.8.0.md)
 - [Promises that had grown weaker](weaker-promises.md)
 - [Reading the manual as a newcomer](reading-the-manual.md)
 - [A quick run, and a quicker whole suite](quick-tests.md)
