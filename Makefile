@@ -76,7 +76,7 @@ test-newest-python: setup
 test-floors: setup
 	scripts/test-floors.sh tests/trust/test_tokens.py tests/trust/test_tls.py tests/trust/test_certs.py \
 		tests/client/test_client.py tests/aggregator/test_operating.py tests/operator/test_commands.py \
-		tests/learning/test_codes.py tests/models/test_sources.py
+		tests/learning/test_codes.py tests/models/test_sources.py tests/support/test_first_decoding.py
 
 test-sanitized: setup
 	LAYERFOLD_FUZZ_RUNS=$(FUZZ_RUNS) scripts/test-sanitized.sh tests/fuzz tests/support/test_wire.py \
