@@ -12,6 +12,7 @@ import sys
 import time
 
 import msgspec
+import psutil
 import tomli_w
 
 from layerfold.errors import Unavailable
@@ -68,6 +69,8 @@ class Node:
 
     def kill(self):
         """Returns once its etcd is dead too. In an fsync, that outlives the node and holds its ports."""
+        if self.process and self.process.returncode is not None and psutil.pid_exists(self.process.pid):
+            self.process = None  # A test has reaped it, and its id has passed to a stranger.
         if self.process:
             with contextlib.suppress(ProcessLookupError):
                 self.signal(signal.SIGKILL)
