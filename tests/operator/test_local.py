@@ -14,6 +14,7 @@ from layerfold.errors import LayerfoldError
 from layerfold.local import LocalCluster, Placement
 from layerfold.local.ports import BLOCK, BLOCKS, Ports
 from layerfold.trust.hosts import peer_port
+from tests.storage.rig import until
 
 
 async def up(folder, *options):
@@ -75,9 +76,18 @@ async def test_a_round_over_tls_with_a_placed_node_that_restarts(start_cluster, 
 
 async def test_a_node_that_cannot_start_says_why_and_the_rest_stop(tmp_path):
     cluster = LocalCluster(tmp_path, aggregators=1, ledger="sqlite", aggregator_settings={"pol_s": 1})
-    with pytest.raises(LayerfoldError, match=r"(?s)aggregator-0 has exited.*pol_s"):
+    with pytest.raises(LayerfoldError, match=r"(?s)aggregator-0 has exited with status 1.*pol_s"):
         await cluster.__aenter__()
     assert not cluster.storage[0].running
+
+
+async def test_a_node_that_crashes_leaves_its_stacks_and_the_signal_is_named(start_cluster):
+    node = (await start_cluster(checkpoint=None, aggregators=0)).storage[0]
+    os.kill(node.pid, signal.SIGSEGV)
+    await until(lambda: not node.running)
+    with pytest.raises(LayerfoldError, match=r"storage-0 has exited on signal 11 \(Segm"):
+        await node.ready()
+    assert "Fatal Python error: Segmentation fault" in node.log_path.read_text()
 
 
 def test_without_etcd_one_node_stands_in_but_never_silently(tmp_path, monkeypatch, capsys):

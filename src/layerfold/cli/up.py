@@ -94,5 +94,6 @@ async def _run(cluster: "LocalCluster", as_json: bool) -> None:
             await asyncio.sleep(_RESTART_S)
             for node in nodes:
                 if not node.running:
-                    print(f"{node.name} has exited, and starts again. See {node.log_path}", file=sys.stderr)
+                    ended = f"{node.name} {await node.ending()}"
+                    print(f"{ended}, and starts again. See {node.log_path}", file=sys.stderr)
                     await node.start(wait=False)

@@ -95,6 +95,9 @@ class Node:
     def core_seconds(self) -> float:
         return self._earlier_core_seconds + (self._process.core_seconds() if self._process else 0.0)
 
+    async def ending(self) -> str:
+        return await self._started().ending()
+
     def failure(self, what: str) -> LayerfoldError:
         lines = self.log_path.read_text(errors="replace").splitlines()[-20:]
         return LayerfoldError("\n".join([f"{self.name} {what}. The end of {self.log_path}:", *lines]))
@@ -109,7 +112,7 @@ class Node:
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=5)) as session:
             while time.monotonic() < deadline:
                 if not process.running:
-                    raise self.failure("has exited")
+                    raise self.failure(await process.ending())
                 try:
                     async with session.get(self.url + path, ssl=self.ssl_context or True) as response:
                         if response.ok:

@@ -77,6 +77,13 @@ class ProcessGroup:
                 await asyncio.sleep(_POLL_S)
         self._leader.wait()
 
+    async def ending(self) -> str:
+        """Words for a leader that no longer runs. What is left of its group is killed."""
+        await self.kill()
+        if (status := self._leader.wait()) < 0:
+            return f"has exited on signal {-status} ({signal.strsignal(-status)})"
+        return f"has exited with status {status}"
+
     def core_seconds(self) -> float:
         if self.returncode is None:
             total = 0.0

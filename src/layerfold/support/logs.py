@@ -1,6 +1,7 @@
 """Logs as one JSON object a line, so that no value can forge a line or a field."""
 
 import contextvars
+import faulthandler
 import json
 import logging
 import os
@@ -98,6 +99,7 @@ def configure(level: int = logging.INFO) -> None:
     handler = _Writer(2)
     handler.setFormatter(_JsonLines())
     logging.basicConfig(level=level, handlers=[handler], force=True)
+    faulthandler.enable(2)  # A crash in native code would leave no word. Its stacks are not JSON.
 
 
 def context_with(**fields: object) -> contextvars.Context:
