@@ -299,6 +299,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [The passes over a commit's bytes](passes-over-a-commit.md)
 - [The cost of a handshake](cost-of-a-handshake.md)
 - [One connection for a turn, at the model's home](one-connection-a-turn.md)
+- [Guessing how much another server's model needs a phone](guessing-needs.md)
 - [A loop's time goes on cold code, not on its count of calls](cold-code.md)
 - [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)

@@ -11,13 +11,19 @@ import pytest
 from msgspec import UNSET, json
 from msgspec.structs import replace
 
+from layerfold.aggregator.admission import offers
+from layerfold.aggregator.admission.gate import Need
 from layerfold.aggregator.admission.offers import Offered
+from layerfold.aggregator.http import passing_on
 from layerfold.aggregator.http.passing_on import PassingOn
-from layerfold.aggregator.placement.messages import Rouse
+from layerfold.aggregator.http.taking_in import TakingIn
+from layerfold.aggregator.placement.guesses import NEED_LASTS_S
+from layerfold.aggregator.placement.messages import Rouse, Weigh, giving
 from layerfold.aggregator.uploads.path import RECEIPT_WAIT_S
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import model_ids, records
-from layerfold.protocol.messages import CheckIn, Profile
+from layerfold.protocol.messages import CheckIn, ComeBack, Invitation, Profile
+from layerfold.protocol.tokens import Caller
 from layerfold.sim import shapes
 from layerfold.storage import connect, scopes
 from layerfold.storage.interfaces import Transaction, under
@@ -337,9 +343,75 @@ async def test_a_check_in_that_offers_models_on_different_servers_gets_the_one_t
     await de.fleet.add("idle", paused=True)
     for server in range(3):
         await de.phones.insist("GET", "/v1/info?model=idle", server=server)
-        offers = [{"model": "idle"}, {"model": "de"}]
-        invitation = await de.phones.invitation(de.phones.token(f"p{server}"), server, models=offers)
+        offered = [{"model": "idle"}, {"model": "de"}]
+        invitation = await de.phones.invitation(de.phones.token(f"p{server}"), server, models=offered)
         assert invitation["base"]["model"] == de.phones.model
+
+
+class Offering:
+    """A server that is the home of "here". The home of "there" needs phones as much as `chance` says."""
+
+    def __init__(self, chance):
+        self.chance, self.invited, self.asks = chance, set(), []
+        self.host = host = mock.MagicMock(served={"here": mock.Mock(gives_way=None), "there": mock.Mock()})
+        host.served["there"].residence.is_home = False
+        self.passing, self.routes = (
+            PassingOn(host, None),
+            mock.Mock(promptly=lambda work, *given: work(*given)),
+        )
+        self.passing._ask = self.answer
+        self.desk = mock.Mock(proven=self.caller, **{"is_beyond.return_value": False})
+        self.desk.need.return_value = Need(True, 0, True, 0.5, 0.0)
+        self.invite = mock.AsyncMock(return_value=mock.Mock(Invitation))
+
+    @staticmethod
+    def caller(token):
+        return Caller("phone", *token.split("/"), "key")
+
+    async def answer(self, _, ask):
+        self.asks.append(type(ask).__name__)
+        if isinstance(ask, Weigh):
+            return giving(Need(True, int(ask.caller in self.invited), True, self.chance, -1.0))
+        self.invited.add(ask.caller)
+        return giving(ComeBack("not_sampled", 1.0, 2.0))
+
+    async def asks_for(self, token, scopes=("here", "there")):
+        self.asks = []
+        here = [Offered(scope, CheckIn(Profile(2)), self.desk, self.invite, None) for scope in scopes]
+        await offers.answer(token, [self.passing.offered(one.name, self.routes, one) for one in here])()
+        return self.asks
+
+
+async def test_another_home_is_asked_once_for_each_makers_newcomers_until_its_answer_is_old(monkeypatch):
+    server = Offering(chance=0.1)
+    monkeypatch.setattr(passing_on, "now_s", lambda: 100.0)
+    asks = [await server.asks_for(token) for token in ("a/p", "a/q", "b/p", "b/q")]
+    assert asks == [["Weigh"], [], ["Weigh"], []]
+    monkeypatch.setattr(passing_on, "now_s", lambda: 100.0 + NEED_LASTS_S)
+    assert await server.asks_for("a/r") == ["Weigh"]
+
+
+async def test_a_phone_that_asks_again_meets_the_model_that_invited_it_whatever_is_guessed(monkeypatch):
+    server = Offering(chance=0.9)
+    monkeypatch.setattr(passing_on, "now_s", lambda: 100.0)
+    assert await server.asks_for("a/p") == ["Weigh", "Admit"]
+    server.chance = 0.1
+    assert [await server.asks_for(token) for token in ("a/q", "a/r")] == [["Weigh"], []]
+    assert await server.asks_for("a/p") == ["Weigh", "Admit"]
+    assert await server.asks_for("a/s") == ["Weigh"]  # A refusal ends the guess.
+
+    server.invited.add(caller := server.caller("a/t"))  # through another server, which asked this one too
+    taking_in = TakingIn(server.host, {"here": server.routes}, None, mock.Mock(), server.passing)
+    server.host.served["here"].desk = server.desk
+    monkeypatch.setattr("layerfold.aggregator.http.taking_in.now_s", lambda: 100.0)
+    taking_in._answer(Weigh("here", CheckIn(Profile(2)), caller))
+    assert await server.asks_for("a/t") == ["Weigh", "Admit"]
+
+
+async def test_a_server_that_is_not_the_first_models_home_guesses_nothing():
+    server = Offering(chance=0.1)
+    for token in "a/p", "a/q":
+        assert await server.asks_for(token, ("there", "here")) == ["Weigh"]
 
 
 async def test_every_server_tells_a_phone_the_home_and_serves_one_that_was_told_another(start):

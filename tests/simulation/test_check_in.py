@@ -10,7 +10,7 @@ from layerfold.aggregator.admission import gate, lots
 from layerfold.aggregator.admission.recall import Recall
 from layerfold.aggregator.fitness import Ailment
 from layerfold.protocol import records, tokens
-from layerfold.protocol.messages import CheckIn, Invitation, Profile
+from layerfold.protocol.messages import CheckIn, Invitation, Offer, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import PACED, Crowd
@@ -132,6 +132,23 @@ def test_a_forged_token_learns_neither_of_a_visit_nor_of_the_phones_wait():
         before, own, after = (server.core.desk.check_in(one, request) for one in (forged, genuine, forged))
         assert own.after_s < 20 < before.after_s == after.after_s
         assert before.after_s != pytest.approx(1000 * own.after_s, rel=2e-4)
+
+    simulate(main)
+
+
+def test_a_token_that_another_server_found_genuine_is_judged_again_but_for_its_signature():
+    async def main(world):
+        [server] = await world.start(servers=1)
+        desk, good = server.core.desk, token("p", "acme")
+        caller = desk.proven(good)
+        with mock.patch.object(tokens, "_loaded", side_effect=AssertionError):
+            offering = CheckIn(PROFILE, models=(Offer("default"),))
+            assert isinstance(await desk.invite(desk.check_in(good, offering, caller)), Invitation)
+            with (
+                mock.patch.object(tokens.time, "time", return_value=2**40),
+                pytest.raises(Refusal, match="expired"),
+            ):
+                await desk.invite(desk.check_in(good, CheckIn(PROFILE), caller))
 
     simulate(main)
 

@@ -104,10 +104,13 @@ def bytes_of(part: str) -> bytes:
     return binascii.a2b_base64(part.encode("ascii").translate(_URL_SAFE) + b"==")
 
 
-def signed_claims(token: str, *keys: Mapping[str, str]) -> tuple[str, str, dict[str, Any]]:
+def signed_claims(
+    token: str, *keys: Mapping[str, str], signed_by: str = ""
+) -> tuple[str, str, dict[str, Any]]:
     """The id of the key that signed it, that key, and what it says. No claim has been judged.
 
     This is a check-in's largest cost, and `jwt.decode` takes over twice as long (journal/lighter-loop.md).
+    `signed_by` is the id of a key whose signature on this very token has been checked already.
     """
     if not (parts := _COMPACT.fullmatch(token)):
         _key_named_in(token.partition(".")[0])  # Another algorithm is worth naming.
@@ -120,7 +123,8 @@ def signed_claims(token: str, *keys: Mapping[str, str]) -> tuple[str, str, dict[
     else:
         raise jwt.InvalidKeyError(_UNKNOWN_KEY)
     try:
-        _loaded(public).verify(bytes_of(signature) + signed.encode())
+        if not (signed_by and signed_by == key_id(public)):
+            _loaded(public).verify(bytes_of(signature) + signed.encode())
         claims = json.loads(bytes_of(payload))
     except BadSignatureError:
         raise jwt.InvalidSignatureError(_ALTERED) from None
@@ -137,10 +141,11 @@ def verify(
     operators: Mapping[str, str],
     cluster: str = "",
     bound_keys: Collection[str] = (),
+    signed_by: str = "",
 ) -> Caller:
     """The tokens of `bound_keys` must name the cluster."""
     try:
-        kid, public, claims = signed_claims(token, *makers.values(), operators)
+        kid, public, claims = signed_claims(token, *makers.values(), operators, signed_by=signed_by)
         role, maker = _role(claims.get("aud")), str(claims.get("iss", ""))
         if (makers.get(maker, {}) if role in MAKERS_ROLES else operators).get(kid) != public:
             raise jwt.InvalidKeyError(_UNKNOWN_KEY)

@@ -54,20 +54,20 @@ class Candidate(NamedTuple):
     """If its token has been found genuine."""
 
 
-def _verified(state: State | Bare, token: str) -> tokens.Caller:
+def _verified(state: State | Bare, token: str, signed_by: str = "") -> tokens.Caller:
     config, secrets = state.view.config, state.view.secrets
     cluster = keyring.cluster_id(secrets.keyring, secrets.first_key)
     is_real = state.view.is_public and not config.settings.simulated_phones
     return tokens.verify(
-        token, config.makers, config.operators, cluster, config.bound_keys if is_real else ()
+        token, config.makers, config.operators, cluster, config.bound_keys if is_real else (), signed_by
     )
 
 
 def authenticate(
-    state: State | Bare, token: str, *roles: tokens.Role, for_any_model: bool = False
+    state: State | Bare, token: str, *roles: tokens.Role, for_any_model: bool = False, signed_by: str = ""
 ) -> tokens.Caller:
     """With no `roles`, any will do."""
-    caller = _verified(state, token)
+    caller = _verified(state, token, signed_by)
     if caller.role in tokens.MAKERS_ROLES and lost_rounds.holds_the_round(state.view.config.loss):
         raise Refusal(
             Reason.UNAVAILABLE, "the ledger was rescued, and may not know that a key was revoked", 30
@@ -232,9 +232,8 @@ class Desk:
         phone = tickets.phone_key(caller.maker, caller.subject) if caller else None
         view, book = state = await self._tracker.fresh_in_time(phone)
         self._require_fit(view)
-        # Another of the offered models may have found it genuine, by rules that are less strict.
-        if caller is None or request.models or caller.key_id not in view.config.makers.get(caller.maker, ()):
-            caller = authenticate(state, token, "phone")
+        # Another model or server may have found it genuine, by other rules or another date.
+        caller = authenticate(state, token, "phone", signed_by=caller.key_id if caller else "")
         require_version(state, request.seen_version)
         applicant = Applicant.of(
             view, caller.maker, caller.subject, request.profile, is_proven=True, token=token

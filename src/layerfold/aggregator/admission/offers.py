@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -21,6 +21,8 @@ class Away(NamedTuple):
     """Asks the model's home."""
 
     need: Callable[[Caller], Awaitable[Need | None]]
+    guess: Callable[[Caller], Need | None]
+    """From what the home has lately said of another phone. None if it must be asked."""
     answer: Callable[[str, Caller | None], Awaitable[Answer]]
 
 
@@ -67,27 +69,30 @@ def _from_the_neediest(token: str, caller: Caller, offers: Sequence[Offered]) ->
     allowed = [one for one in allowed if not one.desk.is_beyond(one.request)] or allowed
     if len(allowed) < 2 or caller.role != "phone":
         return (allowed or offers)[0].answer(token, caller if allowed and caller.role == "phone" else None)
-    if not any(one.away for one in allowed):
-        return _by_need(token, caller, allowed, [one.desk.need(caller, one.request) for one in allowed])
+    away = {at: one.away for at, one in enumerate(allowed) if one.away}
+    # Only the first model's home hears of each of a phone's check-ins, and so knows a newcomer.
+    told = {at: None if allowed[0].away else home.guess(caller) for at, home in away.items()}
+    if all(told.values()):
+        return _by_need(token, caller, allowed, told)
+
+    async def ask(at: int) -> None:
+        with contextlib.suppress(Refusal):
+            told[at] = await away[at].need(caller)
 
     async def after_asking() -> Answer:
-        got = _by_need(token, caller, allowed, await asyncio.gather(*(_need(one, caller) for one in allowed)))
+        asks = [ask(at) for at, need in told.items() if not need]
+        await (asyncio.gather(*asks) if asks[1:] else asks[0])
+        got = _by_need(token, caller, allowed, told)
         return got if isinstance(got, ComeBack) else await got()
 
     return after_asking
 
 
-async def _need(offered: Offered, caller: Caller) -> Need | None:
-    if not offered.away:
-        return offered.desk.need(caller, offered.request)
-    with contextlib.suppress(Refusal):
-        return await offered.away.need(caller)
-    return None
-
-
 def _by_need(
-    token: str, caller: Caller, allowed: Sequence[Offered], found: Sequence[Need | None]
+    token: str, caller: Caller, allowed: Sequence[Offered], told: Mapping[int, Need | None]
 ) -> ComeBack | Later:
+    """`told` has the needs of the models that live elsewhere, by their place in `allowed`."""
+    found = [told[at] if one.away else one.desk.need(caller, one.request) for at, one in enumerate(allowed)]
     needs = [(need, one) for need, one in zip(found, allowed, strict=True) if need]
     if not needs:
         return allowed[0].answer(token)

@@ -23,6 +23,7 @@ from layerfold.aggregator.http.plain_requests import Call
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.placement.bodies import Passage
+from layerfold.aggregator.placement.guesses import Guesses
 from layerfold.aggregator.placement.lines import Line
 from layerfold.aggregator.placement.messages import Admit, Ask, Hello, LookUp, Reply, Rouse, Upload, Weigh
 from layerfold.aggregator.placement.residence import Way
@@ -77,6 +78,7 @@ class PassingOn:
         """Since when each server that has just left the cluster had been out of reach."""
         self.passages = defaultdict[str, set[Passage]](set)
         """By scope."""
+        self.guesses = Guesses()
         self._of_phones = Counter[str]()
         self._roused_until_s: dict[str, float] = {}
         self._called_s: dict[str, float] = {}
@@ -182,6 +184,7 @@ class PassingOn:
             return here
         away = Away(
             lambda caller: routes.promptly(self._need, scope, here, caller),
+            lambda caller: self.guesses.need(scope, caller, now_s()),
             partial(self._admit_if_genuine, routes, scope, here),
         )
         return here._replace(away=away)
@@ -189,15 +192,19 @@ class PassingOn:
     async def _need(self, scope: str, here: Offered, caller: Caller) -> Need | None:
         names = self._steward.for_check_in(scope, tickets.phone_key(caller.maker, caller.subject))
         reply = await self._ask(names, Weigh(scope, here.request, caller))
-        return (
-            cast(Need | None, _value(reply, Need | None)) if reply else here.desk.need(caller, here.request)
-        )
+        if not reply:
+            return here.desk.need(caller, here.request)
+        if need := cast(Need | None, _value(reply, Need | None)):
+            self.guesses.note_need(scope, caller, need, now_s())
+        return need
 
     async def _admit_if_genuine(
         self, routes: PhoneRoutes, scope: str, here: Offered, token: str, caller: Caller | None
     ) -> Answer:
         """A stranger takes no place that a phone needs. The home judges the rest of the token."""
-        if not (caller or here.desk.is_signed(token)):
+        if caller:
+            self.guesses.note_phone(caller, now_s())
+        elif not (caller := here.desk.proven(token)):
             try:
                 await routes.among_strangers(here.desk.require_signed, token)
             except Refusal as refusal:
@@ -209,7 +216,9 @@ class PassingOn:
         names = self._steward.for_check_in(scope, tickets.phone_key(*lots.claimed(token) or ("", "")))
         if reply := await self._ask(names, Admit(scope, token, here.request, caller)):
             metrics.passed_on.labels("check_in").inc()
-            return cast(Answer, _value(reply, Answer))
+            if isinstance(answer := cast(Answer, _value(reply, Answer)), ComeBack) and caller:
+                self.guesses.note_no_place(scope, caller)
+            return answer
         await self._steward.aggregator(scope).serves_soon()
         got = here.answer(token, caller)
         return got if isinstance(got, ComeBack) else await got()

@@ -120,6 +120,7 @@ class TakingIn:
                     got = routes.offered("", ask.request).answer(ask.token, ask.caller)
                     return giving(got) if isinstance(got, ComeBack) else self._reply(ask.scope, got)
                 case messages.Weigh():
+                    self._out.guesses.note_phone(ask.caller, now_s())
                     return giving(aggregator.desk.need(ask.caller, ask.request))
                 case messages.LookUp():
                     return self._reply(ask.scope, lambda: routes.look_up(ask.ticket, ask.digest))
