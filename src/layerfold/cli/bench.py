@@ -278,6 +278,7 @@ def local(
         sealed_files=sealed_files,
         faults=Faults(blow=blow, at_close=at_close, dark=dark, restart=options["restart"]),
         has_timeline=timeline,
+        is_trained=True,
     )
     has_idle = options["speed"] == 1 and not (timeline or dark or masked)
     playing = several.run(plan, models, has_idle, _say) if models else run(plan, _say)

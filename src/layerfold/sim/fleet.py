@@ -103,7 +103,7 @@ class Fleet:
         self._holders = holders
         self._receipts_of_round = receipts_of_round
         self._last_invited: set[strangers.Name] = set()
-        self._settings, self._tls, self._on_outcome = settings, tls, on_outcome
+        self._settings, self._dialler, self._on_outcome = settings, Dialler(tls), on_outcome
         self._workers, self._open = asyncio.Semaphore(settings.workers), asyncio.Semaphore(settings.most_open)
         self._quota = asyncio.Semaphore(settings.quota if settings.quota is not None else 1 << 62)
         self._logs: dict[int, RoundLog] = {}
@@ -115,6 +115,11 @@ class Fleet:
         self.check_ins = self.counted = 0
         self.making_s = 0.0
         """How long workers spent making and hashing updates, and so gave the servers nothing to do."""
+
+    @property
+    def connections(self) -> int:
+        """That its phones have made."""
+        return self._dialler.connections
 
     async def rounds(self, count: int) -> AsyncGenerator[RoundReport, None]:
         """Play the open round and those after it. Phones go on while the caller handles a report."""
@@ -132,7 +137,6 @@ class Fleet:
             await asyncio.wait([runner])
 
     async def _run(self, count: int, report: Callable[[RoundReport], None]) -> None:
-        self._dialler = Dialler(self._tls)
         async with connector.open_session(self._dialler, self._settings.shares_lines) as self._session:
             self._clients = await Clients.of(self._urls, self._session, _PATIENT)
             await self._play_rounds(count, report)

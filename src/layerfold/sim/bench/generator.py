@@ -66,6 +66,7 @@ async def _round(fleet: Fleet, load: Load, source: PayloadSource) -> Record:
                 making_s=fleet.making_s,
                 workers=load.fleet.workers,
                 check_ins=fleet.check_ins,
+                connections=fleet.connections,
             )
         )
 

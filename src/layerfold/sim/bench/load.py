@@ -71,6 +71,7 @@ class Generator(Struct, frozen=True, kw_only=True):
     making_s: float
     workers: int
     check_ins: int
+    connections: int = 0
 
 
 class Record(Struct, frozen=True, kw_only=True):

@@ -21,7 +21,7 @@ from layerfold.protocol import model_ids
 from layerfold.protocol.names import Bundle
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim import shapes
-from layerfold.sim.bench import figures, overload
+from layerfold.sim.bench import figures, overload, trained
 from layerfold.sim.bench.faults import Faults, Struck, Victim, lit_nodes, strike
 from layerfold.sim.bench.faults import choose as choose
 from layerfold.sim.bench.load import Load, Record, RunningLoad, prepare
@@ -57,6 +57,8 @@ class Bench:
     sealed_files: bool = False
     faults: Faults = field(default_factory=Faults)
     has_timeline: bool = False
+    is_trained: bool = False
+    """Its models begin as after many rounds, where their settings allow."""
     module: str = "layerfold"
     """The program that runs the servers."""
 
@@ -138,10 +140,12 @@ async def fresh_cluster(
                 placements=_set_cores_aside(bench),
             ) as cluster,
         ):
-            await cluster.init(shapes.checkpoint(bench.shape, bench.load.seed), settings)
-            await asyncio.to_thread(
-                write_pool, pool, shapes.layout(bench.shape), bench.load.wire, bench.load.seed
-            )
+            layout, seed = shapes.layout(bench.shape), bench.load.seed
+            await asyncio.to_thread(write_pool, pool, layout, bench.load.wire, seed)
+            if bench.is_trained and trained.can_begin_so(settings):
+                await trained.init(cluster, await trained.version(layout, settings, seed))
+            else:
+                await cluster.init(shapes.filled(layout, seed), settings)
             yield cluster, pool
 
 

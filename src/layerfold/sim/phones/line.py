@@ -70,6 +70,7 @@ class Dialler:
     """Checks certificates, never resumes a session, and picks the ciphers and key exchange that phones do."""
 
     def __init__(self, trust: Trust) -> None:
+        self.connections = 0
         self._context = context = SSL.Context(SSL.TLS_CLIENT_METHOD)
         context.set_verify(SSL.VERIFY_PEER)
         context.set_options(SSL.OP_IGNORE_UNEXPECTED_EOF)
@@ -101,4 +102,5 @@ class Dialler:
         except BaseException:
             connection.close()
             raise
+        self.connections += 1
         return Line(connection, link)

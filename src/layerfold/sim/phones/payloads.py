@@ -35,7 +35,7 @@ Choice = Literal["skewed", "priced", "same"]
 
 _VARIANTS = 3
 _THREADS = min(8, os.cpu_count() or 1)
-_DELTA_SCALE = 2e-4
+DELTA_SCALE = 2e-4
 
 
 class Assembled(NamedTuple):
@@ -69,7 +69,7 @@ def write_pool(directory: Path, layout: Layout, wire: Wire, seed: int) -> None:
     def write(layer: int) -> None:
         for variant in range(_VARIANTS):
             rng = np.random.default_rng([seed, layer, variant])
-            values = shapes.generate(layout.layers[layer], _DELTA_SCALE, rng)
+            values = shapes.generate(layout.layers[layer], DELTA_SCALE, rng)
             _path(directory, layer, variant).write_bytes(encode_update(layout, {layer: values}, 1, wire))
 
     directory.mkdir(exist_ok=True)

@@ -13,6 +13,7 @@ MAKER_SHARES = (0.24, 0.19, 0.15, 0.12, 0.10, 0.08, 0.06, 0.04, 0.02)
 MAKER_TIERS = (-0.9, 0.2, 1.2, -0.4, 0.7, -1.3, 0.4, 1.5, -0.7)
 """How dear each maker's phones are. Weighted by share, the mean is near 0."""
 MAKERS = tuple(f"maker-{index}" for index in range(len(MAKER_SHARES)))
+MEDIAN_EXAMPLES = 24
 
 _HARDWARE_NOISE = 0.6
 _HARDWARE = NormalDist(0.0, 1.02)
@@ -72,7 +73,7 @@ class Population:
         # A phone can only estimate its class, so the class tells less than the hidden score does.
         device_class = min(3, max(0, int(4 * rng.gauss(hardware, 0.1))))
         uplink_mbit_s = max(1.0, rng.lognormvariate(math.log(8 + 12 * hardware), 0.6))
-        examples, seed = math.ceil(rng.lognormvariate(math.log(24), 0.8)), rng.getrandbits(63)
+        examples, seed = math.ceil(rng.lognormvariate(math.log(MEDIAN_EXAMPLES), 0.8)), rng.getrandbits(63)
         if rng.random() < self.recomputing:
             reach = 0
         return Phone(

@@ -19,15 +19,17 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from nacl.signing import SigningKey
 
+from layerfold.protocol.layout import Layer
+from layerfold.protocol.messages import LayerFiles
 from layerfold.support.pages import huge_buffer
 
 _PIECE_BYTES = 64 << 10
 _WRITE_BYTES = 1 << 20
 _TRIES = 7
-_VERSION_BYTES_A_VALUE = 12
-"""A weight and the optimiser's two moments."""
 _STEP_PASSES = 12
-"""The arithmetic operations of one Adam step, for each value."""
+"""For each value: the mean, three running means, the noise, two lengths, the step, the average, 6 bits."""
+_PRODUCT_SIDE = 768
+_STATE_HEADER_BYTES = 1024
 
 
 class Prices(NamedTuple):
@@ -39,6 +41,8 @@ class Prices(NamedTuple):
     digest: float
     write: float
     add: float
+    flop: float
+    """In a product of float32 matrices."""
     connection: float
     check: float
     sign: float
@@ -52,6 +56,9 @@ class Work(NamedTuple):
     uploaded_values: float
     committed_bytes: float
     parameters: float
+    """This and the next two are of the layers that changed."""
+    step_flops: float
+    version_bytes: float
     copies: float
     """Bytes stored for each byte that is saved."""
     connections: float
@@ -118,6 +125,7 @@ def measure(folder: Path) -> Prices:
     public = own.public_key()
     values = np.zeros((2, _PIECE_BYTES // 4), np.int32)
     total, term = values
+    left, right, product = np.ones((3, _PRODUCT_SIDE, _PRODUCT_SIDE), np.float32)
 
     def handshake() -> None:
         ec.generate_private_key(ec.SECP256R1()).exchange(ec.ECDH(), public)
@@ -132,11 +140,35 @@ def measure(folder: Path) -> Prices:
         digest=_least_s(lambda: xxhash.xxh3_128_digest(piece), 200) / len(piece),
         write=write,
         add=_least_s(lambda: np.add(total, term, out=total), 200) / len(total),
+        flop=_least_s(lambda: np.matmul(left, right, out=product), 2, time.process_time)
+        / (2 * _PRODUCT_SIDE**3),
         connection=connection + _least_s(handshake, 30),
         check=_least_s(lambda: signer.verify_key.verify(signed), 30),
         sign=_least_s(lambda: signer.sign(bytes(200)), 30),
         sync_wait_s=sync_wait_s,
     )
+
+
+def is_whitened(layer: Layer, files: LayerFiles) -> bool:
+    """Muon's state has 6 bytes a value, and a whitened one's 8 and its covariances."""
+    return bool(files.state and files.state.size_bytes > 8 * layer.size + _STATE_HEADER_BYTES)
+
+
+def step_flops(layer: Layer, files: LayerFiles) -> float:
+    """Of the step that made these files, if it wastes nothing on symmetric or triangular matrices.
+
+    Whitening has four products or solves with each side's covariance, and factors each once. Muon needs at
+    least a matrix's product with itself, and one more to apply the result.
+    """
+    sides = [sorted(one.shape) for one in layer.tensors if len(one.shape) == 2]
+    if is_whitened(layer, files):
+        return sum(4 * short * long * (short + long) + (short**3 + long**3) / 3 for short, long in sides)
+    return sum(3 * short * short * long for short, long in sides)
+
+
+def needed_bytes(files: LayerFiles) -> int:
+    """What the next step and the next phones read. The files in 16 and 8 bits could be made on demand."""
+    return sum(one.size_bytes for one in (files.float32, files.state, files.average, files.int6) if one)
 
 
 def core_seconds(work: Work, prices: Prices) -> dict[str, float]:
@@ -150,5 +182,7 @@ def core_seconds(work: Work, prices: Prices) -> dict[str, float]:
         "requests": work.connections * prices.connection
         + work.check_ins * prices.check
         + work.receipts * prices.sign,
-        "closes": work.parameters * (_STEP_PASSES * prices.add + _VERSION_BYTES_A_VALUE * saved),
+        "closes": work.parameters * _STEP_PASSES * prices.add
+        + work.step_flops * prices.flop
+        + work.version_bytes * saved,
     }

@@ -20,7 +20,7 @@ _COUNTED = {
     "uploads": "{uploaded_gb} GB × (receive + cipher + hash), and one add for each value",
     "commits": "{committed_gb} GB × (cipher + hash + {copies} copies over TLS to disk)",
     "requests": "{connections} handshakes, {check_ins} checks and {receipts} signatures",
-    "closes": "{parameters} values × (Adam's step + 12 bytes saved as a commit's are)",
+    "closes": "{parameters} values × 12 passes, {step_gflop} GFLOP, and {version_gb} GB saved as commits are",
 }
 
 
@@ -45,6 +45,7 @@ def _limits(result: Figures, timeline: Figures) -> str:
     amounts = work | {
         name.replace("bytes", "gb"): amount / 1e9 for name, amount in work.items() if "bytes" in name
     }
+    amounts["step_gflop"] = work["step_flops"] / 1e9
     words = {name: _cell(amount) for name, amount in amounts.items()}
     cores = timeline["cores"]
     return _table(
@@ -108,6 +109,7 @@ def markdown(result: Figures) -> str:
     if "activity" in timeline:
         parts = [_limits(result, timeline), *parts, _activity(timeline["activity"])]
         notes |= {
+            "The new versions": timeline["versions"],
             "Core-seconds by role": result["core_seconds_by_role"],
             "Aggregators' core-seconds by thread": result["aggregator_core_seconds_by_thread"],
             "At the servers": {

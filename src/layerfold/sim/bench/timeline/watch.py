@@ -5,6 +5,8 @@ import os
 from collections.abc import Mapping, Sequence
 
 from layerfold.local import LocalCluster, Node
+from layerfold.protocol.layout import Layer
+from layerfold.protocol.messages import LayerFiles, Manifest
 from layerfold.protocol.settings import RoundSettings
 from layerfold.sim.bench import figures
 from layerfold.sim.bench.faults import Struck
@@ -43,6 +45,22 @@ def of_records(
     }
 
 
+def _changed(manifest: Manifest) -> list[tuple[Layer, LayerFiles]]:
+    outcomes = manifest.round.layers if manifest.round else ()
+    every = zip(manifest.layout.layers, manifest.layers, outcomes, strict=True)
+    return [(layer, files) for layer, files, outcome in every if outcome.applied]
+
+
+def _of_versions(records: Mapping[str, Record]) -> figures.Figures:
+    changed = [one for record in records.values() for one in _changed(record.manifest)]
+    return {
+        "changed_layers": len(changed),
+        "whitened": sum(floors.is_whitened(*one) for one in changed),
+        "averaged": sum(bool(files.average) for _, files in changed),
+        "gb": sum(one.size_bytes for _, files in changed for one in files.stored()) / 1e9,
+    }
+
+
 class Watch:
     def __init__(self, cluster: LocalCluster, lit: Sequence[Node]) -> None:
         self._cluster = cluster
@@ -72,6 +90,7 @@ class Watch:
         receipts = (one.ended_at for each in records.values() for one in each.outcomes if one.receipt)
         return found | {
             "cores": len(os.sched_getaffinity(0)),
+            "versions": _of_versions(records),
             "work": work._asdict(),
             "prices_ns": {name: 1e9 * price for name, price in prices._asdict().items()},
             "floor_core_seconds": floors.core_seconds(work, prices),
@@ -91,6 +110,7 @@ class Watch:
         counted = [one for one in outcomes if one.receipt]
         sizes = {name: [one.size for one in each.manifest.layout.layers] for name, each in records.items()}
         check_ins = sum(one.check_ins for record in records.values() for one in record.generators)
+        changed = [one for record in records.values() for one in _changed(record.manifest)]
         return floors.Work(
             downloaded_bytes=sum(one.downloaded_bytes for one in outcomes),
             uploaded_bytes=sum(one.size_bytes for one in counted),
@@ -101,9 +121,11 @@ class Watch:
                 for layer in (one.layers if one.receipt else ())
             ),
             committed_bytes=self._counters.totals["commit_bytes_total"],
-            parameters=sum(map(sum, sizes.values())),
+            parameters=sum(layer.size for layer, _ in changed),
+            step_flops=sum(floors.step_flops(*one) for one in changed),
+            version_bytes=sum(floors.needed_bytes(files) for _, files in changed),
             copies=self._copies,
-            connections=check_ins + len(counted),
+            connections=sum(one.connections for record in records.values() for one in record.generators),
             check_ins=check_ins,
             receipts=len(counted),
         )
