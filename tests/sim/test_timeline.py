@@ -10,7 +10,13 @@ import time
 import numpy as np
 import pytest
 
-from layerfold.sim.bench import several
+from layerfold.learning import optimiser
+from layerfold.learning.rates import Rule
+from layerfold.learning.state import decode_state
+from layerfold.protocol import weights
+from layerfold.protocol.settings import RoundSettings
+from layerfold.sim import shapes
+from layerfold.sim.bench import several, trained
 from layerfold.sim.bench.timeline import floors, phases
 from layerfold.sim.bench.timeline.activity import Activity
 from layerfold.sim.bench.timeline.counters import Counters
@@ -77,3 +83,21 @@ async def test_a_frozen_process_is_told_from_one_that_spins():
         for process in spinning, frozen:
             process.kill()
             process.wait()
+
+
+async def test_the_first_step_of_a_generated_model_is_whitened_and_averaged_by_the_servers_own_rules():
+    layout, settings = shapes.of_sizes([187_500]), RoundSettings()
+    first, (layer,) = await trained.version(layout, settings, seed=1), layout.layers
+    (files,) = first.manifest.layers
+    assert files.state
+    assert floors.is_whitened(layer, files)
+    pace = decode_state(first.data[first.manifest.learning.name]).paces[0]
+    state, mean = (
+        weights.decode_state(first.data[files.state.name]),
+        shapes.generate(layer, 2e-4, np.random.default_rng(2)),
+    )
+    rule = Rule(1.0, pace, whitening=1.0)
+    step = optimiser.step(settings.learning, layer, mean, mean, state, files.steps, rule)
+    assert step.pace
+    assert step.pace.whitening == 1
+    assert optimiser.averaged(mean, step.weights, optimiser.age_after(files.known_age, step.pace)) is not None

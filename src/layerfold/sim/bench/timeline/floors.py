@@ -76,13 +76,21 @@ def _least_s(work: Callable[[], object], times: int, clock: Callable[[], float] 
     return min(one_try() for _ in range(_TRIES))
 
 
+def _listener() -> socket.socket:
+    """On IPv6 if there is any, since `benchmarks/far.py` delays the other loopback."""
+    try:
+        return socket.create_server(("::1", 0), family=socket.AF_INET6)
+    except OSError:
+        return socket.create_server(("127.0.0.1", 0))
+
+
 def _socket_prices(piece: bytes) -> tuple[float, float, float]:
     """Of sending a byte, of receiving one, and of the server's end of a connection."""
     inbox = bytearray(len(piece))
     spent_s = []
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    with _listener() as listener:
         for _ in range(_TRIES * 10):
-            with socket.create_connection(listener.getsockname()) as near:
+            with socket.create_connection(listener.getsockname()[:2]) as near:
                 began_s = time.thread_time()
                 far = listener.accept()[0]
                 connection_s = time.thread_time() - began_s
