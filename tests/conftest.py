@@ -42,6 +42,15 @@ def own_ports():
 
 
 @pytest.fixture
+def only_loopback():
+    from tests.kit.loopback import fenced_in
+
+    with fenced_in() as refused:
+        yield
+    assert not refused, "the test tried to reach other hosts"
+
+
+@pytest.fixture
 def tiny_checkpoint():
     """Four blocks of 72 values, a frozen embedding and one asset."""
     layers = tuple(

@@ -419,7 +419,7 @@ async def test_every_server_tells_a_phone_the_home_and_serves_one_that_was_told_
     phones, homes = de.phones, [de.cluster.urls[de.home]]
     for server in range(3):
         token = phones.token(f"p{server}")
-        assert (await phones.invitation(token, server, homes=["http://gone.test"]))["homes"] == homes
+        assert (await phones.invitation(token, server, homes=["http://127.0.0.1:1"]))["homes"] == homes
     await de.cluster.operator_of("de").pause()
 
     async def come_back():

@@ -11,6 +11,8 @@ from layerfold.storage import sites
 from layerfold.trust.hosts import Hosts
 from tests.kit.kubernetes import ROOT, TOOLS
 
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
 needs_helm = pytest.mark.skipif(not TOOLS.exists(), reason="run scripts/install-kubernetes.sh")
 
 

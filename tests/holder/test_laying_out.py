@@ -19,6 +19,8 @@ from layerfold.trust import keys
 from tests.kit.holders import open_layer
 from tests.kit.masked import Operator, Parties
 
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
 
 def certs(folder, **changes):
     return deployment.write(folder, deployment.read_hosts(folder).changed(**changes))

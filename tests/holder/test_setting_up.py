@@ -13,6 +13,8 @@ from layerfold.support import config
 from layerfold.trust import keys
 from layerfold.trust.hosts import Hosts
 
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
 
 @pytest.fixture
 def folder(tmp_path):

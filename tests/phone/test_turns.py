@@ -176,7 +176,7 @@ async def test_only_a_sound_kit_that_the_cluster_signed_is_run(start_cluster, ti
 @by_both_hosts
 async def test_an_apps_mistake_is_named(phone_in):
     _, phone = await phone_in()
-    mistakes = {"root_key": "abc", "cluster": "", "urls": ["example.test"], "token": "a b", "budget": 0}
+    mistakes = {"root_key": "abc", "cluster": "", "urls": ["localhost"], "token": "a b", "budget": 0}
     for name, value in mistakes.items():
         done = await phone.turn(**{name: value})
         assert done.status == "bad_argument" and {"urls": "address"}.get(name, name) in done.message

@@ -29,6 +29,8 @@ from layerfold.trust.authority import Authority
 from layerfold.trust.hosts import Hosts
 from tests.support.python_tls import server_context
 
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
 
 def certs(folder, **changes):
     changed, _ = deployment.write(folder, deployment.read_hosts(folder).changed(**changes))

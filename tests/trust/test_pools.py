@@ -30,6 +30,8 @@ from layerfold.trust import keys
 from tests.support.python_tls import server_context
 from tests.trust.callers import layerfold
 
+pytestmark = pytest.mark.usefixtures("only_loopback")
+
 POOL = "pool.fl.test"
 
 
