@@ -142,10 +142,14 @@ def check_limits(rounds, report):
     in_order = sorted(itertools.chain(*rounds.values()), key=lambda one: one.number)
     for index, stated in enumerate(boast.layers):
         report.require(first.rogue(index, "weight") == 1, "one_vote", "in the first round, layer", index)
-        heavy = boast.rogue(index, "weight")
+        # The clip is three usual norms. It is still catching up with "grow", so any maker may be cut.
+        last, far = rounds["grow"][-2], 10 * stated["clip"] / 3
+        left = {m: 1 / 3 if statistics.median(last.of(m, index, "norm")) > far else 1 for m in MAKERS}
+        heavy = boast.rogue(index, "weight") * left[MAKERS[0]] / left[ROGUE]
         report.require(1 < heavy <= 4.04, "one_vote", "a phone weighs", heavy, "in layer", index)
         part = sum(boast.of(ROGUE, index, "weight")) / stated["weight"]
-        report.require(stated["rate"] <= 1.01 * 0.5 / part, "one_vote", "a maker has", part, "of", stated)
+        allowed = max(0.5, left[ROGUE] / sum(left.values()))
+        report.require(stated["rate"] <= 1.01 * allowed / part, "one_vote", "a maker has", part, "of", stated)
         for before, now in itertools.pairwise(in_order[1:]):
             rise = now.layers[index]["clip"] / before.layers[index]["clip"]
             report.require(rise <= 1.501, "one_vote", "a clip rose by", rise, "in round", now.number)
