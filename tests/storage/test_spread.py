@@ -450,6 +450,18 @@ def test_a_version_leaves_its_writer_once_and_the_nodes_share_the_copying(run, c
     run(main, count)
 
 
+@pytest.mark.parametrize("count", [4, 15, 55])
+def test_the_nodes_share_the_copying_with_the_worst_of_luck(run, count, monkeypatch):
+    monkeypatch.setattr(messages, "SHARED_BYTES", 0)
+    monkeypatch.setattr(spread.random, "sample", lambda peers, _: list(peers))
+
+    async def main(cluster):
+        await asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in a_version(24)))
+        assert max(node.copies for node in cluster.nodes) <= 2 * 24
+
+    run(main, count)
+
+
 def in_two_sites(cluster):
     for index, node in enumerate(cluster.nodes):
         node.distance_s = 0.05 if index % 2 else 0.001

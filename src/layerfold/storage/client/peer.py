@@ -80,6 +80,8 @@ class Peer:
         """It did not answer when it was last sounded."""
         self.could_write_s = -math.inf
         """When it last took a write, or said that it could."""
+        self.relayed = 0.0
+        """How much of the copying between nodes it has lately been given."""
         self.lagged_writes = 0
         """How many running have taken it much longer than a sound node."""
         self._round_trips_s: deque[float] = deque(maxlen=2)

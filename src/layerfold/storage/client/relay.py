@@ -6,6 +6,7 @@ changes who sends the bytes, and nothing of when a write is done: journal/relaye
 
 import asyncio
 import contextlib
+import math
 import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -22,6 +23,8 @@ _LEAST_NODES = 4
 """With fewer, the writer sends three copies at most, and no node has to read its disk for another."""
 _COPIES_AT_ONCE = 2
 """From each node that has the batch, so those triple with each hop."""
+_MEMORY = 0.97
+"""For each batch. A node that joins is first for a few batches, and not until it has caught up."""
 _DISK_BYTES_PER_S = 250e6
 """About what a node stores while it also reads for others."""
 _FAR_S = 0.005
@@ -41,6 +44,14 @@ def far_among(peers: Sequence[Peer], size_bytes: int) -> dict[Peer, float]:
         return {}
     far = (peer for peer in peers if not 0 < peer.link.distance_s < min(known_s) + _FAR_S)
     return {peer: peer.journey_s(size_bytes) for peer in far}
+
+
+def in_turn(peers: Sequence[Peer]) -> list[Peer]:
+    """The first nodes send most, so those that have lately sent least lead. One on trial comes last."""
+    order = sorted(peers, key=lambda peer: (not peer.is_trusted, peer.relayed))
+    for place, peer in enumerate(order, 1):
+        peer.relayed = _MEMORY * peer.relayed + math.log(len(order) / place)  # As the hops that are left.
+    return order
 
 
 class Relay:

@@ -13,7 +13,7 @@ from layerfold.errors import NoRoom, Unavailable
 from layerfold.protocol import names
 from layerfold.storage import messages
 from layerfold.storage.client.peer import REQUEST_BYTES, Peer, Transfer, best_first
-from layerfold.storage.client.relay import Relay
+from layerfold.storage.client.relay import Relay, in_turn
 from layerfold.storage.client.transfer import OtherHash
 from layerfold.storage.coding import pieces, rule
 from layerfold.support.sharing import wait_for_event
@@ -127,8 +127,8 @@ class _Spread:
         # A node that has let us down is tried with a piece for which nothing waits.
         first = [peer for peer in self._peers if peer.is_trusted or peer.is_due_a_trial]
         first = [peer for peer in first if peer not in self._failures]
-        if self._relay:  # The first nodes send most, so each batch has others. One on trial comes last.
-            first = sorted(random.sample(first, len(first)), key=lambda peer: not peer.is_trusted)
+        if self._relay:
+            first = in_turn(random.sample(first, len(first)))
         plan = first + self._plan(Counter(first))
         self._sound_rank = max(1, len(set(plan)) - (len(self._peers) - 1) // 2)
         began_s = time.monotonic()
