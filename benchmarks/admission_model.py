@@ -289,7 +289,8 @@ class Cluster:
         if self.view.round.phase != "open":
             return
         goes_first = was_begun and server.admission.was_let_in(visit.applicant.phone)
-        if not server.is_lost and server.load.has_room_for_upload(visit.invited_s, goes_first, self.now_s):
+        asks = visit.invited_s, goes_first, self.now_s
+        if not server.is_lost and server.load.has_room_for_upload(*asks, is_new=not visit.kept_out[server]):
             server.admission.let_in(self.book.number, visit.applicant.phone, self.now_s)
             visit.upload = server.load.let_upload_in(10**6)
             visit.backoff = visit.backoff if was_begun else None

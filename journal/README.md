@@ -119,6 +119,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A rate at the door of commits](door-of-commits.md)
 - [Longer commits before a smaller round](longer-commits-first.md)
 - [Commits of uneven length, and phones that keep knocking](uneven-commits.md)
+- [A window at the door of commits](window-of-commits.md)
 - [200,000 full-size uploads across sites](full-size-across-sites.md)
 - [Does admission always find its way back?](way-back.md)
 - [Downloads give way to commits](headroom.md)

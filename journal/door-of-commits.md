@@ -1,6 +1,6 @@
 # A rate at the door of commits
 
-*This door is now the last resort: see [longer commits first](longer-commits-first.md).*
+*[A window](window-of-commits.md) has replaced this door.*
 
 [The first door](slowest-stage.md#the-first-door-of-commits) was a window of open uploads, which late receipts closed. With too little storage the p99 was 7.2 and 5.3 s, and with a minority down 10.9 and 6.4, where the target is 5.
 Traces showed three faults.

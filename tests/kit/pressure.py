@@ -112,6 +112,10 @@ def first_round(servers, seconds_for, seed, number=1):
 
 
 def round_of_uneven_commits(median_s, sigma, seed, number=1):
+    return round_of_commits(lambda rng: rng.lognormvariate(math.log(median_s), sigma), seed, number)
+
+
+def round_of_commits(draw_s, seed, number=1):
     """The phones that one home counts, when its commits take a time that their updates do not change.
 
     The simulated model is so small that one update would fill a commit. Here that takes 400.
@@ -123,4 +127,4 @@ def round_of_uneven_commits(median_s, sigma, seed, number=1):
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(CommitSpeed, "counted", far_from_full)
-        return first_round(1, lambda _: rng.lognormvariate(math.log(median_s), sigma), seed, number).phones
+        return first_round(1, lambda _: draw_s(rng), seed, number).phones

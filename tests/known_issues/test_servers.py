@@ -6,19 +6,7 @@ import pytest
 
 from layerfold.protocol.messages import Invitation
 from layerfold.support.clock import now_s
-from tests.kit.pressure import ROUND, first_round, round_of_uneven_commits
 from tests.simulation.world import counted, simulated
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the door needs slow commits as its evidence")
-def test_storage_that_carries_a_third_of_the_load_leaves_a_first_rounds_receipts_prompt():
-    assert max(first_round(3, lambda updates: updates / 3, seed).p99_s for seed in (4, 13)) < 8
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the door can take chance for slow storage")
-def test_commits_of_uneven_length_leave_a_first_round_whole(monkeypatch):
-    monkeypatch.setattr("tests.kit.seeds.SHIFT", 70101)
-    assert round_of_uneven_commits(1.1, 0.7, 25) >= 0.9 * ROUND["goal"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close waits 2 x flush_s for its phones")

@@ -11,7 +11,15 @@ from layerfold.aggregator.admission import limits
 from layerfold.protocol.settings import RoundSettings
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import SMALL
-from tests.kit.pressure import NEEDED_PER_S, ROUND, Crowd, delay_commits, first_round, round_of_uneven_commits
+from tests.kit.pressure import (
+    NEEDED_PER_S,
+    ROUND,
+    Crowd,
+    delay_commits,
+    first_round,
+    round_of_commits,
+    round_of_uneven_commits,
+)
 from tests.simulation.world import simulate
 
 
@@ -167,12 +175,12 @@ def test_on_a_fifth_of_the_link_rounds_count_most_of_what_it_carries(stage):
 
 def test_phones_that_must_send_again_go_ahead_of_the_line():
     cluster, crowds = model(servers=3, capacity_per_s={"storage": 1000 / 180 / 2})
-    play(cluster, crowds, seconds=100)
+    play(cluster, crowds, seconds=80)
     resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
     line = [visit for visit in cluster.visits.values() if visit.backoff and not visit.last_byte_s]
     cluster.lose_server(with_its_phones=False)
     play(cluster, crowds, seconds=10)
-    assert resending
+    assert resending and len(line) >= 40
     assert all(visit.is_over for visit in resending)
     assert sum(visit.is_over for visit in line) < len(line) / 2
 
@@ -383,12 +391,13 @@ def test_commits_that_all_take_7_s_leave_a_round_most_of_its_phones(seed):
 
 
 @pytest.mark.parametrize("seed", [*COMMIT_SEEDS, 288])
-def test_a_server_whose_commits_queue_behind_anothers_hears_that_they_grow(seed):
+def test_servers_whose_commits_queue_behind_each_others_keep_receipts_prompt(seed):
     assert first_round(2, lambda updates: updates / 5, seed).p99_s < 8
 
 
-def test_a_server_with_only_small_commits_believes_one_of_two_others_that_they_grow():
-    assert first_round(3, lambda updates: updates / 3, seed=2).p99_s < 14
+@pytest.mark.parametrize(("seed", "longest_s"), [(2, 14), (4, 8), (13, 8)])
+def test_storage_that_carries_a_third_of_the_load_leaves_a_first_rounds_receipts_prompt(seed, longest_s):
+    assert first_round(3, lambda updates: updates / 3, seed).p99_s < longest_s
 
 
 def test_a_round_counts_most_of_what_a_cdn_carries_that_has_fallen_to_half():
@@ -410,3 +419,13 @@ def test_commits_of_uneven_length_do_not_starve_a_model(median_s, sigma, seed):
 @pytest.mark.parametrize(("median_s", "sigma", "seed"), [(1.5, 0.4, 22), (1.5, 0.4, 25), (1.1, 0.7, 25)])
 def test_first_commits_that_grow_longer_by_chance_do_not_slow_a_first_round(median_s, sigma, seed):
     assert round_of_uneven_commits(median_s, sigma, seed) >= 0.9 * ROUND["goal"]
+
+
+def test_commits_of_uneven_length_leave_a_first_round_whole(monkeypatch):
+    monkeypatch.setattr("tests.kit.seeds.SHIFT", 70101)
+    assert round_of_uneven_commits(1.1, 0.7, 25) >= 0.9 * ROUND["goal"]
+
+
+@pytest.mark.parametrize("seed", COMMIT_SEEDS)
+def test_commits_of_1_to_7_s_leave_a_first_round_whole(seed):
+    assert round_of_commits(lambda rng: rng.uniform(1, 7), seed) >= 0.95 * ROUND["goal"]

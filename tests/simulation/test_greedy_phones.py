@@ -38,10 +38,12 @@ def test_one_phone_that_is_kept_out_does_not_pass_for_a_line_of_them(monkeypatch
     async def main(world):
         [server] = await world.start(servers=1, **ROUND)
         server.core.entrance.threads_are_behind = lambda: True
-        monkeypatch.setattr(server.core.load, "keep_out", (kept_out := []).append)
+        kept_out = []
+        monkeypatch.setattr(server.core.load, "keep_out", lambda _, phones: kept_out.append(phones))
         watched(nag(server, [world.update("nagger")]))
         await asyncio.sleep(9)
         assert 10 < len(kept_out) <= 20
+        assert sum(kept_out) == 1
 
     simulate(main)
 

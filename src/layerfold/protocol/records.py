@@ -558,7 +558,7 @@ class Traffic(Struct, frozen=True, kw_only=True, omit_defaults=True):
     receipt_s: float = 0.0
     """What a commit has taken here of late, from its start to its receipts. 0 if there was none."""
     commits_grow: bool = False
-    """The time of a commit has been seen to grow with its updates."""
+    """Only 0.7.0 says it, and only 0.7.0 reads it."""
     refusals: dict[str, int] = {}
     failing: tuple[str, ...] = ()
     """The aggregator's own jobs that have lately failed, and were started again."""

@@ -1,37 +1,34 @@
-"""The door of commits. It reads no clock, and judges only by the last few commits.
+"""The door of commits: a window of uploads. It reads no clock.
 
-A commit's bytes have a ceiling, however many updates it holds. So slow storage makes commits longer and each
-update cheaper, and the door stays open as long as a full commit would be bearable. Only past that does it
-ration uploads, to the rate that keeps commits short. See journal/longer-commits-first.md.
+Invariant: unless commits are quick, an upload is let in only while fewer wait for receipts than the commits
+would store in the allowed wait. One may always wait, so commits go on and correct the window. Fewer updates
+cannot shorten the fixed part of a commit, so that part lengthens the allowed wait.
+See journal/window-of-commits.md.
 """
 
-import itertools
 import math
+from collections import deque
+from collections.abc import Sequence
 from statistics import fmean
 
 from layerfold.aggregator.counting.speed import Commit, CommitSpeed
 
-_LONGEST_S, _NEARLY_LONGEST_S = 8.0, 5.3
-"""For a full commit. A phone waits for up to two."""
-_FILLING_UPDATES = 32
-"""More than these add few bytes to a commit."""
-_RATION_S = 0.7
-"""What rationed updates may add to the part of a commit that fewer would not shorten."""
-_UNLUCKY, _LONGEST_EXCUSED_S = 2, 3.0
-"""A commit may take so many times the mean, if fewer updates would not shorten it."""
-_WELL_WITHIN = 0.7
-_OVER_OTHERS, _QUICK_S = 2, 0.9
-"""A server is slow if its commits take so many times the others', and longer than this."""
-_STALLED = 1.3
-"""Times what a commit should take."""
-_OF_INTERVAL = 0.6
-"""A commit that takes only this share of the time between two is never too long."""
-_BURST_S, _LEAST_PER_S = 0.5, 0.1
-_QUICK_RETRIES, _RETRY_GROWTH, _LONGEST_RETRY_S = 2, 1.5, 8.0
+_LEAST_WAIT_S, _LONGEST_WAIT_S = 3.0, 18.0
+_LONGEST_COMMIT_S = _LONGEST_WAIT_S / 2
+_IN_COMMITS, _ROOMY = 3, 2.5
+"""A phone waits for up to two commits, so the window grows if the allowed wait is longer than two."""
+_IN_UNEXPLAINED = 8
+"""That measure of the fixed part errs far on the low side."""
+_SMALLER = 3
+"""A commit is small beside one with this many times its updates."""
+_LEAST_PLACES, _FIRST_PLACES = 2, 32
+_QUICK_S, _LONG_S = 0.4, 0.9
+_IN_OTHERS, _STEERING_WAIT_S = 4, 1.0
+"""The allowed wait is at most so many of the other servers' commits, since phones can go there."""
+_SENIORS_SHARE = 0.2
 _LINE_S = 10.0
 """For so long after a refusal, phones are taken to be waiting outside."""
-_DOUBLING_S, _MOST_DOUBLINGS = 4.0, 16
-"""A ration that has brought no commit for `_LINE_S` doubles this often. Only a commit corrects it."""
+_QUICK_RETRIES, _RETRY_GROWTH, _LONGEST_RETRY_S = 2, 1.5, 8.0
 
 
 def retry_after_s(times_kept_out: int, was_begun: bool = False) -> float:
@@ -44,15 +41,36 @@ def retry_after_s(times_kept_out: int, was_begun: bool = False) -> float:
     return min(_LONGEST_RETRY_S, _RETRY_GROWTH ** min(max(0, times_kept_out - _QUICK_RETRIES), 16))
 
 
+def allowed_wait_s(commits: Sequence[Commit], servers: int) -> float:
+    """By three signs of what a commit takes however many updates it holds."""
+    counts, seconds = [one.updates for one in commits], [one.seconds for one in commits]
+    # The quickest says nothing if all were large.
+    quickest_s = min(seconds) * (min(counts) <= max(_LEAST_PLACES, max(counts) / _SMALLER))
+    # A commit's bytes have a ceiling, past which more updates are stored for nothing.
+    full_s = min((one.seconds / one.fullness for one in commits if 0 < one.fullness < 1), default=math.inf)
+    full_s = full_s if full_s <= _LONGEST_COMMIT_S else 0.0
+    # The updates took no longer than at the best rate, even if all the model's servers queue on one link.
+    unexplained_s = fmean(seconds) - servers * fmean(counts) / max(one.per_s for one in commits)
+    wait_s = max(
+        _IN_COMMITS * max(quickest_s, full_s), _LEAST_WAIT_S + _IN_UNEXPLAINED * max(0, unexplained_s)
+    )
+    return min(_LONGEST_WAIT_S, wait_s)
+
+
 class Commits:
     def __init__(self, interval_s: float) -> None:
         self.speed, self._interval_s = CommitSpeed(), interval_s
         self.waiting: dict[object, float] = {}
         """Since when each upload has been waiting for its receipt, the oldest first."""
-        self.others_s = math.inf
-        """What the other servers' commits take."""
-        self._credit, self._credited_s, self._kept_out_s = 0.0, 0.0, -math.inf
-        self._line_began_s = -math.inf
+        self._coming = deque[float]()
+        """When those were let in from a line that no arrival has answered for yet."""
+        self._others_s, self._servers, self._line_ends_s = math.inf, 1, -math.inf
+        self._sized_by: Commit | None = None
+        self._places, self._wait_s = float(_FIRST_PLACES), _LEAST_WAIT_S
+
+    def hear(self, others_s: float, servers: int) -> None:
+        """What the other servers' commits take, and how many serve the model, this one included."""
+        self._others_s, self._servers, self._sized_by = others_s, servers, None
 
     @property
     def usual_s(self) -> float:
@@ -63,45 +81,24 @@ class Commits:
     @property
     def are_long(self) -> bool:
         """Then receipts have no time to spare."""
-        return self.usual_s > _QUICK_S
-
-    def _unless_others_are_quick(self, seconds: float) -> float:
-        """Steering phones to them is then free."""
-        return min(seconds, max(_QUICK_S, _OVER_OTHERS * self.others_s))
-
-    @property
-    def promising(self) -> Commit | None:
-        """The later of the last two that shows a full commit to be bearable. One bad commit shuts nothing."""
-        if self.speed.is_linear:
-            return None
-        excused_s = self._excused_s if self.usual_s < _WELL_WITHIN * self._excused_s else 0.0
-        for one in itertools.islice(reversed(self.speed.recent), 2):
-            share = max(one.fullness, self.speed.is_flat)
-            if one.seconds <= self._unless_others_are_quick(max(excused_s, share * _LONGEST_S)):
-                return one
-        return None
-
-    @property
-    def _grow(self) -> bool:
-        """In time, with their updates."""
-        return self.speed.grows or (self.speed.grows_elsewhere and self.are_long)
-
-    @property
-    def _excused_s(self) -> float:
-        """A ration aimed below what such commits take would fall until it starved the model."""
-        return 0.0 if self._grow else min(_UNLUCKY * self.speed.unexplained_s, _LONGEST_EXCUSED_S)
-
-    @property
-    def _proven_room(self) -> float:
-        """In updates, for commits that are nearly too long whatever they hold."""
-        is_long = self.speed.last.seconds >= _NEARLY_LONGEST_S
-        return self.speed.most_within(_LONGEST_S) if is_long and not self._grow else 0.0
+        return self.usual_s > _LONG_S
 
     @property
     def have_room_to_grow(self) -> bool:
-        if not (promising := self.promising):
-            return False
-        return promising.seconds < _NEARLY_LONGEST_S or self._proven_room >= 2 * promising.updates
+        """Then fewer invitations would shorten no wait."""
+        self._size()
+        are_quick = all(one.seconds < _QUICK_S for one in self.speed.recent[-2:])
+        return are_quick or self._wait_s > max(2 * _LEAST_WAIT_S, _ROOMY * self.usual_s)
+
+    def _size(self) -> None:
+        if self._sized_by is self.speed.last or not self.speed.remembered:
+            return
+        self._sized_by, elsewhere_s = self.speed.last, max(_STEERING_WAIT_S, _IN_OTHERS * self._others_s)
+        self._wait_s = min(allowed_wait_s(self.speed.remembered, self._servers), elsewhere_s)
+        # Commits that are set far apart are not late.
+        places = max(one.per_s for one in self.speed.recent[-2:]) * self._wait_s
+        places *= max(1.0, 2 * self._interval_s / _LEAST_WAIT_S)
+        self._places = max(places, _LEAST_PLACES * (self.usual_s < elsewhere_s))
 
     def _longest_wait_s(self, now_s: float) -> float:
         return now_s - next(iter(self.waiting.values()), now_s)
@@ -112,56 +109,27 @@ class Commits:
         began_s = last.ended_s + max(0.0, self._interval_s - last.seconds)
         return max(min(self._longest_wait_s(now_s), now_s - began_s), last.seconds * (last.ended_s > since_s))
 
-    def admits(self, seniority: float, now_s: float, has_paid: bool = False) -> bool:
-        """A phone may run ahead of the rate by `seniority` bursts, so the first in line gets in first.
+    def admits(self, seniority: float, now_s: float, is_again: bool = False) -> bool:
+        """The window is wider by `seniority`, so that the first in line gets in first.
 
-        It adds to one commit however often it begins. So one that `has_paid` takes no more of the ration.
+        A line must not come in all at once, so its uploads hold places before they arrive. They do so only
+        for seconds, and not if the phone was let in before, or phones that send nothing could hold them all.
         """
-        if now_s >= self._kept_out_s + _LINE_S:
-            self._line_began_s = now_s
-        last_s, fixed_s, promising = self.speed.last.seconds, self.speed.fixed_s, self.promising
-        aim_s = self._unless_others_are_quick(max(self._excused_s, fixed_s + max(_RATION_S, fixed_s / 2)))
-        aim_s = max(aim_s, _OF_INTERVAL * self._interval_s)
-        turn_s = max(aim_s, min(promising.seconds + _RATION_S, _NEARLY_LONGEST_S) if promising else 0.0)
-        has_stalled = self._longest_wait_s(now_s) > max(turn_s, self._interval_s) + _STALLED * turn_s
-        # The next commit fills while this one is under way, so its duration would tell too late.
-        has_stalled |= self._grow and len(self.waiting) * self.speed.update_s > _NEARLY_LONGEST_S
-        is_slow = last_s > (_LONGEST_S / 2 if promising else aim_s)
-        # A line must not come in all at once, even when its cause has gone.
-        is_rationed = is_slow or (last_s and now_s < self._kept_out_s + _LINE_S)
-        if has_stalled or (
-            is_rationed
-            and not has_paid
-            and not self._takes_credit(self._per_s(aim_s, now_s) * self._doubt(now_s), seniority, now_s)
-        ):
-            self._kept_out_s = now_s
+        has_line = now_s < self._line_ends_s
+        is_quick = max(self.speed.last.seconds, self._longest_wait_s(now_s) - self._interval_s) < _QUICK_S
+        if is_quick and not has_line:
+            return True
+        self._size()
+        while self._coming and self._coming[0] < now_s - _LEAST_WAIT_S:
+            self._coming.popleft()
+        if len(self.waiting) + len(self._coming) >= self._places * (1 + _SENIORS_SHARE * (seniority - 1)):
+            self._line_ends_s = now_s + _LINE_S
             return False
+        if has_line and not is_again:
+            self._coming.append(now_s)
         return True
 
-    def _doubt(self, now_s: float) -> float:
-        idle_s = 0.0 if self.waiting else now_s - max(self.speed.last.ended_s, self._line_began_s)
-        return float(2 ** min(_MOST_DOUBLINGS, max(0.0, idle_s - _LINE_S) / _DOUBLING_S))
-
-    def _per_s(self, aim_s: float, now_s: float) -> float:
-        if self.promising:
-            # The next commit is then bearable even if every update costs as much as the last ones did.
-            latest_s = self.latest_s(-math.inf, now_s)
-            most = self.speed.last.updates * _LONGEST_S / latest_s
-            most = max(most, _FILLING_UPDATES if latest_s < _NEARLY_LONGEST_S else 1)
-            most = max(most, self._proven_room)
-            return most / max(latest_s, self._interval_s, _NEARLY_LONGEST_S)
-        recent = self.speed.recent
-        seconds = recent[0].seconds + sum(
-            max(one.seconds, min(self._interval_s, one.ended_s - before.ended_s))
-            for before, one in itertools.pairwise(recent)
-        )
-        stored_per_s = sum(one.updates for one in recent) / seconds
-        # The root keeps it from swinging, since an upload reaches a commit seconds after it is let in.
-        return max(_LEAST_PER_S, stored_per_s * math.sqrt(aim_s / self.usual_s))
-
-    def _takes_credit(self, per_s: float, seniority: float, now_s: float) -> bool:
-        burst = 1 + per_s * _BURST_S
-        credit = min(burst, self._credit + per_s * (now_s - self._credited_s))
-        is_enough = credit + seniority * burst >= 1
-        self._credit, self._credited_s = credit - is_enough, now_s
-        return is_enough
+    def arrived(self, upload: object, now_s: float) -> None:
+        self.waiting[upload] = now_s
+        if self._coming:
+            self._coming.popleft()

@@ -273,7 +273,6 @@ class Admission:
             trips=current.trips,
             trip_s=round(current.trips_s / max(1, current.trips), 2),
             receipt_s=round(commits.usual_s, 2) if now_s < commits.speed.last.ended_s + _IDLE_S else 0.0,
-            commits_grow=commits.speed.grows,
         )
 
     def invited(self, view: View, book: Book, now_s: float) -> int:
@@ -301,8 +300,8 @@ class Admission:
         if self._round is not last or (is_current and now_s >= self._window_began_s + self._window_s):
             seconds, others = max(self._window_s, now_s - self._window_began_s), view.others
             self._window_began_s, self._checks_left = now_s, _CHECKS_PER_S * self._window_s
-            self._load.commits.others_s = others.commits_s / max(1, others.committing) or math.inf
-            self._load.commits.speed.grows_elsewhere = 3 * others.growing >= max(2, len(view.members))
+            others_s = others.commits_s / max(1, others.committing) or math.inf
+            self._load.commits.hear(others_s, max(1, len(view.members)))
             with self._supervisor.containing("spacing check-ins"):
                 self._plan_returns(view, self._round, seconds, now_s)
             places, self._left_by_maker = max(self._places, _LEAST_UNPLANNED), {}

@@ -24,6 +24,8 @@ _RESENDS_SENIORITY, _RESENDS_BYTES = 4.0, 1.5
 _RETRY_S = 2.5
 """A download that was kept out is told to come back after 2 s."""
 _LINE = 64
+_TRIES_A_PHONE = 4
+"""Of refusals that nobody has read, which cannot be told apart by phone."""
 _LEAST_GENUINE_SHARE = 0.25
 """With fewer, the door's queue is of strangers, and fewer invitations would not shorten it."""
 _SCOUTS_PER_S = 0.1
@@ -35,17 +37,17 @@ class Upload:
 
     def __init__(self, load: "Load", size_bytes: int) -> None:
         """`size_bytes` are those that are still to come."""
-        self._waiting, self._sending, self.has_arrived = load.commits.waiting, contextlib.ExitStack(), False
+        self._commits, self._sending, self.has_arrived = load.commits, contextlib.ExitStack(), False
         self._transfer = self._sending.enter_context(load.uploads.carrying(size_bytes, load))
 
     def arrived(self, now_s: float) -> None:
         self._transfer.has_finished = self.has_arrived = True
         self._sending.close()
-        self._waiting[self] = now_s
+        self._commits.arrived(self, now_s)
 
     def end(self) -> None:
         self._sending.close()
-        self._waiting.pop(self, None)
+        self._commits.waiting.pop(self, None)
 
 
 class Links:
@@ -112,7 +114,7 @@ class Load:
         let_in = sum(load._let_in for load in self.of_every_model)
         for load in self.of_every_model:
             if refused and load._let_in and let_in >= _LEAST_GENUINE_SHARE * taken:
-                load.keep_out("uploads", refused * load._let_in / let_in)
+                load.keep_out("uploads", refused / _TRIES_A_PHONE * load._let_in / let_in)
             load._let_in = 0
 
     def slowest_stage(self, seconds: float, now_s: float) -> tuple[Limit, float]:
@@ -120,7 +122,7 @@ class Load:
 
         A download follows its invitation at once, so that stage needs no forecast.
         """
-        if self._pace.kept_out:
+        if self._pace.has_refused:
             self.has_line_until_s = now_s + 2 * _RETRY_S
         if self._kept_out_by == "commits" and self.commits.have_room_to_grow:
             self._pace.lift()
@@ -140,16 +142,19 @@ class Load:
         return not is_full
 
     def has_room_for_upload(
-        self, invited_s: float, was_begun: bool, now_s: float, has_paid: bool = False
+        self, invited_s: float, was_begun: bool, now_s: float, is_again: bool = False, is_new: bool = True
     ) -> bool:
-        """A phone that was cut off goes in first, and the others by the time of their invitations."""
+        """A phone that was cut off goes in first, and the others by the time of their invitations.
+
+        One that `is_again` was let in before, and one that `is_new` has not been kept out since.
+        """
         if not self._is_paced:
             return True
         seniority = _RESENDS_SENIORITY if was_begun else self._seniority(invited_s)
         if self.uploads.holds(_RESENDS_BYTES if was_begun else 1, self):
-            self.keep_out("uploads")
-        elif not self.commits.admits(seniority, now_s, has_paid):
-            self.keep_out("commits")
+            self.keep_out("uploads", is_new)
+        elif not self.commits.admits(seniority, now_s, is_again):
+            self.keep_out("commits", is_new)
         else:
             return True
         self._line.append(invited_s)
@@ -160,8 +165,9 @@ class Load:
         first_s, last_s = min(self._line, default=invited_s), max(self._line, default=invited_s)
         return min(2.0, max(0.0, last_s - invited_s) / max(1.0, last_s - first_s))
 
-    def keep_out(self, by: Limit, uploads: float = 1) -> None:
-        self._pace.kept_out += uploads
+    def keep_out(self, by: Limit, phones: float) -> None:
+        """For every refusal, with the `phones` that have joined the line by it."""
+        self._pace.note_refusal(phones)
         self._kept_out_by = by
 
     def let_upload_in(self, size_bytes: int) -> Upload:

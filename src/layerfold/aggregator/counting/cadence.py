@@ -107,8 +107,7 @@ class Cadence:
     @property
     def are_commits_quick(self) -> bool:
         """Only then can a commit's beat and poll stand in for those of its claims."""
-        recent = self._speed.recent
-        return len(recent) == recent.maxlen and all(one.seconds <= _QUICK_S for one in recent)
+        return self._speed.have_all_taken_at_most(_QUICK_S)
 
     @property
     def folding_s(self) -> float:

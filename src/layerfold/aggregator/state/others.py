@@ -36,7 +36,7 @@ class Others(Struct, frozen=True, kw_only=True):
     commits_s: float = 0.0
     """How many have committed of late, and the sum of what a commit takes each."""
     growing: int = 0
-    """How many have seen that time grow with the updates."""
+    """Only 0.7.0 says it, and only 0.7.0 reads it."""
 
 
 def _a_few(told: Iterable[Iterable[T]], most: int) -> tuple[T, ...]:
@@ -77,5 +77,4 @@ def pool(beats: Iterable[Beat], traffic: Iterable[Traffic], round_number: int, p
         check_ins_per_s=sum(one.check_ins_per_s for one in told),
         committing=sum(one.receipt_s > 0 for one in told),
         commits_s=sum(one.receipt_s for one in told),
-        growing=sum(one.commits_grow for one in told),
     )

@@ -29,7 +29,6 @@ def _without(total: Others, own: Others) -> Others:
         check_ins_per_s=max(0.0, total.check_ins_per_s - own.check_ins_per_s),
         committing=max(0, total.committing - own.committing),
         commits_s=max(0.0, total.commits_s - own.commits_s),
-        growing=max(0, total.growing - own.growing),
     )
 
 

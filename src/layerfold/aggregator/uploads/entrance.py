@@ -91,25 +91,25 @@ class Entrance:
         attempt.move(Stage.ARRIVING, at_s)
 
     def _require_room(self, attempt: Attempt, at_s: float) -> None:
-        """The last check takes from the ration."""
-        load = self._load
-        wait_s = retry_after_s(self._tries.times_kept_out(attempt.key) + 1, attempt.offset is not None)
+        """The last check takes a place."""
+        load, times = self._load, self._tries.times_kept_out(attempt.key)
+        wait_s, is_new = retry_after_s(times + 1, attempt.offset is not None), not times
         if not self.room.has(1):
-            load.keep_out("uploads")
+            load.keep_out("uploads", is_new)
             raise Refusal(Reason.OVERLOADED, "this server has too many open uploads", 5)
         if self.threads_are_behind() and not load.uploads.is_hardly_used_by(load):
-            load.keep_out("uploads")
+            load.keep_out("uploads", is_new)
             raise Refusal(
                 Reason.OVERLOADED, "this server is finishing the uploads that it has begun", max(2, wait_s)
             )
         if spill.is_full() and self._can_do_without_more_cells(at_s):
-            load.keep_out("commits")
+            load.keep_out("commits", is_new)
             raise Refusal(
                 Reason.OVERLOADED, "this server's memory is full, and its scratch disk has failed", 5
             )
         was_begun = attempt.offset is not None and self._admission.was_let_in(attempt.key[1])
-        has_paid = self._tries.was_let_in(attempt.key)
-        if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, has_paid):
+        is_again = self._tries.was_let_in(attempt.key)
+        if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, is_again, is_new):
             raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", wait_s)
 
     def _can_do_without_more_cells(self, at_s: float) -> bool:
