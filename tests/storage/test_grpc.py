@@ -88,7 +88,17 @@ def test_a_ping_is_answered_and_a_farewell_ends_the_connections_use():
         asked().hear(memoryview(b"HTTP/1.1 400 Bad Request\r\n"))
 
 
-@pytest.mark.parametrize("data", [b"", b"\x0a\x02\x18", b"\x0a\x02\x18\x81", b"\x0a\x02\x18\x01\x1d\0\0\0\0"])
+SOUND = b"\x0a\x02\x18\x01"
+CUT_SHORT = [b"", b"\x0a\x02\x18", b"\x0a\x02\x18\x81", SOUND + b"\x1a"]
+MISSHAPEN = [
+    b"\x1d\0\0\0\0",
+    b"\x1a" + b"\xff" * 9 + b"\x01",
+    b"\x10" + b"\x80" * 10 + b"\0",
+    b"\x1a\x01\x0a",
+]
+
+
+@pytest.mark.parametrize("data", [*CUT_SHORT, *(SOUND + rest for rest in MISSHAPEN)])
 def test_bytes_that_are_no_answer_are_refused(data):
     with pytest.raises(protobuf.Unreadable):
         protobuf.decode(data)
