@@ -74,3 +74,19 @@ async def test_a_repeated_or_failed_call_reaches_every_caller_as_its_own_would(r
     watched.fails = True
     failed = await asyncio.gather(*(claim(ledgers[one], one, [2]) for one in SCOPES), return_exceptions=True)
     assert all(isinstance(one, Unavailable) for one in failed)
+
+
+def provisional(ledger, keys):
+    own = dict.fromkeys((f"t/{key}" for key in keys), b"mine")
+    return ledger.read(*own, after=Transaction("claim", dict.fromkeys(own, 0), own, is_provisional=True))
+
+
+async def test_a_taken_key_costs_the_other_models_one_more_call_between_them(rig):
+    watched, ledgers = rig
+    assert (await provisional(ledgers[SCOPES[1]], [2])).applied
+    watched.calls = 0
+    refused, *rest = await asyncio.gather(*(provisional(ledgers[one], range(12)) for one in SCOPES[1:11]))
+    assert (refused.applied, list(refused.entries), watched.calls) == (False, ["t/2"], 2)
+    assert all(one.applied and not one.entries for one in rest)
+    held = [len((await ledgers[one].read(under("t/"))).entries) for one in SCOPES[1:11]]
+    assert held == [1] + [12] * 9

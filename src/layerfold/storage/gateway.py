@@ -121,7 +121,7 @@ def reads_at(request: Request, revision: int, at_once: bool = False) -> Request:
     With `at_once`, a member that has not come so far refuses. Otherwise it first catches up.
     """
     assert revision or not at_once
-    spans = filter(None, (operation.request_range for operation in request.success))
+    spans = filter(None, (operation.request_range for operation in request.failure or request.success))
     return Request([], [Operation(replace(span, revision=revision, serializable=at_once)) for span in spans])
 
 
@@ -130,7 +130,7 @@ def read_request(*keys: str | Span, after: Transaction | None = None) -> Request
     if after is None:
         return Request([], reads)
     write = write_request(after)
-    return Request(write.compare, write.success + reads, reads)
+    return Request(write.compare, write.success + ([] if after.is_provisional else reads), reads)
 
 
 def write_request(transaction: Transaction) -> Request:

@@ -73,6 +73,7 @@ class Transaction:
     """The read that follows it may be one member's word, which a damaged member gets wrong.
 
     So nothing may rest on that answer, but for a later transaction that compares a key of this one's own.
+    Its keys need be read only if it is refused.
     """
 
 

@@ -1,8 +1,8 @@
 """Joins the polls, beats, claims and commits of several models into one call to the ledger.
 
 A call costs about the same whatever it asks. Models share no key that these write, so a joint call is one
-transaction with the guards of all. If any guard fails then nothing has landed, and each is sent again alone,
-as a client does on failover anyway. See journal/several-models.md.
+transaction with the guards of all. If any guard fails then nothing has landed, and each is sent again, as a
+client does on failover anyway. See journal/several-models.md.
 """
 
 import asyncio
@@ -49,7 +49,8 @@ class _Joint:
         keys = self.keys | dict.fromkeys(call.keys)
         both = transactions.joint(max(ours.label, its.label, key=_JOINED.index), ours, its)
         size_bytes = self._size_bytes + sum(map(len, its.puts.values()))
-        operations = max(len(both.guards), len(keys) + len(both.puts) + len(both.deletes) + 2)
+        writes = len(both.puts) + len(both.deletes)
+        operations = max(len(both.guards), len(keys), writes + len(keys) * (not both.is_provisional) + 2)
         is_too_much = operations > MAX_OPERATIONS or size_bytes > _MOST_BYTES
         if is_too_much or scope in self.calls or not its.guards.items() <= both.guards.items():
             return False
@@ -74,11 +75,11 @@ class JointCalls:
         del self._alone_until_s[scope]
 
     async def call(self, scope: str, keys: Sequence[str | Span], transaction: Transaction) -> Snapshot:
+        answer = None
         if self.may_join(scope, transaction):
             call = _Call(keys, transaction, asyncio.get_running_loop().create_future())
-            if self._add(scope, call) and (answer := await call.answer):
-                return answer
-        answer = await self.ledger.read(*keys, after=transaction)
+            answer = await call.answer if self._add(scope, call) else None
+        answer = answer or await self.ledger.read(*keys, after=transaction)
         if not answer.applied and scope in self._alone_until_s:
             self._alone_until_s[scope] = now_s() + _ALONE_IN_POLLS * self._poll_s
         return answer
@@ -107,17 +108,23 @@ class JointCalls:
             task.add_done_callback(self._sending.discard)
         self._waiting = []
 
-    async def _send(self, joint: _Joint) -> None:
+    async def _send(self, joint: _Joint, may_repeat: bool = True) -> None:
         try:
             answers = await self._answers(joint) if len(joint.calls) > 1 else {}
         except Exception as error:
             for call in joint.calls.values():
                 if not call.answer.done():
                     call.answer.set_exception(error)
-        else:
-            for scope, call in joint.calls.items():
-                if not call.answer.done():
-                    call.answer.set_result(answers.get(scope))
+            return
+        has_a_culprit = may_repeat and not all(one.applied for one in answers.values())
+        rest = _Joint()
+        for scope, call in joint.calls.items():
+            if call.answer.done():
+                continue
+            if scope in answers or not (has_a_culprit and rest.take(scope, call)):
+                call.answer.set_result(answers.get(scope))
+        if rest.calls:
+            await self._send(rest, may_repeat=False)
 
     async def _answers(self, joint: _Joint) -> dict[str, Snapshot]:
         seen = await self.ledger.read(*joint.keys, after=joint.transaction)
@@ -125,10 +132,18 @@ class JointCalls:
         for key, entry in seen.entries.items():
             by_scope[scopes.scope_of(key)][key] = entry
         return {
-            scope: Snapshot(seen.revision, by_scope[None] | by_scope[scope], True)
+            scope: Snapshot(seen.revision, by_scope[None] | by_scope[scope], is_granted)
             for scope, call in joint.calls.items()
-            if seen.applied or not call.transaction.puts
+            if (is_granted := seen.applied or not call.transaction.puts) or _is_refused(call, seen)
         }
+
+
+def _is_refused(call: _Call, seen: Snapshot) -> bool:
+    """Whether the answer shows that one of its own guards failed."""
+    guards = call.transaction.guards
+    return any(
+        key in guards and seen.revision_of(key) != guards[key] for key in call.keys if isinstance(key, str)
+    )
 
 
 class _Caller:
