@@ -1,5 +1,6 @@
 """Ledger formats 1 and 2 had no record of a share, and kept a blob's commit only in its name."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -16,7 +17,7 @@ def read(
 
     def counted(through: int) -> list[Count]:
         listed = (table for sequence, table in commits.items() if sequence <= through)
-        return records.with_receipts([Count()] * layers, (one for table in listed for one in table))
+        return functools.reduce(lambda counts, table: table.added_to(counts), listed, [Count()] * layers)
 
     parts, logs, shares = defaultdict(list), dict[int, list[str]](), {}
     for part in seen.decoded(records.SUMS + owner, list[records.Part]) or []:

@@ -20,6 +20,7 @@ from layerfold.protocol import formats
 from layerfold.protocol import receipts as signed
 from layerfold.protocol.messages import CountedLayer, Profile, Receipt
 from layerfold.protocol.names import Bytes
+from layerfold.protocol.records import Count
 from layerfold.protocol.tickets import phone_key
 
 FORMAT = 2
@@ -133,6 +134,13 @@ class Table:
             )
         profile, blinded = Profile(budget, reach, device_class), digest if is_blinded else ""
         return Receipt(self.round, maker, phone, digest, examples, profile, layers, blinded=blinded)
+
+    def added_to(self, counts: Sequence[Count]) -> list[Count]:
+        """`counts` is by layer."""
+        found = list(counts)
+        for layer, weight in zip(self.cells["layer"].tolist(), self.cells["weight"].tolist(), strict=True):
+            found[layer] += Count(1, weight)
+        return found
 
     def find(self, phone: str) -> Receipt | None:
         return self.receipt(self.phones.index(phone)) if phone in self.phones else None

@@ -5,7 +5,6 @@ they stand here, and another's begin with `prefix_of(scope)`. `storage/scopes.py
 """
 
 import zlib
-from collections.abc import Iterable, Sequence
 from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType, field, json
@@ -13,7 +12,7 @@ from msgspec.structs import replace
 
 from layerfold.protocol import formats
 from layerfold.protocol.masking import Opening, Seat
-from layerfold.protocol.messages import FileRef, LayerFiles, Origin, Receipt, SignedKeyring, VersionRef
+from layerfold.protocol.messages import FileRef, LayerFiles, Origin, SignedKeyring, VersionRef
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.operator import Expiry, Reverted
 from layerfold.protocol.pace import Pace
@@ -589,15 +588,6 @@ class Count(Struct, frozen=True, array_like=True):
 
     def __str__(self) -> str:
         return f"{self.phones} phones of weight {self.weight}"
-
-
-def with_receipts(counts: Sequence[Count], receipts: Iterable[Receipt]) -> list[Count]:
-    """`counts` is by layer."""
-    found = list(counts)
-    for receipt in receipts:
-        for counted in receipt.layers:
-            found[counted.layer] += Count(1, counted.weight)
-    return found
 
 
 class Share(Struct, frozen=True, omit_defaults=True):

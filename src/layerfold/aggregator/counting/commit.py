@@ -64,7 +64,7 @@ class Committer:
             for layer, listed in by_layer(parts.values()).items()
             if layer in changed
         }
-        shares, counted = self._shares | stored, records.with_receipts(self._counted, receipts)
+        shares, counted = self._shares | stored, receipts.added_to(self._counted)
         if counted != list(folded):
             raise Miscount("the phones and weights in the sums are not those of the receipts")
         holds = transactions.holds(me.id, counted, shares, stored, min(logs, default=name.sequence + 1))
