@@ -309,6 +309,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [gRPC to etcd, by hand](grpc-to-etcd.md)
 - [Confirming a write without a barrier](confirming-at-once.md)
 - [A claim that its commit confirms](provisional-claims.md)
+- [Fewer calls to the ledger, with many models](fewer-ledger-calls.md)
 - [A node's loops sleep through a lull](a-nodes-lull.md)
 - [Fewer steps for each phone, commit and second](fewer-steps.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)

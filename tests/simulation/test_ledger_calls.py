@@ -1,6 +1,7 @@
 """Calls to the ledger are shared, and sharing them costs no right answer."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -11,6 +12,7 @@ from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.storage.interfaces import under
 from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
+from tests.simulation.placed import beside_a_first_model
 from tests.simulation.world import counted, simulated, token
 
 
@@ -197,3 +199,84 @@ async def test_polls_are_quick_near_the_end_of_a_rush_and_slow_again_if_it_stall
     assert await reads_in_two_seconds() >= 10
     await asyncio.sleep(8)
     assert await reads_in_two_seconds() <= 5
+
+
+PACED = {"invite_s": 400, "deadline_s": 600, "aggregator": {"commit_interval_s": 1.5}}
+
+
+def times_of_reads(server):
+    """Also of those that follow a write."""
+    times_s, read = [], server.link.read
+
+    async def noting(*keys, after=None):
+        times_s.append((now_s(), after and after.label))
+        return await read(*keys, after=after)
+
+    server.link.read = noting
+    return times_s
+
+
+async def keep_counting(world, server, seconds):
+    for _ in range(4 * seconds):
+        name = f"p{now_s():.2f}"
+        watched(server.check_in(name))
+        watched(counted(server, world.update(name)))
+        await asyncio.sleep(0.25)
+
+
+def slow_down_writes(server, delay_s):
+    put = server.link.put
+
+    async def slowly(*arguments):
+        await asyncio.sleep(delay_s())
+        await put(*arguments)
+
+    server.link.put = slowly
+
+
+@pytest.mark.parametrize("storing_s", [0.0, 0.4])
+@simulated
+async def test_a_models_polls_go_with_the_commits_of_the_servers_other_model(world, storing_s):
+    [quiet] = (await beside_a_first_model(world, **PACED)).servers
+    [busy] = await world.start(servers=1, goal=5000, **PACED)
+    slow_down_writes(busy, lambda: storing_s + world.rng.uniform(0, 0.1))
+    await keep_counting(world, busy, 15)
+    polls, calls = times_of_reads(quiet), times_of_reads(busy)
+    await keep_counting(world, busy, 15)
+    commits_s = [at_s for at_s, label in calls if label == "commit"]
+    assert {label for _, label in calls} == {"claim", "commit"} and len(commits_s) >= 9
+    assert [at_s for at_s, _ in polls] == pytest.approx(commits_s, abs=0.005, rel=0)
+
+
+@simulated
+async def test_a_commit_that_is_stuck_holds_up_no_models_polls(world):
+    [quiet] = (await beside_a_first_model(world, **PACED)).servers
+    [busy] = await world.start(servers=1, goal=5000, **PACED)
+    await keep_counting(world, busy, 15)
+    reads = times_of_reads(quiet), times_of_reads(busy)
+    slow_down_writes(busy, lambda: 6)
+    await keep_counting(world, busy, 12)
+    for own in reads:
+        assert len(own) >= 7 and all(later - at_s < 1.8 for (at_s, _), (later, _) in itertools.pairwise(own))
+
+
+@simulated
+async def test_a_visitor_reads_all_the_commits_since_its_last_look_in_one_call(world):
+    await beside_a_first_model(world, **PACED)
+    home, visitor = await world.start(goal=5000, **PACED)
+    visitor.core.residence.follow(records.Place((home.core.settings.name,)))
+    await keep_counting(world, home, 60)
+    calls = times_of_reads(visitor)
+    await keep_counting(world, home, 48)
+    assert [label for _, label in calls] == ["read"] * 2
+    assert len(visitor.core.tracker.state.book.receipts) > 4 * 80
+
+
+@simulated
+async def test_a_view_decodes_only_the_records_that_have_changed(world):
+    [server] = await world.start(servers=1, goal=1000)
+    before = (await server.core.tracker.fresh()).view
+    await counted(server, world.update("a"))
+    after = (await server.core.tracker.fresh()).view
+    assert after.config is before.config and after.round is before.round
+    assert (before.sequences, after.sequences) == ({}, {server.core.me.id: 1})

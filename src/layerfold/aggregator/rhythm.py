@@ -1,13 +1,22 @@
 """Has the models on one server commit and poll at the same moments, so that they can share their calls.
 
 A commit comes just after the ends of uploads are heard, so that the wait for their batch adds nothing.
+The call that lands the commits takes the other models' polls along: journal/fewer-ledger-calls.md.
 """
 
+import asyncio
+import contextlib
 import math
 import random
+from collections.abc import Iterator
+from typing import Any
 
-_POLLS_AFTER_COMMITS = 0.1
-"""Of a period. A model that commits needs no poll, and by then it knows."""
+from layerfold.support.sharing import SharedRead, wait_for_event
+
+_POLLS_AFTER_COMMITS = 0.5
+"""Of a period. Polls keep their place within this span, and go at its end if no commit has taken them."""
+_TAKEN_EARLY = 0.7
+"""Of a period. That span, and what a poll adds to it for a commit that it expects."""
 _LONGEST_WAIT_S = 1.5
 """For a read that a request needs. Its answer is due within `answer_s`."""
 _STREAM = 6
@@ -27,6 +36,9 @@ class Tempo:
         self.playing: set[Rhythm] = set()
         self.phase = self._any_phase()
         """Or the servers on one machine would all commit at once."""
+        self.committed_s = -math.inf
+        self.is_calling = asyncio.Event()
+        """Set for an instant, as a commit goes to the ledger."""
 
     def _any_phase(self) -> float:
         return self.after_a_batch_s(random.SystemRandom().uniform(0, self.period_s)) / (self.period_s or 1)
@@ -46,6 +58,8 @@ class Rhythm:
     def __init__(self, tempo: Tempo) -> None:
         self._tempo = tempo
         self._period_s, self._phase, self._playing = tempo.period_s, tempo.phase, tempo.playing
+        self.poll: SharedRead[Any] | None = None
+        self._is_committing = False
 
     def play(self, is_playing: bool) -> None:
         """Only a model does that is awake, and whose phones would not feel the wait."""
@@ -63,14 +77,42 @@ class Rhythm:
         earliest_s = max(since_s, last_s + self._period_s / 4)
         return (math.ceil(earliest_s / self._period_s - self._phase) + self._phase) * self._period_s
 
-    def others_poll_in_s(self, now_s: float) -> float:
-        """For a model that makes no polls of its own. 0 if no other's are kept in time."""
-        polls_s = (self._phase + _POLLS_AFTER_COMMITS) * self._period_s
-        has_moments = self._playing and self._period_s <= _LONGEST_WAIT_S
-        return (polls_s - now_s) % self._period_s if has_moments else 0.0
+    @contextlib.contextmanager
+    def committing(self) -> Iterator[None]:
+        """From when a commit is due. It will read for its own model, and for those whose polls are near."""
+        for poll in self._polls() if self.has_company else ():
+            poll.expect_one()
+        self._is_committing = True
+        try:
+            yield
+        finally:
+            self._is_committing = False
+
+    def take_the_others_along(self, now_s: float) -> None:
+        """Call this as a commit goes to the ledger."""
+        if self not in self._playing:
+            return
+        for poll in self._polls():
+            poll.hasten(if_due_in_s=_TAKEN_EARLY * self._period_s)
+        self._tempo.committed_s = now_s
+        self._tempo.is_calling.set()
+        self._tempo.is_calling.clear()
+
+    def _polls(self) -> list[SharedRead[Any]]:
+        return [one.poll for one in self._playing if one.poll and not one._is_committing]
+
+    async def wait_for_the_others(self, now_s: float) -> None:
+        """For a model that makes no polls of its own, until the server's next call if that keeps time."""
+        if self._playing and self._period_s <= _LONGEST_WAIT_S:
+            is_committing = now_s < self._tempo.committed_s + self._period_s
+            most_s = self._period_s if is_committing else -self._since_polls_s(now_s) % self._period_s
+            await wait_for_event(self._tempo.is_calling, most_s)
 
     def poll_in_s(self, most_s: float, now_s: float) -> float:
         if not self.has_company or most_s < self._period_s:
             return most_s
-        early_s = (now_s + most_s - (self._phase + _POLLS_AFTER_COMMITS) * self._period_s) % self._period_s
-        return most_s - early_s * (early_s < self._period_s * (1 - 2 * _POLLS_AFTER_COMMITS))
+        early_s = self._since_polls_s(now_s + most_s)
+        return most_s - early_s * (early_s < self._period_s * (1 - _POLLS_AFTER_COMMITS))
+
+    def _since_polls_s(self, at_s: float) -> float:
+        return (at_s - (self._phase + _POLLS_AFTER_COMMITS) * self._period_s) % self._period_s

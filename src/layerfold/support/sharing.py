@@ -149,9 +149,9 @@ class SharedRead(Generic[T]):
             self._runner = spawn(self._run())
         return await shielded(callers.result)
 
-    def hasten(self) -> None:
+    def hasten(self, if_due_in_s: float = math.inf) -> None:
         """Begin the read that callers are waiting for, if there is one."""
-        if self._waiting:
+        if self._waiting and self._left_s() <= if_due_in_s:
             self._shorten(self._waiting[-1], 0.0)
 
     def expect_one(self) -> None:
@@ -179,11 +179,13 @@ class SharedRead(Generic[T]):
             callers.patience_s = patience_s
             self._changed.set()
 
+    def _left_s(self) -> float:
+        patience_s = self._stretch * min(callers.patience_s for callers in self._waiting)
+        return self._ended_s + patience_s - asyncio.get_running_loop().time()
+
     async def _run(self) -> None:
-        loop = asyncio.get_running_loop()
         while self._waiting:
-            patience_s = self._stretch * min(callers.patience_s for callers in self._waiting)
-            if (left_s := self._ended_s + patience_s - loop.time()) > _TICK_S:
+            if (left_s := self._left_s()) > _TICK_S:
                 self._changed.clear()
                 await wait_for_event(self._changed, left_s)
                 continue

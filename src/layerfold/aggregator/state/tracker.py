@@ -104,10 +104,13 @@ class Tracker:
         self._claims_asked: deque[str] = deque(maxlen=MAX_OPERATIONS)
         self._roster: Snapshot | None = None
         self._digest_revision, self._digest_after_s, self._keeps_books_until_s = 0, -math.inf, -math.inf
+        self._saw_commits = False
+        """The last read found new ones of the others."""
         self._taking_in = asyncio.Lock()
         self._beside: set[asyncio.Task[None]] = set()
         self.fresh = SharedRead[Fresh](self._refresh, settings.poll_s / 4)
         """A linearizable read."""
+        rhythm.poll = self.fresh
 
     def memory(self, book: Book) -> memory.Plan:
         return self.budget.plan(book, self.kit_bytes())
@@ -189,7 +192,7 @@ class Tracker:
         If there is room, the read also looks for the phone's claim, for `View.absent`.
         """
         if self.is_visiting and self.state and is_paced(self.state.book):
-            await asyncio.sleep(self.rhythm.others_poll_in_s(now_s()))
+            await self.rhythm.wait_for_the_others(now_s())
         self.rouse()
         if phone and self.state and not self.state.view.is_booked:
             self._claims_asked.append(self.state.view.round.claim_key(phone))
@@ -262,6 +265,8 @@ class Tracker:
 
     async def write_and_read(self, transaction: Transaction, also: Sequence[str]) -> Snapshot:
         beat, serve = self.take_beat(transaction.label), self.fresh.beside()
+        if transaction.label == "commit":
+            self.rhythm.take_the_others_along(now_s())
         reply = await self._call(transactions.together(transaction, beat) if beat else transaction, also=also)
         if beat and not reply.snapshot.applied:
             self.on_beat_lost()
@@ -345,7 +350,10 @@ class Tracker:
         """Asking for these before they are known to exist spares most polls a second read."""
         view, book = state
         busy = [one for one in view.sequences if one in view.members and one != self.my_id]
-        return [commit_key(book.number, one, book.sequences[one] + 1) for one in busy]
+        interval_s = max(self._settings.commit_interval_s, self._settings.poll_s)
+        since = math.ceil((now_s() - self.read_at_s) / interval_s) if self._saw_commits else 1
+        ahead = range(1, 1 + max(1, min(since, _COMMITS_A_READ)))
+        return [commit_key(book.number, one, book.sequences[one] + n) for n in ahead for one in busy]
 
     async def _take_in(self, reply: _Reply) -> State | None:
         """None if the round was published before all of it was read."""
@@ -394,15 +402,16 @@ class Tracker:
     def _view_of(self, reply: _Reply) -> View | None:
         """None if the members have changed, or if this aggregator has become a bookkeeper."""
         (asked, snapshot), roster = reply, self._roster
+        earlier = self.state.view if self.state else None
         if under(records.LIVE) in asked:
-            return self._keep_roster(View(snapshot), snapshot)
+            return self._keep_roster(View(snapshot, earlier=earlier), snapshot)
         if roster is None or self._is_roster_old(snapshot):
             return None
         if round_in(roster).number != round_in(snapshot).number:  # Publishing deletes every sequence.
             members = {key: one for key, one in roster.entries.items() if key.startswith(records.MEMBER)}
             roster = roster._replace(entries=members)
         kept = {key: entry for key, entry in roster.entries.items() if key not in asked}
-        view = View(Snapshot(snapshot.revision, kept | snapshot.entries), is_whole=False)
+        view = View(Snapshot(snapshot.revision, kept | snapshot.entries), False, earlier)
         return None if self.is_bookkeeper(view) or records.MEMBER + self.my_id not in asked else view
 
     def _is_roster_old(self, snapshot: Snapshot) -> bool:
@@ -427,6 +436,7 @@ class Tracker:
             for incarnation, last in view.sequences.items()
             for sequence in range(book.sequences[incarnation] + 1, last + 1)
         ]
+        self._saw_commits = any(incarnation != self.my_id for incarnation, _ in unread)
         step = {
             commit_key(book.number, *commit): commit for commit in unread[: _READS_A_STEP * _COMMITS_A_READ]
         }
