@@ -73,7 +73,7 @@ class History:
 
     async def resume(self, highest):
         for name, version in highest.items():
-            word = "resume", f"--name={name}", f"--last-version={version}"
+            word = "resume", f"--name={name}", f"--last-version={version}", "--yes"
             if refusal := (await self.cli.run(*word))[0]:
                 assert "--spent" in refusal
                 await self.cli.text(*word, f"--spent={epsilon_of(self.stated[name], DELTA)}")
@@ -81,6 +81,10 @@ class History:
     async def restore(self, name, start_cluster):
         await self.cli.text("backup", "safe")
         highest = await self.lose_rounds(name)
+        await self.start_from_the_backup(start_cluster)
+        await self.resume(highest)
+
+    async def start_from_the_backup(self, start_cluster):
         for node in self.cluster.aggregators + self.cluster.storage:
             await node.kill()
         keys, self.cluster = self.cluster.maker_keys, await start_cluster(checkpoint=None)
@@ -88,7 +92,6 @@ class History:
         self.cli.use(self.cluster)
         await self.cli.text("restore", "safe")
         await self.cluster.ready()
-        await self.resume(highest)
 
     async def rescue(self, name, start_cluster):
         async with forgotten(self.cli, self.cluster, its_id=uuid.uuid4().hex):

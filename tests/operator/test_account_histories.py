@@ -4,7 +4,8 @@ import random
 
 import pytest
 
-from tests.kit.account_history import STEPS, History
+from layerfold.privacy.accounting import epsilon_of
+from tests.kit.account_history import DELTA, STEPS, History
 from tests.kit.seeds import SHIFT
 from tests.kit.several import private
 
@@ -40,4 +41,38 @@ async def test_a_name_keeps_the_cost_of_the_weights_that_it_once_had(
     if between != "nothing":
         await getattr(history, between)("default", start_cluster)
     await history.copy("default")  # to "fr" again
+    await history.check()
+
+
+@pytest.mark.parametrize("source", ["in the backup", "added later"])
+async def test_lost_versions_are_not_priced_by_their_count_unasked_since_an_adopt_leaves_no_trace(
+    cli, start_cluster, tiny_settings, source
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    history = History(cli, cluster, random.Random(0))
+    await cli.text("backup", "safe")
+    await history.copy("default")
+    await history.train("de")
+    if source == "in the backup":
+        await cli.text("backup", "safe")
+    await history.adopt("default")
+    last = (await history.lose_rounds("default"))["default"]
+    await history.start_from_the_backup(start_cluster)
+
+    word = "resume", "--name=default", f"--last-version={last}"
+    asked = await cli.error(*word)
+    assert "`adopt`" in asked and "--spent" in asked and (await history.cluster.status()).unsettled
+    await cli.text(*word, f"--spent={epsilon_of(history.stated['default'], DELTA)}")
+    assert (await history.cluster.operator.manifest()).privacy.rho >= history.stated["default"]
+
+
+async def test_the_count_of_lost_versions_covers_a_revert(cli, start_cluster, tiny_settings):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    history = History(cli, cluster, random.Random(0))
+    await history.train("default")
+    await cli.text("backup", "safe")
+    await history.revert("default")
+    last = (await history.lose_rounds("default"))["default"]
+    await history.start_from_the_backup(start_cluster)
+    await cli.text("resume", f"--last-version={last}", "--yes")
     await history.check()

@@ -87,7 +87,7 @@ async def test_a_restore_costs_what_the_lost_rounds_did_and_training_goes_on(cli
     cluster = await restored(cli, start_cluster, cluster, before_the_budget)
     assert "--last-version" in await cli.error("resume")
     assert (await cluster.status()).unsettled and "--last-version" in await cli.text("status")
-    await cli.text("resume", "--last-version", 3)
+    await cli.text("resume", "--last-version", 3, "--yes")
     after = (await private_round(cluster, key, "abcd")).privacy
     assert after.period.rho_before == pytest.approx(spent.rho) and spent.epsilon < after.epsilon < 8
 
@@ -99,7 +99,7 @@ async def test_a_backup_from_before_the_budget_does_not_switch_privacy_off(cli, 
     cluster = await restored(cli, start_cluster, cluster)
     assert "--without-privacy" in await cli.error("resume")
     await cli.text("settings", *SET_BUDGET)
-    assert "--spent" in await cli.error("resume", "--last-version", 5)
+    assert "--spent" in await cli.error("resume", "--last-version", 5, "--yes")
     assert (await cluster.status()).paused
     await cli.text("resume", "--spent", 3)
     assert 3 < (await private_round(cluster, key, "abcd")).privacy.epsilon < 8
@@ -131,7 +131,7 @@ async def rescued_after_two_rounds(cli, start_cluster, tiny_settings):
 
 async def test_declaring_disks_lost_gives_no_budget_back(cli, start_cluster, tiny_settings):
     cluster, spent, _ = await rescued_after_two_rounds(cli, start_cluster, tiny_settings)
-    await cli.text("resume", "--last-version", 2)
+    await cli.text("resume", "--last-version", 2, "--yes")
     after = await private_round(cluster, cluster.maker_keys["maker-0"], "efgh")
     assert after.privacy.period.rho_before > spent.rho and after.privacy.noise_id != spent.noise_id
     assert after.version > 2

@@ -341,7 +341,7 @@ async def test_a_name_keeps_its_holds_and_its_spending_but_not_its_id(
     cli.use(new := await start_cluster(checkpoint=None))
     await cli.text("restore", earlier)
     await new.ready()
-    await cli.text("resume", "--last-version=1", "--name=de")
+    await cli.text("resume", "--last-version=1", "--name=de", "--yes")
     spent = (await new.operator_of("de").manifest()).privacy.epsilon
     assert 6 < spent == pytest.approx((await overview(cli))["privacy"]["epsilon"])
 

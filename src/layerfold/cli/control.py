@@ -1,6 +1,7 @@
 """The commands that steer a running cluster."""
 
 import functools
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -56,7 +57,7 @@ def resume(
     ] = None,
     spent: Annotated[
         float | None,
-        typer.Option(metavar="EPSILON", help="If the privacy settings had changed: the most spent."),
+        typer.Option(metavar="EPSILON", help="After a lost `adopt` or change of privacy: the most spent."),
     ] = None,
     without_privacy: Annotated[bool, typer.Option("--without-privacy", help="Go on with no budget.")] = False,
     without_masks: Annotated[
@@ -71,7 +72,8 @@ def resume(
     """Invite phones and close rounds again.
 
     After `restore` or `nodes declare-lost` it needs your word on the rounds that were lost, to pay for them.
-    Without --name, that word is for every model that waits for one.
+    Without --name, that word is for every model that waits for one. Before it pays for lost versions by
+    their count alone, it shows the price and asks.
     """
     from layerfold.operator import resuming
     from layerfold.privacy.accounting import epsilon_of
@@ -93,9 +95,11 @@ def resume(
             if one
         ]
 
-    def approve(paid: resuming.Paid) -> None:
-        if len(paid) > 1 and costs(paid):
-            confirm(" ".join([*costs(paid), "A word for each model, with --name, may cost less."]), yes)
+    def approve(paid: resuming.Paid, questions: Mapping[str, str]) -> None:
+        said = [f"For {its}: " * (len(paid) > 1) + one for its, one in questions.items()]
+        said += ["A word for each model, with --name, may cost less."] * (len(paid) > 1)
+        if said and costs(paid):
+            confirm(" ".join([*costs(paid), *said]), yes)
 
     word, paid = Word(last_version, spent, without_privacy, without_masks), resuming.Paid()
     still: dict[str, str] = {}

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from layerfold.errors import LayerfoldError, Unavailable
 from layerfold.operator import models, rekey, rescue
-from layerfold.privacy import choice
+from layerfold.privacy import choice, lost_rounds
 from layerfold.privacy.lost_rounds import Word
 from layerfold.protocol import advice, commands, records
 from layerfold.protocol.names import FIRST_SCOPE
@@ -15,6 +15,8 @@ from layerfold.storage.interfaces import Blobs, Ledger, Snapshot, Transaction
 
 Paid = dict[str, Settlement | None]
 """By each model's name."""
+Approve = Callable[[Paid, Mapping[str, str]], None]
+"""It gets the prices, and by a model's name whatever only the operator can answer. It may raise."""
 _ATTEMPTS = 10
 _STANDSTILLS = {
     "unchosen": "waited for a choice of privacy",
@@ -101,8 +103,17 @@ async def _price(
     return paid, changes
 
 
+def _questions(served: Mapping[str, Snapshot], words: Mapping[str, Word]) -> dict[str, str]:
+    found = {}
+    for scope, own in words.items():
+        config = served[scope].required(records.CONFIG, records.Config)
+        if config.loss and (asked := lost_rounds.question(config.loss, own, config.settings.budget)):
+            found[every_model.name_in(served[scope])] = asked
+    return found
+
+
 async def settle(
-    ledger: Ledger, blobs: Blobs, word: Word, name: str | None, mark: int, approve: Callable[[Paid], None]
+    ledger: Ledger, blobs: Blobs, word: Word, name: str | None, mark: int, approve: Approve
 ) -> tuple[Paid, dict[str, str]]:
     """If the word fails for one model, or a pause follows `mark`, or `approve` raises, none changes.
 
@@ -125,7 +136,7 @@ async def settle(
                 raise LayerfoldError(rescue.REPLACED_KEY)
             await _require_no_pause(ledger, mark, changes)
             if not done:
-                approve(paid)
+                approve(paid, _questions(served, words))
                 await _require_no_pause(ledger, mark, changes)  # The question may have taken minutes.
             for part in every_model.parts(every, changes):
                 if not await ledger.write(every.as_one(part)):

@@ -73,8 +73,8 @@ def advice(loss: Loss, budget: Budget | None, doubts_masks: bool = False) -> str
     if _is_enough_to_count_rounds(loss, budget):
         return (
             f"{begun} Run `layerfold resume --last-version N{off}`, with the highest version that was ever "
-            f"published. If the privacy settings were changed after {known}, or there was an `adopt` or a "
-            f"`revert`, run {by_epsilon}."
+            f"published. If the privacy settings were changed after {known}, or there was an `adopt`, "
+            f"run {by_epsilon}."
         )
     if last:
         begun += " N is the highest version that was ever published, so that no number is used twice."
@@ -85,6 +85,21 @@ def advice(loss: Loss, budget: Budget | None, doubts_masks: bool = False) -> str
         f"`layerfold resume{last} --spent EPSILON{bare}`. "
         f"If none was, run `layerfold resume{last}{off}`."
     ) + " If masks had been switched on, first see that `layerfold settings` has them." * (not doubts_masks)
+
+
+def question(loss: Loss, word: Word, budget: Budget | None) -> str:
+    """What to ask before versions that nobody has are paid for by their count. Empty if none are.
+
+    An `adopt` among them brought a cost and began a period, and it may have left no trace at all.
+    """
+    is_counted = word.epsilon is None and _is_enough_to_count_rounds(loss, budget)
+    if not (is_counted and (word.last_version or 0) > loss.version):
+        return ""
+    return (
+        f"That is too little if there was an `adopt` or a change of privacy settings after version "
+        f"{loss.version}, and nothing that is left can show one. If there was, or if a higher epsilon was "
+        "ever shown, add --spent EPSILON."
+    )
 
 
 def holds_the_round(loss: Loss | None) -> bool:

@@ -103,7 +103,7 @@ class Losses(Drill):
         await self.must("backup", "private")
         await self.spend("after the backup", 3)
         await self.restore("private")
-        await self.must("resume", "--last-version", self.last["version"])
+        await self.must("resume", "--last-version", self.last["version"], "--yes")
         await self.spend("restored")
 
     async def lose_most_disks(self):
@@ -114,12 +114,12 @@ class Losses(Drill):
         await self.send(3)
         await self.declare_lost(lost)
         await self.stays_shut("most disks were lost")
-        await self.must("resume", "--last-version", self.last["version"])
+        await self.must("resume", "--last-version", self.last["version"], "--yes")
         await self.spend("rescued")
 
     async def restore_from_before_the_budget(self):
         await self.restore("before-the-budget")
-        await self.refused("resume", "--last-version", self.last["version"])
+        await self.refused("resume", "--last-version", self.last["version"], "--yes")
         await self.must("settings", *options(BUDGET | {"privacy.delta": 1e-9}))
         await self.must("resume", "--spent", self.last["privacy"]["epsilon"])
         await self.spend("restored from before the budget")
