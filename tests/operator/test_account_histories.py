@@ -1,10 +1,14 @@
 """Random commands over several models, against a tally of the rounds that really ran."""
 
+import json
 import random
 
 import pytest
 
 from layerfold.privacy.accounting import epsilon_of
+from layerfold.protocol import records
+from layerfold.storage import connect
+from tests.fixtures import fields
 from tests.kit.account_history import DELTA, STEPS, History
 from tests.kit.seeds import SHIFT
 from tests.kit.several import private
@@ -42,6 +46,27 @@ async def test_a_name_keeps_the_cost_of_the_weights_that_it_once_had(
         await getattr(history, between)("default", start_cluster)
     await history.copy("default")  # to "fr" again
     await history.check()
+
+
+async def test_the_previous_release_keeps_that_cost_and_hands_it_to_a_namesake(
+    cli, start_cluster, tiny_settings
+):
+    """It drops the fields that it does not know, and adds up the ids that begin with the name."""
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    history = History(cli, cluster, random.Random(0))
+    await history.train("default")
+    await history.copy("default")  # to "de"
+    await history.train("de")
+    await history.check()
+    before = dict(history.stated)
+    await history.delete("de")
+    async with connect(cluster.storage_urls) as storage:
+        stored = json.loads(bytes((await storage.ledger.read(records.MODELS)).entries[records.MODELS].value))
+    assert stored.keys() <= json.loads(fields.path_of(7).read_text())["protocol.records.Models"].keys()
+    handed_on = sum(rho for model, rho in stored["spent"].items() if model.startswith("de."))
+    assert handed_on == pytest.approx(before["de"])
+    await history.check()
+    assert history.stated["all models"] == pytest.approx(before["all models"])
 
 
 @pytest.mark.parametrize("source", ["in the backup", "added later"])

@@ -143,7 +143,7 @@ class Backup:
             if all(budgets):
                 with contextlib.suppress(LayerfoldError):  # It then counts as unprotected too.
                     manifest = self.folder.of_model(scope).manifest(index)
-                    known[model] = tokenizers.noting(across_models.account(manifest, whole), manifest)
+                    known[model] = tokenizers.noting(across_models.last_account(manifest, whole), manifest)
         for model, account in known.items():
             if (history := self._others.get(model_ids.scope_of(model))) and (held := history.held()):
                 known[model] = replace(account, holds={model_ids.name_of(model): tuple(held)})

@@ -84,11 +84,6 @@ def _facts(backup: Held, keys: Collection[bytes | str]) -> dict[tuple[object, ..
         ("rho",): max(backup.rho, across_models.declared(None, index.config)),
         ("declared",): across_models.declared(None, index.config),
         **{("spent", model): rho for model, rho in accounts.spent.items()},
-        **{
-            ("inherited", name, one): rho
-            for name, own in accounts.inherited.items()
-            for one, rho in own.items()
-        },
         **{(kind, one): 1 for kind, marked in marks.items() for one in marked},
     }
 

@@ -66,7 +66,7 @@ async def given_up(
     if manifests:
         name, account = (
             model_ids.name_of(manifests[-1].model or ""),
-            tokenizers.noting(across_models.account(manifests[-1], whole), manifests[-1]),
+            tokenizers.noting(across_models.last_account(manifests[-1], whole), manifests[-1]),
         )
     return replace(
         across_models.merged(listed, account),

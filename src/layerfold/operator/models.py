@@ -183,9 +183,11 @@ async def _account(
         whole = across_models.all_of(opened.settings.budget, config.settings.budget)
         declared = across_models.declared(opened, config)
         return across_models.unknown(opened.base.model, max(declared, whole if is_ending else 0.0))
-    last = across_models.at_its_end(base, opened, config) if is_ending else 0.0
-    known = across_models.account(base, max(last, at_least, across_models.declared(opened, config)))
-    return tokenizers.noting(known, base) if is_ending else known
+    at_least = max(at_least, across_models.declared(opened, config))
+    if not is_ending:
+        return across_models.account(base, at_least)
+    last = max(at_least, across_models.at_its_end(base, opened, config))
+    return tokenizers.noting(across_models.last_account(base, last), base)
 
 
 async def remember(ledger: Ledger, *known: records.Models) -> None:

@@ -20,10 +20,20 @@ from layerfold.protocol.records import Config, Models, Round
 Parts = dict[str, float]
 """A model's id -> the rho of its own rounds."""
 _ROUNDING = 1e-12
+_TOOK = ".took:"
+"""Between a name and another model's id, in `Models.spent`: what a model of that name had inherited.
+
+Release 0.7.0 takes that for the id of an earlier namesake, so it keeps the part and hands it on.
+"""
 
 
 def largest(*accounts: Mapping[str, float]) -> Parts:
     return {model: max(one.get(model, 0.0) for one in accounts) for each in accounts for model in each}
+
+
+def _by_spender(parts: Mapping[str, float]) -> Parts:
+    """Each part under the id of the model whose rounds it is, so that it counts once."""
+    return largest(*({key.rpartition(_TOOK)[2]: rho} for key, rho in parts.items()))
 
 
 def _rho(manifest: Manifest) -> float:
@@ -102,10 +112,6 @@ def merged(listed: Models, *others: Models) -> Models:
     return replace(
         listed,
         spent={model: rho for model, rho in largest(*(one.spent for one in every)).items() if rho},
-        inherited={
-            name: largest(*(one.inherited.get(name, {}) for one in every))
-            for name in sorted({name for one in every for name in one.inherited})
-        },
         unprotected=tuple(sorted({name for one in every for name in one.unprotected})),
         holds={name: makers for one in every for name, makers in one.holds.items()},
         tokenizers={name: its for one in every for name, its in one.tokenizers.items()},
@@ -114,13 +120,16 @@ def merged(listed: Models, *others: Models) -> Models:
 
 
 def account(manifest: Manifest, at_least: float = 0.0) -> Models:
-    name = model_ids.name_of(manifest.model or "")
-    inherited = {model: rho for model, rho in (manifest.inherited or {}).items() if rho}
-    return Models(
-        spent=parts_of(manifest, at_least),
-        inherited={name: inherited} if inherited else {},
-        unprotected=(name,) if record.unprotected(manifest) else (),
-    )
+    names = (model_ids.name_of(manifest.model or ""),) if record.unprotected(manifest) else ()
+    return Models(spent=parts_of(manifest, at_least), unprotected=names)
+
+
+def last_account(manifest: Manifest, at_least: float = 0.0) -> Models:
+    """Of a model that is leaving the list. Its name keeps the cost of all that went into its weights."""
+    known, name = account(manifest, at_least), model_ids.name_of(manifest.model or "")
+    inherited = _by_spender(manifest.inherited or {}).items()
+    took = {name + _TOOK + model: rho for model, rho in inherited if model_ids.name_of(model) != name}
+    return replace(known, spent=known.spent | took)
 
 
 def unknown(model: str, at_most: float) -> Models:
@@ -136,8 +145,7 @@ def known_here(listed: Models, parts: Mapping[str, float]) -> Parts:
 
 def of_namesakes(listed: Models, name: str) -> Parts:
     """A token that allowed those allows a new model of their name, so that begins with all their costs."""
-    own = {model: rho for model, rho in listed.spent.items() if model_ids.name_of(model) == name}
-    return largest(own, listed.inherited.get(name, {}))
+    return _by_spender({key: rho for key, rho in listed.spent.items() if model_ids.name_of(key) == name})
 
 
 def with_namesakes(
@@ -210,5 +218,5 @@ def require_paid(config: Config, number: int) -> None:
 
 def overall(known: Models, delta: float) -> OverallPrivacy:
     """No cluster knows which tokens a phone has had, so it may have taken part in every model."""
-    epsilon = accounting.epsilon_of(sum(known.spent.values()), delta)
+    epsilon = accounting.epsilon_of(sum(_by_spender(known.spent).values()), delta)
     return OverallPrivacy(epsilon=epsilon, epsilon_in_all=epsilon, delta=delta, unprotected=known.unprotected)

@@ -210,7 +210,10 @@ class Models(Struct, frozen=True, omit_defaults=True):
     relisted: tuple[str, ...] = ()
     """Those of them whose versions' entries say what is left, so that nodes can mend and refill it."""
     spent: dict[str, float] = {}
-    """A model's id -> the rho of its own rounds, so that the account outlasts the model."""
+    """A model's id -> the rho of its own rounds, so that the account outlasts the model.
+
+    It also has what each name's weights had inherited: see `across_models.last_account`.
+    """
     unprotected: tuple[str, ...] = ()
     """The names of such models that had, or may have had, rounds without privacy."""
     holds: dict[str, tuple[str, ...]] = {}
@@ -219,8 +222,6 @@ class Models(Struct, frozen=True, omit_defaults=True):
     """By scope: the public keys that signed such a model's receipts, each with its last round."""
     tokenizers: dict[str, str] = {}
     """By name: a hash of the tokenizer of the last such model that had one."""
-    inherited: dict[str, dict[str, float]] = {}
-    """By name, as `spent`: how much of other models' rounds went into the weights of such a model."""
 
     @property
     def every_scope(self) -> list[str]:
