@@ -9,7 +9,9 @@
 **Fix.** It is held against the budget that is now set. If a round with commits does not fit that, `settings` changes nothing and names the ways on. That includes a sealed round, which used to pass the budget.
 My first version looked for commits in the aggregator's view, but only a bookkeeper's has them all. They are read from the ledger.
 
-**What is left.** After a raise, the open round's phones were invited under the lower budget, which the declaration and the round together may pass.
+**After a raise** the round went on inviting phones under the lower budget, though the declaration and the round together passed it. Its invitations now state the raised one, so an app whose `max_epsilon` does not afford that declines. A masked invitation must match the round's terms, and its phone counts the real cost of its own turns.
+
+**What is left.** Phones that were invited before the declaration were promised the lower budget, in good faith. Their updates are acknowledged, and the declared rounds have already happened. So either the updates are given up or the lower figure is passed, and no design can keep both. The operator chooses: the declaration alone is refused, a raise keeps the updates, and `revert` gives them up.
 
 **Test.** `tests/operator/test_one_account.py::test_a_declaration_is_refused_rather_than_drop_receipts_and_a_raised_budget_keeps_them`.
 

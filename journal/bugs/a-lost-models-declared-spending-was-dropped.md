@@ -13,3 +13,6 @@
 **Cost.** One more question to each node, for each model. A copy of a lost model now needs most storage nodes to answer.
 
 **Left as it is.** An aggregator stores a declaration's blob just before the ledger's transaction. If that transaction then loses to another command, the blob stays, and a later rescue or `export --without-ledger` counts it. The other order would let a change that is in force, and that `status` has shown, be forgotten with the ledger. Too high an account costs budget, and too low a one costs privacy, so the order stays. A refused value is never stored, since the blob is written after every check.
+
+**Since narrowed.** Every version after a declaration's round states it, if it took effect. So a rescue or an export now passes over a declaration when the next version's manifest is there and states less, with no jump in the numbers between them. The test is the last of `tests/operator/test_one_account.py`. It costs two small reads for each declaration.
+Until that version is published, the disks are the same whether the transaction landed or not, and the ledger that knew is lost. A second blob after the transaction only moves that gap, to where it would give budget back. So for those two rounds no fix is possible, and `tests/known_issues/test_losses.py` shows it.

@@ -14,7 +14,7 @@ from layerfold.privacy.accounting import epsilon_of, rho_of
 from layerfold.protocol import records
 from layerfold.protocol.messages import ComeBack, Profile
 from layerfold.protocol.privacy import Loss, Settlement
-from layerfold.storage import connect, transactions
+from layerfold.storage import connect, garbage, salvage, transactions
 from tests.kit.several import overview, phone, play, private
 from tests.storage.rig import until
 from tests.trust.callers import model_of
@@ -171,6 +171,8 @@ async def test_a_declaration_is_refused_rather_than_drop_receipts_and_a_raised_b
     assert "layerfold end-round" in await cli.error("settings", "--set=privacy.spent_at_least=8")
     assert (await cli.json("settings"))["privacy"]["spent_at_least"] == 0
     await cli.text("settings", "--set=privacy.epsilon=20", "--set=privacy.spent_at_least=8")
+    async with phone(cluster) as client:  # The round opened under 8, and will pass that.
+        assert (await client.invitation(Profile(2))).budget.epsilon == 20
     await send(cluster, 1)
     made = (await model_of(cluster, 1)).manifest
     assert [one.phones for one in made.round.layers if one.applied] == [4, 4]
@@ -272,3 +274,18 @@ async def test_a_node_writes_the_declaration_that_no_disk_has(cli, start_cluster
     await cli.text("export", "bare", "--version=0", f"--disk={cluster.storage[0].data_dir}")
     notes, _ = tensor_files.with_notes(Path("bare/model.safetensors").read_bytes())
     assert float(notes[tensor_files.RHO_NOTE]) == pytest.approx(rho_of(6, 1e-7))
+
+
+async def test_a_declaration_whose_transaction_was_lost_counts_only_until_a_later_version_refutes_it(
+    cli, start_cluster, tiny_settings
+):
+    cli.use(cluster := await start_cluster(private(tiny_settings)))
+    async with connect(cluster.storage_urls) as nodes:  # What the aggregator has done, if it is killed then.
+        storage = (await nodes.ledger.read(records.STORAGE)).required(records.STORAGE, records.StorageMap)
+        await nodes.blobs.put(garbage.declaration(1, 0.8), storage)
+    disk, found = cluster.storage[0].data_dir, []
+    for version in 1, 2:  # The first may have been made before the transaction would have landed.
+        await play(cluster, "default")
+        await until(lambda version=version: any(disk.glob(f"blobs/v{version}/*-published*")))
+        found.append(await salvage.declared_rho(salvage.Directories([disk], "")))
+    assert found == [0.8, 0]

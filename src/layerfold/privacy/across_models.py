@@ -78,16 +78,16 @@ def standing(manifest: Manifest, opened: Round | None, config: Config, round_rho
     return carrying(manifest, parts_of(manifest, rho), budget.delta if budget else DEFAULT_DELTA)
 
 
-def overruns(base: Manifest, opened: Round, config: Config, ended_empty: bool = False) -> bool:
+def overruns(base: Manifest, opened: Round, config: Config, within_own: bool = False) -> bool:
     """So much has been declared since the round opened that it does not fit the budget that is now set.
 
-    One that has `ended_empty` must fit its own too, so that a later raise is not spent on nothing.
+    With `within_own` it must fit its own too, as one that ended empty must: no raise is spent on nothing.
     """
     budget, rho = opened.settings.budget, declared(opened, config)
     if not budget or rho <= accounting.rho_before(budget, base.privacy) * (1 + _ROUNDING):
         return False
     after = _after_a_round(base, budget, rho)
-    return after > all_of(config.settings.budget or budget) or (ended_empty and after > all_of(budget))
+    return after > all_of(config.settings.budget or budget) or (within_own and after > all_of(budget))
 
 
 def unpaid(config: Config, number: int) -> Loss | None:

@@ -10,9 +10,10 @@ from typing import Protocol
 import msgspec
 
 from layerfold.errors import LayerfoldError, Missing, Unavailable
-from layerfold.protocol import model_ids, names
+from layerfold.protocol import model_ids, names, numbering
 from layerfold.protocol.messages import VersionRef
 from layerfold.protocol.names import Bytes
+from layerfold.protocol.weights import decode_manifest
 from layerfold.storage import Cluster, messages, scopes
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.coding import pieces
@@ -22,6 +23,7 @@ from layerfold.storage.node.disk import BadBlob, Disk
 
 LIST_TIMEOUT_S = 5.0
 _NAMES_A_QUESTION = 1000
+_ROUNDING = 1e-9
 
 
 class Source(Protocol):
@@ -189,8 +191,31 @@ async def published(source: Source, version: int | None = None) -> VersionRef | 
 
 
 async def declared_rho(source: Source) -> float:
-    blobs = set(map(pieces.blob_of, await source.declarations()))
-    return max([0.0, *[msgspec.json.decode(await source.get(name), type=float) for name in blobs]])
+    """The most that an operator has declared as spent, or may have."""
+    most = 0.0
+    for name in set(map(pieces.blob_of, await source.declarations())):
+        rho = msgspec.json.decode(await source.get(name), type=float)
+        if rho > most and not await _came_to_nothing(source, number_in(name), rho):
+            most = rho
+    return most
+
+
+async def _came_to_nothing(source: Source, round_number: int, rho: float) -> bool:
+    """A declaration is stored before its transaction. If that landed, every later round's version states it.
+
+    One with the number 0 is a node's copy of what the ledger has.
+    """
+    later = (
+        [name for name in await source.markers() if number_in(name) > round_number] if round_number else []
+    )
+    first = min(later, key=number_in, default=None)
+    if first is None or numbering.may_have_jumped(round_number, number_in(first)):
+        return False
+    with contextlib.suppress(Missing):
+        ref = msgspec.json.decode(await source.get(first), type=VersionRef)
+        spent = decode_manifest(await source.get(ref.manifest)).privacy
+        return (spent.rho if spent else 0.0) < rho * (1 - _ROUNDING)
+    return False
 
 
 async def named(source_of: Callable[[str], Servers | Directories], name_or_id: str | None) -> Source:

@@ -42,7 +42,9 @@ class Upgrade(Drill):
         self.phones.uploads = [upload for upload in uploads if upload["about"]["round"] < OPEN_ROUND]
         await read(self, "restored", OPEN_ROUND - 1)
         await self.must("keys", "replace", "root.pem")
-        await self.must("resume", *(["--last-version", last, "--yes"] if has_budget else ["--without-privacy"]))
+        await self.must(
+            "resume", *(["--last-version", last, "--yes"] if has_budget else ["--without-privacy"])
+        )
         await self.old_client_plays(number := await self.latest() + 1)
         self.record.add("played", phones=(await self.manifest(number))["round"]["phones"])
 

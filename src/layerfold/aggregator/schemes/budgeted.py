@@ -30,7 +30,7 @@ class BudgetedScheme(Scheme[TotalT]):
 
     def _spend(self, round: PrivateRound, files: TurnFiles) -> None:
         """The end of `__init__`."""
-        self.round = round
+        self.round, self._promised = round, round.budget
         self._turn_files = files
         self.layers, self.is_spent = self.round.layers, self.round.period is None
         if period := self.round.period:
@@ -44,6 +44,13 @@ class BudgetedScheme(Scheme[TotalT]):
         super().follow(view)
         self._declared_rho = across_models.declared(view.round, view.config)
         self.is_too_dear = across_models.overruns(self.base, view.round, view.config)
+        # A masked phone holds its invitation against the terms, and keeps its own count of what turns cost.
+        if self.settings.masking or not across_models.overruns(
+            self.base, view.round, view.config, within_own=True
+        ):
+            self._promised = self.round.budget
+        else:  # With what has been declared since it opened, the round fits only a budget that was raised.
+            self._promised = view.config.settings.budget or self.round.budget
         is_guarded = view.config.is_public and view.round.first_format >= _FIRST_GUARDED_FORMAT
         if self.round.period and is_guarded and not self.settings.simulated_phones:
             self.least_phones = worth.least_phones(self.round.period, bool(self.settings.masking))
@@ -59,7 +66,7 @@ class BudgetedScheme(Scheme[TotalT]):
             prices=private.prices(layers),
             max_layers=len(layers),
             private_layers=layers,
-            budget=Bound(private.budget.epsilon, private.budget.delta),
+            budget=Bound(self._promised.epsilon, self._promised.delta),
         )
 
     def step(
