@@ -50,3 +50,31 @@ The five draws also stay in the weights once the holder is back, which adds 13% 
 
 `experiments/masked_storm/storm.py --seconds 150 --varied --wait-s 30` ran seeds 8101 to 8110 on `e08428e2`, with faults of up to a minute and with holders' and makers' keys replaced under load. They gave 32,286 receipts and no violation.
 The only honest drops were 857 phones' layers, all `too_small`. The storm's phones ignore prices and its operator ends rounds early, so the wait cannot fill their buckets. We did not check that these two explain every drop.
+
+## A receipt for a bucket that stays too small
+
+Take a maker's first phone on a layer. In one history nine more come, and in the other none does. Until the round closes, the servers see the same in both, so they must answer that phone alike.
+
+| They could | Which breaks |
+|---|---|
+| Hold its receipt until ten have come | A phone is online once, for seconds. The first nine would leave with no answer, and be counted or not without knowing which. That is the same loss, with no receipt to show it. |
+| Refuse until ten have come | Nobody is ever the first. |
+| Open a bucket of fewer than ten | Secrecy, since that sum is the phone's update. |
+| Fill the bucket with another maker's phones | Secrecy. That maker can invent nine, which today only the phone's own maker can. |
+| Carry the update into the next round | A layer changes only by updates that were trained on the version before it. |
+| Wait for the nine | One maker with nine phones would stop every round. |
+
+So some receipts of small makers are never applied. [Steering, a bounded wait and rests](bugs/a-small-makers-updates-were-never-applied.md) make that rare, and the manifest lists each case.
+
+## A round that stays open for days
+
+A masked round with a quorum closes by itself, so one that stays open for a week is in one of three states.
+
+| The round | Its updates |
+|---|---|
+| Has no layer at Q | They cannot be applied without more phones, and after seven days apps refuse the terms. Ending the round gives up only what Q already forbids, but it takes `end-round`, which `status` advises from the fifth day. |
+| Is paused | They are kept for 104 days, and `resume` or `end-round` applies them. Closing it unasked would break `pause`. |
+| Waits for holders | The same 104 days, which each maker sets with `open_round_keys`. |
+
+Neither limit can go. A holder cannot tell a round that is really open from one that the operator keeps open on purpose, and a key that is kept for ever gives that round's updates to whoever later takes five disks. Likewise an app cannot tell an old round from old offers whose keys have leaked since.
+Holders could sign their offers again for a round that is still open, so that phones could go on joining it. That changes the terms that every phone signs, and both clients, and it was not built.
