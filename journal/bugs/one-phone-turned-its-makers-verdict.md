@@ -13,4 +13,9 @@ A phone that moves its bucket moves the mean by about one such standard error, a
 
 **Cost.** By arithmetic, honest margins grow by a sixth on average with two buckets, and an eighth with four.
 
-**What remains.** Under twenty phones there is one bucket, and so there is under a budget, where each would need its own noise. A hostile phone in each bucket can still turn a verdict, and one can always blur it.
+**A lone bucket.** Under twenty phones there is one bucket, and a phone can give it any sum and any square that honest phones could. Nothing in it can be believed, so its comparison now has the whole range as its margin, as one of exactly ten always had. That maker has no vote, and `release` still asks if its mean is worse. The cost is that makers with 11 to 19 comparisons lose their vote, and that a mean which is worse by chance brings a question.
+The test is `test_one_phone_cannot_turn_the_verdict_of_a_maker_with_one_bucket_of_reports`, beside the first.
+
+**What remains.** Under a budget all of a maker's reports are one sum, whatever their number. For any honest reports, one phone can send the difference between their sum and that of honest phones who found the opposite, and the servers then see the same bytes. So no rule can tell the two apart, and taking the vote away would leave private masked models with no verdict at all.
+Two buckets would need two draws of the scores' noise. Each half's noise would be twice today's on its mean, and holders draw once, so it needs a new protocol. It was not built. The test is in `tests/known_issues/test_masks.py`.
+A hostile phone in each bucket can also turn a vote, and one can always blur it.

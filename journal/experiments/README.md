@@ -12,4 +12,6 @@ A `.patch` is a design that lost: `git apply` it there. The entry that links to 
 |---|---|---|
 | `crowded_visitor_sends_phones_home.patch` | An overloaded visitor that passes no check-in on | [Handshakes go last](../handshakes-last.md) |
 | `stray_buckets_lose_weight.patch` | Cutting a turned bucket in place of its maker | [One phone got its maker cut](../bugs/one-phone-got-its-maker-cut.md) |
+| `turned_buckets_of_split_makers.py` | Dropping a turned bucket only of a maker that would be cut | [One phone got its maker cut](../bugs/one-phone-got-its-maker-cut.md#the-fix) |
+| `deleted_words.py` | Rules that keep trained text out of the scores | [A deletion moves trained text](../bugs/a-deletion-moves-trained-text-into-the-scores.md) |
 | `unequal_on_text.py` | Unequal makers on a transformer and real text | [A rule for makers that are not alike](../unequal-makers.md) |

@@ -1,25 +1,18 @@
 """Open bugs of masked rounds. `journal/what-holders-cannot-promise.md` has what was tried."""
 
-from contextlib import nullcontext
-from unittest import mock
-
-import msgspec
 import numpy as np
 import pytest
 
-from layerfold.learning.policy import Policy
-from layerfold.learning.state import decode_state
-from layerfold.masks import arithmetic, figures, noise, rooms
-from layerfold.privacy import accounting
-from layerfold.protocol.learning_settings import LearningSettings
-from layerfold.protocol.messages import ComeBack, Compare
+from layerfold.masks import noise, rooms
+from layerfold.privacy import accounting, noised_scores
+from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.privacy import Budget
-from layerfold.protocol.scores import Comparison, RoundScores, Score
+from layerfold.protocol.scores import verdict_of
 from tests.kit.masked import Operator, Parties
 from tests.kit.masked_scenes import check_in, fates, fill
 from tests.kit.masked_world import simulated
 from tests.kit.noised import TALLOW
-from tests.simulation.world import counted
+from tests.kit.turned import played
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
@@ -42,39 +35,18 @@ def test_an_operator_that_can_predict_nine_deltas_of_a_bucket_cannot_read_the_te
 
 
 @simulated
-async def test_one_phone_that_turns_its_bucket_does_not_get_its_whole_maker_cut(world):
-    phones, prepare = {"acme": 12, "bolt": 3, "core": 3}, arithmetic.Frame.prepare
-    await world.start(
-        servers=1, goal=18, makers=tuple(phones), max_maker_share=1, learning=LearningSettings()
-    )
-    world.check_version = lambda *_, **__: None
-    turning = mock.patch.object(arithmetic.Frame, "prepare", lambda *given: -3 * prepare(*given))
-    for version in 1, 2, 3:
-        await world.terms()
-        for maker, count in phones.items():
-            for at in range(count):
-                with turning if (version, maker, at) == (3, "acme", 0) else nullcontext():
-                    update = world.update(f"{maker}{at}", deltas={0: np.full(4, 1e-6, "f4")}, maker=maker)
-                await counted(world.servers[0], update)
-        manifest = await world.published(version)
-    state = decode_state(world.storage.find(manifest.learning.name))
-    assert Policy(state, world.layout, world.history.round.settings).credit("acme", 1) > 0.5
+async def test_one_phone_cannot_get_a_maker_cut_that_has_too_few_phones_for_two_buckets(world):
+    """Its only sum is what the whole maker would send if it pushed."""
+    assert min(one.credit for one in await played(world, 5, {0: -3}, 4)) > 0.75
 
 
-@simulated
-async def test_one_phone_cannot_turn_the_verdict_of_a_maker_with_one_bucket_of_reports(world):
-    await world.start(servers=1, goal=5)
-    await fill(world, 5)
-    await world.published(1)
-    pair = world.history.refs[1], world.history.refs[0]
-    world.configure(comparison=Comparison(3, *pair, 60, "float32"), ended_round=2)
-    await world.published(2)
-    worse = {"report": {0: Score(4, 0, 0), 1: Score(4.1, 0, 0)}, "compare": Compare(pair, "float32")}
-    await fill(world, 4, **worse)
-    with mock.patch.object(figures, "of_score", lambda _: [1, -3 * 2**14, 0, 0, 7 * 2**28 // 5, 0, 0]):
-        await fill(world, 1, "hostile", **worse)
-    file = (await world.published(3)).round.scores
-    assert msgspec.json.decode(world.storage.find(file.name), type=RoundScores).compared.verdict != "better"
+def test_one_phone_cannot_turn_its_makers_verdict_under_a_budget():
+    """All reports are in one sum, and nobody can hold a masked row to its bound."""
+    within, base = noised_scores.around(4, 3), np.tile([4.0, 0.5, 0.5, 0.5, 0.5], (100, 1))
+    rows = noised_scores.rows(base, np.tile([0.1, 0, 0, 0, 0], (100, 1)), within)
+    rows[0, noised_scores.PART_WORDS + 1] *= -300
+    _, compared = noised_scores.read(rows.sum(axis=0), noised_scores.BOUND, within, 10, 100)
+    assert verdict_of(compared) != "better"
 
 
 @simulated

@@ -21,7 +21,7 @@ from layerfold.protocol import names, records, scored
 from layerfold.protocol.learning_settings import LearningSettings
 from layerfold.protocol.messages import CheckIn, ComeBack, Compare
 from layerfold.protocol.reasons import Refusal
-from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score
+from layerfold.protocol.scores import BASE, Comparison, RoundScores, Score, leaning
 from layerfold.protocol.weights import decode_layer
 from layerfold.storage import garbage
 from layerfold.storage.interfaces import under
@@ -55,13 +55,14 @@ async def test_a_version_moves_by_the_mean_of_what_phones_masked(world):
 
 @simulated
 async def test_a_maker_that_reverses_its_updates_is_measured_from_its_buckets(world):
+    """Its first reversal may be one phone's, and only gets it split."""
     makers = {"acme": -1, "bolt": 1, "core": 1}
     await world.start(servers=1, goal=9, makers=tuple(makers), learning=LearningSettings())
     with mock.patch.object(probe, "_recent_kind", lambda _: 0):
-        for version in 1, 2:
+        for version in 1, 2, 3:
             await world.terms()
             for (maker, sign), at in itertools.product(makers.items(), range(3)):
-                deltas = {0: np.float32([1, -2, 3, 4]) * 1e-6 * sign ** (version - 1)}
+                deltas = {0: np.float32([1, -2, 3, 4]) * 1e-6 * sign ** (version > 1)}
                 await counted(world.servers[0], world.update(f"{maker}{at}", deltas=deltas, maker=maker))
             manifest = await world.published(version)
     found = decode_state(world.storage.find(manifest.learning.name)).makers
@@ -515,14 +516,15 @@ async def test_scores_and_comparisons_come_from_sums(world):
     own = found.base.makers["acme"]
     assert (own.phones, own.loss.mean, own.top3.mean, own.words.top1.mean) == (4, 2.5, 0.5, 0.125)
     assert own.loss.margin == pytest.approx(3.182 * np.std([1, 2, 3, 4], ddof=1) / 2)
-    assert (found.compared.verdict, found.compared.makers["acme"].loss.mean) == ("better", -0.5)
+    compared = found.compared.makers["acme"]  # One bucket has no vote, and `release` still heeds its mean.
+    assert (found.compared.verdict, leaning(compared), compared.loss.mean) == ("unclear", "better", -0.5)
 
 
 @pytest.mark.parametrize("how", ["in two precisions", "reverted", "given up"])
 @simulated
 async def test_a_comparison_that_phones_made_is_never_said_to_have_had_too_few(world, how):
-    await world.start(servers=1, goal=5)
-    await fill(world, 5)
+    await world.start(servers=1, goal=7)
+    await fill(world, 7)
     refs = world.history.refs
     await world.published(1)
     asked = Comparison(3, refs[1], refs[0], 60, "average")
@@ -533,7 +535,7 @@ async def test_a_comparison_that_phones_made_is_never_said_to_have_had_too_few(w
     await world.published(2)
     await world.terms()
     report = {BASE: Score(2, 0, 0), 0: Score(2, 0, 0), 1: Score(3, 0, 0)}
-    for at in range(4):
+    for at in range(6):
         await counted(world.servers[0], world.update(f"p{at}", report=report, compare=asked.for_phones()))
     for holder in world.holders.values() if how == "given up" else ():
         holder.start(is_wiped=True)
@@ -564,6 +566,22 @@ async def test_a_phone_that_understates_its_square_cannot_turn_its_makers_verdic
     file = (await world.published(3)).round.scores
     compared = msgspec.json.decode(world.storage.find(file.name), type=RoundScores).compared
     assert compared.makers["acme"].loss.mean < 0 and compared.verdict != "better"
+
+
+@simulated
+async def test_one_phone_cannot_turn_the_verdict_of_a_maker_with_one_bucket_of_reports(world):
+    await world.start(servers=1, goal=5)
+    await fill(world, 5)
+    await world.published(1)
+    pair = world.history.refs[1], world.history.refs[0]
+    world.configure(comparison=Comparison(3, *pair, 60, "float32"), ended_round=2)
+    await world.published(2)
+    worse = {"report": {0: Score(4, 0, 0), 1: Score(4.1, 0, 0)}, "compare": Compare(pair, "float32")}
+    await fill(world, 4, **worse)
+    with mock.patch.object(figures, "of_score", lambda _: [1, -3 * 2**14, 0, 0, 7 * 2**28 // 5, 0, 0]):
+        await fill(world, 1, "hostile", **worse)
+    file = (await world.published(3)).round.scores
+    assert msgspec.json.decode(world.storage.find(file.name), type=RoundScores).compared.verdict != "better"
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -53,7 +53,7 @@ POOLED_STEEPNESS = 3.0
 _MOST_IN_FREE_HABITS = 3
 """So that a hard push is forgotten about 55 rounds after it ends."""
 _LONGEST, _LENGTH_STEPS = 16, 256
-_DEVIATIONS_A_MEDIAN = 1.48
+DEVIATIONS_A_MEDIAN = 1.48
 
 
 @dataclass(frozen=True)
@@ -107,9 +107,9 @@ class Pushes:
             if cohort.is_pooled:  # One phone's luck then shows only in how far the makers scatter.
                 apart = np.abs(off) * weights / np.sqrt(np.maximum(squares, 1))
                 # Of three makers, one is the median and one may push. So the lower of two is believed.
-                spread = _DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0), is_lower=True)
+                spread = DEVIATIONS_A_MEDIAN * _median(apart, present & (apart > 0), is_lower=True)
             else:
-                spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, len(layers))
+                spread = DEVIATIONS_A_MEDIAN * medians(cohort.layer, np.abs(along) / unit, len(layers))
             return means, present * limits * off, present * (limits * spread) ** 2 * squares / weights**2
 
         means, leans, variances = measured(steps * cohort.agreement)
@@ -229,7 +229,7 @@ def _without_strays(
     makers = medians(cells, values, voters.size).reshape(voters.shape)
     # What all of a maker's phones do alike is for the votes to judge.
     off = np.abs(values - np.where(voters, makers, _median(makers, voters)).ravel()[cells])
-    spread = _DEVIATIONS_A_MEDIAN * medians(cohort.layer, off, cohort.layer_count)
+    spread = DEVIATIONS_A_MEDIAN * medians(cohort.layer, off, cohort.layer_count)
     is_stray = off > STRAY_DEVIATIONS * spread[cohort.layer]
     phones = cohort.by_maker_and_layer().sum(axis=0)
     weights, squares, rest, strays = (

@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from layerfold.learning import grid, old_reach, rates, steering, votes, weighting, whitening
+from layerfold.learning import grid, old_reach, rates, splits, steering, votes, weighting, whitening
 from layerfold.learning.cohort import DEVICE_CLASSES, Cohort, Reals, Receipts, tally
 from layerfold.learning.gathering import Crowd, unheld
 from layerfold.learning.leans import Pushes
@@ -56,6 +56,8 @@ class Policy:
         self._learning = learning = settings.learning
         self._paces = paces_for(state, learning, layout.layers)
         self._is_old = ledger_format <= LAST_OLD_FORMAT
+        self.suspects = splits.suspects(state.splits)
+        """The makers whose buckets are judged one by one."""
         self._text = self._examples * settings.recipe.window
 
         self._controllers = state.controllers if learning.steering_gain else {}

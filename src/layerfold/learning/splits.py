@@ -8,7 +8,7 @@ import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 PARTS = 125
@@ -30,6 +30,8 @@ class Split(Struct, frozen=True):
     hold_rounds: int
     """The maker is joined again after so many rounds in which none of its buckets was spoiled."""
     quiet_rounds: int = 0
+    is_suspect: bool | UnsetType = UNSET
+    """It would have been cut for pushing, which may be one phone's doing. From the ledger's format 8."""
 
     @property
     def rounds_left(self) -> int:
@@ -46,10 +48,16 @@ class Seen(NamedTuple):
     share_of_goal: float
     has_waited: bool
     """A round that was ended says less about the next one's phones."""
+    suspects: Collection[str] = ()
+    """Those of the `spoiled` that would have been cut for pushing."""
 
 
 def in_force(splits: Mapping[str, Split]) -> dict[str, Split]:
     return {maker: one for maker, one in splits.items() if one.rounds_left}
+
+
+def suspects(splits: Mapping[str, Split]) -> set[str]:
+    return {maker for maker, one in in_force(splits).items() if one.is_suspect}
 
 
 def _sizes(seen: Seen, maker: str, parts: int, least_phones: int) -> tuple[int, int]:
@@ -86,7 +94,8 @@ def after(
             ):  # A draw that comes and goes leaves noise behind.
                 buckets = before.buckets
         if maker in seen.spoiled:
-            found[maker] = Split(buckets, bucket_phones, _hold_rounds(before, second))
+            is_suspect = maker in seen.suspects or maker in suspects(splits)
+            found[maker] = Split(buckets, bucket_phones, _hold_rounds(before, second), 0, is_suspect or UNSET)
         else:
             found[maker] = replace(found[maker], buckets=buckets, bucket_phones=bucket_phones)
     return {

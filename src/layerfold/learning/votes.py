@@ -11,7 +11,7 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from layerfold.learning import leans
 from layerfold.learning.cohort import Cohort, Reals
@@ -158,6 +158,13 @@ def _steering_credits(makers: Mapping[str, Maker]) -> Reals:
     """
     squared = leans.trust(*_leans(makers)) ** 2
     return np.asarray(squared * np.minimum(1, squared / NAMED_CREDIT) ** 2)
+
+
+def pushing(makers: Mapping[str, Maker], least_credit: float = NAMED_CREDIT) -> NDArray[np.bool_]:
+    """By maker: whether it is cut below that for its pushes, or is named for them without a cut."""
+    is_cut = _steering_credits(makers) < least_credit
+    is_reversing = leans.is_reversing(_reversals(makers), _swings(makers))
+    return is_cut | leans.is_habitual(_habits(makers)) | is_reversing
 
 
 def absences(makers: Mapping[str, Maker]) -> dict[str, int]:
@@ -328,9 +335,7 @@ def concerns(makers: Mapping[str, Maker], norms: Sequence[float], examples: floa
     shares = np.reshape(
         [np.divide(each.reaching, each.reaching[-1]) for each in makers.values()], (-1, len(norms))
     )
-    steers = (_steering_credits(makers) < NAMED_CREDIT) | leans.is_habitual(_habits(makers))
-    steers |= leans.is_reversing(_reversals(makers), _swings(makers))
-    for (name, maker), is_steering, share in zip(makers.items(), steers, shares, strict=True):
+    for (name, maker), is_steering, share in zip(makers.items(), pushing(makers), shares, strict=True):
         if layers := np.flatnonzero(outsized(maker.norms, norms)).tolist():
             found.append(Concern(name, "outsized", tuple(layers)))
         if layers := np.flatnonzero(np.less(maker.credits, NAMED_CREDIT)).tolist():

@@ -24,7 +24,7 @@ _SPOILED_WITH_STAND_INS = 2.3
 _LARGEST_WORD = 2**40
 """Of an honest phone's figures and blinds, and of a holder's noise."""
 
-Fate = Literal["opened", "too_long", "no_key", "lost"] | Flaw
+Fate = Literal["opened", "too_long", "no_key", "lost", "turned"] | Flaw
 SHUT: tuple[Fate, ...] = ("no_key", "too_long")
 
 

@@ -72,7 +72,7 @@ class Opening(Struct, frozen=True):
     dropped: tuple[Dropped, ...] = ()
     damping: float = 1.0
     spoiled: tuple[str, ...] = ()
-    """The makers with a bucket that holders were asked for, and that did not open."""
+    """The makers with a bucket that holders were asked for, and that did not open or was turned."""
     strands: dict[str, tuple[int, ...]] = {}
     """Under a budget, by the name of their drawer: those whose noise is in the layer's total."""
 

@@ -13,6 +13,7 @@ _WHY_DROPPED = {
     "too_small": "too few phones in a bucket",
     "too_large": "too many phones in a bucket",
     "too_long": "no honest phones could give that sum",
+    "turned": "its sum pushed the model unlike its maker's other buckets",
     "no_key": "the key holders could not open it",
     "lost": "no disk had a sound sum",
 }

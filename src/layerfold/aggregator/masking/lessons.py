@@ -53,6 +53,11 @@ def figures(tokens: Sequence[Scores], words: Sequence[Scores], quorum: int) -> F
     return Figures(phones, _estimate(tokens, 0), _estimate(tokens, 1), _estimate(tokens, 2), of_words)
 
 
+def borne_out(buckets: list[Scores]) -> list[Scores]:
+    """For a verdict. One phone can give a bucket any sums, so a lone bucket's spread is not believed."""
+    return buckets if len(buckets) > 1 else [one._replace(squares=()) for one in buckets]
+
+
 def _estimate(buckets: Sequence[Scores], column: int) -> Estimate:
     """A phone can understate its square. It cannot hide how far it moves its bucket from the others."""
     phones = sum(one.phones for one in buckets)

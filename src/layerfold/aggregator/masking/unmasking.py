@@ -2,13 +2,14 @@
 
 import itertools
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from layerfold.aggregator.masking import norms
+from layerfold.aggregator.masking import norms, turning
 from layerfold.aggregator.masking.cells import CellTotals
 from layerfold.learning import probe
 from layerfold.learning.policy import Policy
@@ -56,8 +57,36 @@ def _opened_cells(judged: Iterable[Judged]) -> list[int]:
 
 def _spoiled(judged: Iterable[Judged]) -> tuple[str, ...]:
     """The makers of the buckets that a phone may have spoiled, by its codes or by its shares."""
-    failed = (one.bucket for one in judged if one.fate in SHUT)
+    failed = (one.bucket for one in judged if one.fate in (*SHUT, "turned"))
     return tuple(sorted({bucket.maker for bucket in failed if bucket.weights and not bucket.flaw}))
+
+
+class _Gauge:
+    """Measures what has been added to one maker's total since it last looked."""
+
+    def __init__(self, directions: Sequence[Floats], clip: float) -> None:
+        self._directions, self._clip = directions, clip
+        self._headings: list[turning.Heading] = []
+        self._seen, self._products = 0, np.zeros(2)
+
+    def read(self, opened: Opened) -> list[turning.Heading]:
+        new = [(one.bucket, one.norms) for one in opened.buckets[self._seen :] if one.norms]
+        self._seen = len(opened.buckets)
+        if new and (total := opened.total) is not None:
+            products = np.array([float(total @ one) for one in self._directions] or self._products)
+            weight = sum(sum(bucket.weights) for bucket, _ in new)
+            length = self._clip * statistics.fmean(its.clipped for _, its in new)
+            along, self._products = (products - self._products) / weight, products
+            self._headings.append(turning.Heading(sum(one.size for one, _ in new), weight, length, along))
+        return self._headings
+
+
+def _pooled(own: Sequence[Judged], verdict: turning.Verdict | None, clip: float, usual: float) -> Pooled:
+    norm, applied = norms.of_maker(own, clip, usual), [one.bucket for one in own if one.fate == "opened"]
+    alongs = verdict.along.tolist() if verdict else (0.0, 0.0)
+    agreement, recent = (probe.agreement(along, min(norm, clip)) for along in alongs)
+    weight = sum(sum(one.weights) for one in applied)
+    return Pooled(sum(one.size for one in applied), norm, agreement, weight, recent)
 
 
 def unmask(
@@ -95,29 +124,46 @@ def in_steps(
     rotated = np.zeros(arithmetic.padded(frame.values), np.float32)
     weight = 0.0
     directions = [frame.facing(meter.direction(is_recent)) for is_recent in (False, True)] if meter else []
-    pooled, judged, shut = dict[str, Pooled](), list[Judged](), set[bytes]()
+    found, headings, shut = dict[str, list[Judged]](), dict[str, list[turning.Heading]](), set[bytes]()
     for maker, own in itertools.groupby(buckets, lambda bucket: bucket.maker):
-        opened = Opened(None, 0, 0, [])
+        opened, gauge = Opened(None, 0, 0, []), _Gauge(directions, clip)
+        is_suspect = maker in policy.suspects
         while some := list(itertools.islice(own, _BUCKETS_AT_ONCE)):
             yield [cells_of(one) for one in some if not one.flaw]
-            try:
-                opened = opener.open(some, total_of, opened)
-            except Shut as error:  # All makers' together, so that the holders are asked again only once.
-                shut |= error.marks
-        judged += opened.buckets
-        norm, agreement, recent = norms.of_maker(opened.buckets, clip, policy.usual_norm(layer)), 0, 0
+            for part in ([one] for one in some) if is_suspect else [some]:
+                try:
+                    opened = opener.open(part, total_of, opened)
+                except Shut as error:  # All makers' together, so that the holders are asked again only once.
+                    shut |= error.marks
+                if is_suspect:
+                    gauge.read(opened)
+        found[maker] = opened.buckets
         if (total := opened.total) is not None:
-            if meter:
-                products = [float(total @ direction) / opened.weight for direction in directions]
-                agreement, recent = [probe.agreement(product, min(norm, clip)) for product in products]
+            headings[maker] = gauge.read(opened)
             if (credit := policy.credit(maker, layer)) != 1:
                 total *= np.float32(credit)
             rotated += total
             weight += credit * opened.weight
             variance += credit**2 * opened.rounding
-        pooled[maker] = Pooled(opened.phones, norm, agreement, opened.weight, recent)
     if shut:
         raise Shut(shares, shut)
+
+    verdicts = turning.judged(headings, policy.suspects, policy.usual_norm(layer) or clip, frame.values)
+    for maker, verdict in verdicts.items():
+        if verdict.turned is not None:  # No bucket's sum was kept, so it is opened again and taken out.
+            at = [at for at, one in enumerate(found[maker]) if one.fate == "opened"][verdict.turned]
+            yield [cells_of(bucket := found[maker][at].bucket)]
+            again, credit = opener.open([bucket], total_of), policy.credit(maker, layer)
+            assert again.total is not None
+            rotated -= again.total * np.float32(credit)
+            weight -= credit * again.weight
+            variance -= credit**2 * again.rounding
+            found[maker][at] = Judged(bucket, "turned")
+    pooled = {
+        maker: _pooled(own, verdicts.get(maker), clip, policy.usual_norm(layer))
+        for maker, own in found.items()
+    }
+    judged = list(itertools.chain(*found.values()))
     opening = Opening(pooled, dropped(judged), spoiled=_spoiled(judged))
     if not weight:
         yield Unmasked(opening, None, "")

@@ -21,6 +21,7 @@ from layerfold.aggregator.masking import (
     norms,
     restarts,
     roster,
+    turning,
     unmasking,
 )
 from layerfold.aggregator.masking.cells import CellSums, CellTotals, Dealer
@@ -40,7 +41,7 @@ from layerfold.holder.messages import Greeting
 from layerfold.learning import optimiser, rests, splits
 from layerfold.learning.cohort import Cohort
 from layerfold.learning.fixed_point import Scaled
-from layerfold.learning.policy import LATE_DISCOUNT
+from layerfold.learning.policy import LAST_OLD_FORMAT, LATE_DISCOUNT
 from layerfold.learning.rates import Rule
 from layerfold.learning.state import LearningState
 from layerfold.learning.sums import SumPart
@@ -511,6 +512,8 @@ class MaskedScheme(Scheme[CellTotals]):
         def of(maker: str, *parts: int) -> Figures | None:
             own = [found for buckets in self._scores.values() for name, found in buckets if name == maker]
             tokens, words = ([one[part] for one in own if part in one] for part in parts)
+            if terms.COMPARED in parts:
+                tokens, words = lessons.borne_out(tokens), lessons.borne_out(words)
             return lessons.figures(tokens, words, self.settings.quorum)
 
         pairs = (terms.TOKENS, terms.WORDS), (terms.COMPARED, terms.COMPARED_WORDS)
@@ -523,7 +526,7 @@ class MaskedScheme(Scheme[CellTotals]):
 
     def learnt(self, advanced: LearningState, results: Mapping[int, Reduced]) -> LearningState:
         openings = {layer: result.opening for layer, result in results.items() if result.opening}
-        doubted = set[str]()
+        doubted, suspects = set[str](), set[str]()
 
         def learn() -> LearningState:
             found = norms.Believed(openings, doubted)
@@ -532,25 +535,36 @@ class MaskedScheme(Scheme[CellTotals]):
                     openings, self._keys.plan.buckets, self._terms.round.terms, self.learning
                 )
             doubted.update(found.doubted)
-            return self.policy.advance(lessons.pooled(self._cohort, self.policy, found.openings), {})
+            state = self.policy.advance(lessons.pooled(self._cohort, self.policy, found.openings), {})
+            if self._view.round.format <= LAST_OLD_FORMAT:  # Release 0.7.0 would forget who is a suspect.
+                return state
+            spared = turning.spared(self.learning.makers, state.makers, self.policy.suspects)
+            suspects.update(spared.keys() & self._cohort.makers)
+            return replace(state, makers=state.makers | {maker: spared[maker] for maker in suspects})
 
         state = unless_passed("advancing the learning state", self._view.is_ended, learn, advanced)
         return super().learnt(
-            self._with_splits(self._with_rests(state), results, splits.PARTS, doubted), results
+            self._with_splits(self._with_rests(state), results, splits.PARTS, doubted, suspects), results
         )
 
     def _with_splits(
-        self, state: LearningState, results: Mapping[int, Reduced], parts: int, doubted: Collection[str] = ()
+        self,
+        state: LearningState,
+        results: Mapping[int, Reduced],
+        parts: int,
+        doubted: Collection[str] = (),
+        suspects: Collection[str] = (),
     ) -> LearningState:
         seen = splits.Seen(
             {
                 maker for result in results.values() if result.opening for maker in result.opening.spoiled
-            }.union(doubted),
+            }.union(doubted, suspects),
             dict(
                 zip(self._cohort.makers, self._cohort.by_maker_and_layer().astype(int).tolist(), strict=True)
             ),
             len(self._cohort.maker) / self.settings.goal,
             has_waited=not self._view.is_ended,
+            suspects=suspects,
         )
         found = splits.after(self.learning.splits, seen, parts, self._masks.least_phones, self.gap)
         return replace(state, splits=found)
