@@ -2,6 +2,7 @@
 
 Each has one update of every layer. Meanwhile a small model beside them takes 20 uploads a second, whose waits
 show what the closes cost the other phones. Every total is recomputed. It prints one line of JSON.
+With `--mbit` every server has a limited link, and `--beside tenth` fills much of it with commits.
 """
 
 import argparse
@@ -16,13 +17,15 @@ from pathlib import Path
 
 import numpy as np
 
-from layerfold.client import Client, open_session
+from benchmarks.hosts import Hosts, enter_namespaces
+from layerfold.client import Client, Timeouts, open_session
 from layerfold.local import LocalCluster
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import Invitation, Profile
 from layerfold.protocol.update import encode_update
 from layerfold.sim import shapes
 from layerfold.sim.bench.local import round_settings
+from layerfold.sim.phones.clients import Clients
 from layerfold.sim.totals import RunningTotals
 from layerfold.support.tasks import each
 
@@ -40,15 +43,13 @@ def bodies_of(layout):
 
 
 class Run:
-    def __init__(self, cluster, urls, session):
-        self.cluster, self.urls, self.session = cluster, urls, session
+    def __init__(self, cluster, urls, options):
+        self.cluster, self.urls, self.options = cluster, urls, options
         self.serials, self.waits_s = itertools.count(), []
 
     def phone(self):
         key, name = self.cluster.maker_keys["maker-0"], str(next(self.serials))
-        return Client(
-            self.urls, tokens.sign(key, "phone", maker="maker-0", subject=name), session=self.session
-        )
+        return Client(self.urls, tokens.sign(key, "phone", maker="maker-0", subject=name), **self.options)
 
     async def invited(self, models):
         while True:
@@ -107,12 +108,20 @@ def spread(seconds):
     return [round(float(one), 1) for one in np.percentile(list(seconds), [50, 99, 100])]
 
 
-async def measure(options, folder):
-    checkpoint, small = shapes.checkpoint(options.model), shapes.checkpoint("small")
+def limited_links(options, hosts):
+    roles = {"storage": options.storage_nodes, "aggregator": options.aggregators}
+    names = [f"{role}-{index}" for role, count in roles.items() for index in range(count)]
+    return {name: hosts.add(name, options.mbit, 0) for name in names}
+
+
+async def measure(options, folder, placements):
+    checkpoint, small = shapes.checkpoint(options.model), shapes.checkpoint(options.beside)
     bodies, names = bodies_of(checkpoint.layout), [f"m{index}" for index in range(options.models)]
     counts, settings = (options.storage_nodes, options.aggregators), {"memory_gb": options.memory_gb}
     async with (
-        LocalCluster(folder, *counts, ["maker-0"], aggregator_settings=settings, tls=True) as cluster,
+        LocalCluster(
+            folder, *counts, ["maker-0"], aggregator_settings=settings, tls=True, placements=placements
+        ) as cluster,
         open_session(cluster.ssl_context) as session,
     ):
         await cluster.init(small, round_settings(10**6, None, {}))
@@ -120,7 +129,7 @@ async def measure(options, folder):
             await cluster.storage[-1].kill()
         rules = round_settings(len(bodies), None, {"quorum": 1})
         await each(names, lambda name: cluster.add_model(name, checkpoint, rules), 4)
-        run = Run(cluster, cluster.urls, session)
+        run = Run(cluster, cluster.urls, (await Clients.of(cluster.urls, session, Timeouts())).options)
         receipts = await each(names, lambda name: run.fill(name, bodies), 16)
         await asyncio.sleep(options.rest_s)
         began_at, used_s, is_over = time.time(), cluster.core_seconds(), False
@@ -152,6 +161,8 @@ def main():
     )
     parser.add_argument("--models", type=int, default=8)
     parser.add_argument("--model", choices=["small", "tenth", "tallow"], default="tallow")
+    parser.add_argument("--beside", choices=["small", "tenth"], default="small")
+    parser.add_argument("--mbit", type=float, help="the speed of each server's link")
     parser.add_argument("--aggregators", type=int, default=4)
     parser.add_argument("--storage-nodes", type=int, default=3)
     parser.add_argument("--dead-node", action="store_true", help="as with a site dark")
@@ -160,8 +171,16 @@ def main():
     parser.add_argument("--timeout-s", type=float, default=300)
     parser.add_argument("--directory", type=Path, help="each full-size model takes 1 GB on each node")
     options = parser.parse_args()
+    if options.mbit:
+        enter_namespaces()
     with tempfile.TemporaryDirectory(prefix="layerfold-closes-", dir=options.directory) as scratch:
-        print(json.dumps(asyncio.run(measure(options, Path(scratch, "cluster")))))
+        hosts = Hosts(Path(scratch, "hosts"), 60_000) if options.mbit else None
+        placements = limited_links(options, hosts) if hosts else {}
+        try:
+            print(json.dumps(asyncio.run(measure(options, Path(scratch, "cluster"), placements))))
+        finally:
+            if hosts:
+                hosts.release()
 
 
 if __name__ == "__main__":

@@ -69,33 +69,58 @@ async def test_a_write_that_is_a_round_late_takes_no_later_result_for_its_own(wo
     await publishing.release()
 
 
+def told(asking):
+    """The values that a close said it had left."""
+    return [turn.values for (turn,), _ in asking.call_args_list if turn.is_closing]
+
+
 @simulated
 async def test_a_round_stays_open_and_counts_until_the_cluster_has_room_for_its_close(world):
     [server] = await world.start(servers=1, goal=1)
-    line = server.core.turns.cluster = mock.Mock(may_close=mock.AsyncMock(return_value=False))
+    asking = server.core.place.ask_the_cluster = mock.AsyncMock(return_value=False)
     await counted(server, world.update("a", [0]))
     await asyncio.sleep(20)
     await counted(server, world.update("b", [1]))
     assert "leave room" in await why_late(server)
-    line.may_close.return_value = True
+    asking.return_value = True
     assert (await world.published(1, within_s=2)).round.phones == 2
-    assert [call.args for call in line.note_left.call_args_list[:3]] == [(1, 8), (1, 4), (1, 0)]
+    await asyncio.sleep(1)
+    assert told(asking)[-4:] == [8, 4, 1, 0]
 
 
 @simulated
 async def test_a_close_tells_the_cluster_while_it_waits_for_the_nodes_and_not_while_it_is_stuck(world):
     [server] = await world.start(servers=1, goal=1)
-    line = server.core.turns.cluster = mock.Mock(may_close=mock.AsyncMock(return_value=True))
+    asking = server.core.place.ask_the_cluster = mock.AsyncMock(return_value=True)
     storing = server.link.trap("put", matches=lambda names: any("weights" in name for name in names))
     recording = server.link.trap("reduce")
     await counted(server, world.update("a", [0]))
     await storing.sprung.wait()
+    asking.reset_mock()
     await asyncio.sleep(4.5)
-    assert line.note_storing.call_count >= 4
+    assert len(told(asking)) >= 4
     await storing.release()
     await recording.sprung.wait()
-    line.note_storing.reset_mock()
+    await asyncio.sleep(0.1)
+    asking.reset_mock()
     await asyncio.sleep(3)
-    assert not line.note_storing.called
+    assert not asking.called
     await recording.release()
     await world.published(1)
+
+
+@simulated
+async def test_a_close_tells_the_cluster_while_it_waits_for_its_last_commit(world):
+    [server] = await world.start(servers=1, goal=1)
+    asking = server.core.place.ask_the_cluster = mock.AsyncMock(return_value=False)
+    await counted(server, world.update("a", [0]))
+    committing = server.link.trap("put")
+    late = asyncio.create_task(counted(server, world.update("b", [1])))
+    await committing.sprung.wait()
+    asking.return_value = True
+    await asyncio.sleep(4.5)
+    assert world.history.round.phase == "closing"
+    assert len(told(asking)) >= 2
+    await committing.release()
+    await late
+    assert (await world.published(1)).round.phones == 2

@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 from layerfold.aggregator.closing import rules
-from layerfold.aggregator.closing.turns import Turns
+from layerfold.aggregator.closing.queue import Place
 from layerfold.protocol.messages import Invitation
 from layerfold.support.clock import now_s
 from tests.simulation.world import counted, simulated, why_late
@@ -47,14 +47,14 @@ async def test_a_reducer_that_finishes_some_layers_in_each_try_does_not_give_up(
 @simulated
 async def test_a_due_round_stays_open_for_its_turn_and_says_so(world):
     leader, other = await world.start(goal=1)
-    beside = [Turns(leader.core.server.closes) for _ in range(2)]
-    for turns in beside:
-        turns.note(1, "closing", 10**8, now_s())
+    beside = Place(leader.core.server.closes, "another model")
+    assert await beside.may_close(1, 10**8)
+    Place(leader.core.server.closes, "a third").note_left(1, 10**8)
     for server, phone in (leader, "reaches the goal"), (other, "comes meanwhile"):
         await counted(server, world.update(phone))
         await asyncio.sleep(2)
     assert "other models' closes" in await why_late(other)
-    beside[0].leave()
+    beside.leave(is_over=True)
     assert (await world.published(1, within_s=2)).round.phones == 2
 
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from layerfold.aggregator import memory
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.load import Links
-from layerfold.aggregator.closing.turns import Queue
+from layerfold.aggregator.closing.queue import Queue
 from layerfold.aggregator.rhythm import Tempo
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
@@ -61,7 +61,7 @@ class Commons:
         self.memory = memory.Pot(self.servers)
         self.open_uploads = Stock(settings.max_open_uploads)
         self.tempo = Tempo(settings.commit_interval_s, settings.poll_s)
-        self.closes: Queue = {}
+        self.closes = Queue()
         self.holders = Acquaintance()
         self.dozing_deeply = set[Tracker]()
         """The models that leave it to the first to notice an outage."""

@@ -18,8 +18,8 @@ from layerfold.aggregator.admission.load import Load
 from layerfold.aggregator.closing.closer import Closer
 from layerfold.aggregator.closing.failures import Awaiting, Refilling, Uncomputable
 from layerfold.aggregator.closing.impasses import Impasses
+from layerfold.aggregator.closing.queue import Place
 from layerfold.aggregator.closing.retention import Pruner
-from layerfold.aggregator.closing.turns import Turns
 from layerfold.aggregator.closing.waiting import Waiting
 from layerfold.aggregator.commons import Commons
 from layerfold.aggregator.counting import claims
@@ -144,7 +144,7 @@ class Aggregator:
         self.refusals = self.load.refusals
         self._tally: Tally | None = None
         self.orphans = Orphans(settings.flush_s, self._invited)
-        self.turns = Turns(server.closes)
+        self.place = Place(server.closes, scope)
         self._waiting = Waiting(settings.poll_s)
         self._peers = peers
         self._closing: tuple[Exchange, Closer] | None = None
@@ -356,7 +356,7 @@ class Aggregator:
     async def _live(self, me: Incarnation) -> None:
         _keep_time(await self.tracker.recent(), was_absent=True)
         exchange = Exchange(self.tracker, me, self._peers, self._seal_key)
-        knowing = self._own_sums, self._invited, self.turns, self._waiting
+        knowing = self._own_sums, self._invited, self.place, self._waiting
         closer = Closer(self.tracker, me, self.settings, self._seal_key, exchange, *knowing)
         self._closing, keep = (exchange, closer), self.supervisor.keep
         try:
@@ -402,7 +402,7 @@ class Aggregator:
             self._reported = "joining the cluster again"
             self.fitness.note(Ailment.OUT_OF_TOUCH, self._reported)
             self._closing = None
-            self.turns.leave()
+            self.place.leave()
             self._end_tally()
 
     async def _answer_peer(self, request: Bytes) -> list[Bytes]:
@@ -556,7 +556,7 @@ class Aggregator:
             trouble=self.fitness.told,
             is_stalling=bool(self.fitness.of(Ailment.STALLING)),
             is_departing=bool(self.fitness.of(Ailment.DEPARTING)),
-            awaits_turn=self.turns.is_waiting,
+            awaits_turn=self.place.is_waiting,
             date=time.time(),
         )
 

@@ -258,9 +258,7 @@ class _Outfitter(Front):
     @contextlib.contextmanager
     def equip(self, scope: str, aggregator: Aggregator) -> Iterator[None]:
         door, uploads, models = self._door, aggregator.uploads, self.phones.models
-        aggregator.turns.cluster = AskingTurns(
-            self._host, scope, self.passing.lines, self.taking_in.answer_turn
-        )
+        aggregator.place.ask_the_cluster = AskingTurns(self._host, self.passing.lines).ask
         uploads.checks.least_for_a_thread_bytes = 128 << 10
         aggregator.schemes.turn_files.disk = self.scratch
         bodies = Bodies(aggregator.settings, self.scratch, lambda: door.upload_share() > 0.1, self._spools)

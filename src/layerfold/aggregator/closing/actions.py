@@ -44,7 +44,7 @@ class Known(Struct, frozen=True, kw_only=True):
     awaits_orphans: bool
     """A lost aggregator may have had bodies whose phones are sending them again: `uploads/orphans.py`."""
     has_turn: bool = True
-    """The leader's server has room for one more close: `turns.py`."""
+    """There is room for one more close: `queue.py`."""
     flushing: Flushing | None = None
 
     @classmethod

@@ -17,10 +17,10 @@ from layerfold.aggregator.closing.final import Finaliser
 from layerfold.aggregator.closing.leftovers import Leftovers
 from layerfold.aggregator.closing.listing import Lister
 from layerfold.aggregator.closing.publish import publish
+from layerfold.aggregator.closing.queue import Place
 from layerfold.aggregator.closing.reduce import Reducer
 from layerfold.aggregator.closing.replay import Replayer
 from layerfold.aggregator.closing.shares import Shares
-from layerfold.aggregator.closing.turns import STUCK_S, Stage, Turns
 from layerfold.aggregator.closing.waiting import POLLS_A_GAP, Stopwatch, Waiting
 from layerfold.aggregator.counting.layer_sums import Sums
 from layerfold.aggregator.peers.exchange import Exchange
@@ -37,23 +37,9 @@ from layerfold.storage import transactions
 from layerfold.storage.interfaces import Entry, Snapshot, Span, Transaction, under
 from layerfold.support import logs
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import spawn
 from layerfold.trust.seal import SealKey
 
 logger = logging.getLogger(__name__)
-
-
-def _stage_at(action: actions.Action) -> Stage | None:
-    """Of an open round."""
-    match action:
-        case actions.Move():
-            return "closing"
-        case actions.Wait(reason="turn"):
-            return "ready"
-        case actions.Wait(is_near=True):
-            return "near"
-        case _:
-            return None
 
 
 def _has_reached(now: records.Round, to: records.Round) -> bool:
@@ -72,11 +58,11 @@ class Closer:
         exchange: Exchange,
         own_sums: Callable[[State], Sums | None],
         invited: Callable[[State], int],
-        turns: Turns,
+        place: Place,
         waiting: Waiting,
     ) -> None:
         self._invited = invited
-        self._turns = turns
+        self._place = place
         self._tracker, self._me, self._settings, self._key = tracker, me, settings, key
         self._flush_s, self._exchange, self._own_sums = settings.flush_s, exchange, own_sums
         self.replayer = Replayer(tracker, me, key)
@@ -116,10 +102,10 @@ class Closer:
         self._keep_up(state)
         flushing = None
         values = sum(layer.size for layer in book.base.layout.layers)
-        if view.round.phase != "open":
-            self._turns.note(book.number, "closing", values, now_s())
-        elif view.leader != self._me.id:
-            self._turns.note(book.number, None, values, now_s())
+        if view.leader != self._me.id:
+            self._place.leave(is_over=view.round.phase == "open")
+        elif is_closing:
+            self._place.note_left(book.number, values, is_moving=True)
         if is_closing and not standstill:
             quiet_s = self._waiting.quiet_s(view, now_s())
             fenced_in_s = self._settings.fence_after_s + POLLS_A_GAP * self._settings.poll_s
@@ -135,19 +121,18 @@ class Closer:
             due_for_s=due_for_s,
             invited=self._invited(state) if view.overdue else 0,
             awaits_orphans=awaits_orphans,
-            has_turn=self._turns.may_close(values, now_s()),
             flushing=flushing,
         )
         action = actions.next_action(state, known)
-        if view.round.phase == "open" and isinstance(action, actions.Move) and self._turns.cluster:
-            self._turns.note(book.number, "ready", values, now_s())
-            if not await self._turns.cluster.may_close(book.number, values):
-                action = actions.next_action(state, replace(known, has_turn=False))
         if view.round.phase == "open":
-            self._turns.note(book.number, _stage_at(action), values, now_s())
+            if not isinstance(action, actions.Move):
+                self._place.leave(is_over=True)
+            elif not await self._place.may_close(book.number, values):
+                action = actions.next_action(state, replace(known, has_turn=False))
         match action:
             case actions.Wait(is_near=is_near):
-                return is_near and self._turns.may_fetch_ahead(values, now_s()) and await self._plan(state)
+                is_next = is_near and (is_closing or self._place.may_fetch_ahead(book.number, values))
+                return is_next and await self._plan(state)
             case actions.Prepare():
                 return await book.scheme.prepare(view)
             case actions.NoteReady(overdue=overdue):
@@ -281,8 +266,9 @@ class Closer:
         to_do = actions.next_work(state, me.id, owners, results, quiet_s, self._flush_s)
         if isinstance(to_do, actions.Replay):
             try:
-                for owner in to_do.owners:
-                    await self.replayer.store(state, owner)
+                with self._place.kept(lambda: True):
+                    for owner in to_do.owners:
+                        await self.replayer.store(state, owner)
             except NoRoom:
                 self._full_in = book.number
         if owners:
@@ -308,16 +294,8 @@ class Closer:
         """While this reducer has layers, the others are taken to have as many."""
         view, book = state
         values, all_values = (sum(book.base.layout.layers[i].size for i in some) for some in (own, of_all))
-        self._turns.note(book.number, "closing", values, now_s())
-        if self._turns.cluster:
-            self._turns.cluster.note_left(book.number, values * len(view.round.reducers) or all_values)
-
-    async def _keep_room(self, number: int, reducer: Reducer) -> None:
-        """A close that waits for the nodes is not stuck, and more closes would make it wait longer."""
-        while cluster := self._turns.cluster:
-            await asyncio.sleep(STUCK_S / 10)
-            if reducer.layers_storing:
-                cluster.note_storing(number)
+        if view.leader == self._me.id:
+            self._place.note_left(book.number, values * len(view.round.reducers) or all_values)
 
     async def _reduce(
         self, state: State, reducer: Reducer, source: Shares, layers: Sequence[int]
@@ -329,12 +307,12 @@ class Closer:
             left.discard(layer)
             self._note_left(state, left)
 
-        self.is_reducing, keeping = True, spawn(self._keep_room(state.book.number, reducer))
+        self.is_reducing = True
         try:
-            recorded = await reducer.reduce(state.view, layers, note_done)
+            with self._place.kept(lambda: reducer.layers_storing):
+                recorded = await reducer.reduce(state.view, layers, note_done)
         finally:
             self.is_reducing = False
-            keeping.cancel()
         reached_s = reducer.reached_s | {"took": now_s()}
         times = {f"{stage}_s": round(at_s - began_s, 3) for stage, at_s in reached_s.items()}
         said = {"layers": len(layers), **times, **source.sources, **source.slowest()}

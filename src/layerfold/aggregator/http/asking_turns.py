@@ -1,68 +1,50 @@
-"""Takes one model's questions and news to the server that keeps the cluster's line of closes."""
+"""Takes one model's questions and news to the first model's leader, who keeps the cluster's queue."""
 
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
-from layerfold.aggregator.closing.cluster_turns import LEAST_VALUES
-from layerfold.aggregator.closing.turns import FORGOTTEN_S
+from layerfold.aggregator.closing.queue import FORGOTTEN_S, RENEW_S, Turn
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.peers.exchange import OutOfReach
+from layerfold.aggregator.placement import messages
 from layerfold.aggregator.placement.lines import Line
-from layerfold.aggregator.placement.messages import Reply, Turn
 from layerfold.protocol.reasons import Refusal
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import spawn
+
+_ANSWER_S = 2.0
+"""A frozen leader of the first model holds another's close no longer."""
 
 
 class AskingTurns:
-    def __init__(
-        self, host: Host, scope: str, lines: Mapping[str, Line], answer: Callable[[Turn], Reply]
-    ) -> None:
-        """`answer` is for when this server keeps the line."""
-        self._host = host
-        self._scope = scope
-        self._lines = lines
-        self._answer = answer
-        self._told = 0, 0
-        """The round that was given a turn, and the values that it was last said to have left."""
-        self._refused_s = -math.inf
-        self._telling = set[asyncio.Task[bool | None]]()
+    def __init__(self, host: Host, lines: Mapping[str, Line]) -> None:
+        self._host, self._lines = host, lines
+        self._refused_by, self._refused_s = "", -math.inf
+        self._learnt_s = -math.inf
+        """By then a new leader has heard of the closes that this one was waiting for."""
 
-    async def may_close(self, number: int, values: int) -> bool:
-        """A moment's silence does not undo a refusal, since full links and loops bring both."""
-        if values < LEAST_VALUES:
-            return True
-        has_turn = await self._send(Turn(self._scope, number, values))
-        if has_turn is None:
-            has_turn = now_s() - self._refused_s >= FORGOTTEN_S
-        elif not has_turn:
-            self._refused_s = now_s()
-        if has_turn:
-            self._told = number, values
-        return has_turn
-
-    def note_left(self, number: int, values: int) -> None:
-        if number == self._told[0] and values != self._told[1]:
-            self._told = number, values
-            self._tell()
-
-    def note_storing(self, number: int) -> None:
-        if number == self._told[0]:
-            self._tell()
-
-    def _tell(self) -> None:
-        self._telling.add(task := spawn(self._send(Turn(self._scope, *self._told, is_closing=True))))
-        task.add_done_callback(self._telling.discard)
-
-    async def _send(self, turn: Turn) -> bool | None:
-        """None if nobody answered."""
+    async def ask(self, turn: Turn) -> bool | None:
+        """None if nobody answered. A moment's silence undoes no refusal, since full links bring both."""
         view = state.view if (state := self._host.first.tracker.state) else None
         keeper = view.members[view.leader].name if view and view.leader else ""
+        if turn.is_closing:
+            return await self._send(keeper, turn)
+        if keeper and keeper != self._refused_by and now_s() - self._refused_s < FORGOTTEN_S:
+            self._refused_by, self._refused_s = keeper, now_s()
+            self._learnt_s = now_s() + 2 * RENEW_S
+        if now_s() < self._learnt_s:
+            return False
+        if (said := await self._send(keeper, turn)) is None:
+            return False if now_s() - self._refused_s < FORGOTTEN_S else None
+        self._refused_by, self._refused_s = keeper, -math.inf if said else now_s()
+        return said
+
+    async def _send(self, keeper: str, turn: Turn) -> bool | None:
         if keeper == self._host.settings.name:
-            return self._answer(turn).as_a(bool)
+            return self._host.closes.answer(turn, now_s())
         if line := self._lines.get(keeper):
-            with contextlib.suppress(OutOfReach, Refusal):
-                return (await line.ask(turn)).as_a(bool)
+            with contextlib.suppress(OutOfReach, Refusal, TimeoutError):
+                async with asyncio.timeout(_ANSWER_S):
+                    return (await line.ask(messages.Turn(*turn))).as_a(bool)
         return None

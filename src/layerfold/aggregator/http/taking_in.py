@@ -6,8 +6,10 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Mapping
 
+from msgspec.structs import astuple
+
 from layerfold.aggregator.bodies.reader import BodyReader
-from layerfold.aggregator.closing.cluster_turns import ClusterTurns
+from layerfold.aggregator.closing.queue import Turn
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import WithHeaders, as_refusal
 from layerfold.aggregator.http.door import Door
@@ -42,7 +44,6 @@ class TakingIn:
         self._passers_s = defaultdict[str, dict[str, float]](dict)
         """Scope -> server -> when it last passed an upload on."""
         self._handing_over = Counter[str]()
-        self._turns = ClusterTurns()
         self._tasks = set[asyncio.Task[None]]()
         self._lines = set[Answering]()
         tunnels.on_hello = self._on_hello
@@ -105,7 +106,7 @@ class TakingIn:
         if isinstance(ask, messages.HandOver):
             return self._reply(ask.scope, lambda: self._hand_over(ask.scope))
         if isinstance(ask, messages.Turn):
-            return self.answer_turn(ask)
+            return giving(self._host.closes.answer(Turn(*astuple(ask)), now_s()))
         if isinstance(ask, messages.Rouse) and not ask.awake_s:
             if (visited := self._host.served.get(ask.scope)) and visited.tracker.is_visiting:
                 visited.tracker.fresh.hasten()
@@ -129,12 +130,6 @@ class TakingIn:
                     return Reply()
         except Exception as error:
             return self._refusing(ask.scope, error)
-
-    def answer_turn(self, turn: messages.Turn) -> Reply:
-        if not turn.is_closing:
-            return giving(self._turns.ask(turn.scope, turn.round, turn.values, now_s()))
-        self._turns.note_left(turn.scope, turn.round, turn.values, now_s())
-        return giving(True)
 
     async def _answer_once_fit(self, ask: Ask) -> Reply:
         if not await self._is_fit_soon(ask.scope):

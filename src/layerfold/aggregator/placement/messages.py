@@ -57,7 +57,7 @@ class Rouse(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Turn(Struct, frozen=True, tag=True, array_like=True):
-    """Gives whether that round may close now. One that `is_closing` tells how many values it has left."""
+    """A `closing.queue.Turn`. Gives whether that round has room to close."""
 
     scope: str
     round: int
