@@ -122,6 +122,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Commits of uneven length, and phones that keep knocking](uneven-commits.md)
 - [A window at the door of commits](window-of-commits.md)
 - [200,000 full-size uploads across sites](full-size-across-sites.md)
+- [The limits of 0.8.0 on separate machines](limits-on-separate-machines.md)
 - [Does admission always find its way back?](way-back.md)
 - [Downloads give way to commits](headroom.md)
 
