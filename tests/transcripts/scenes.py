@@ -352,6 +352,24 @@ def a_frozen_server_that_was_given_up_is_not_asked_again(stage, phone):
 
 
 @scene
+def a_killed_server_that_was_given_up_is_not_asked_again(stage, phone):
+    phone("check_in")
+    stage.cue("a.test", BEGAN | CUT, CUT)
+    stage.cue("b.test", refused("not_received", {"Upload-Offset": "0", "Layerfold-Server-Lost": "1"}))
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert (stage.count("a.test/v1/updates"), stage.count("PATCH https://b.test")) == (2, 1)
+
+
+@scene
+def the_last_of_the_named_servers_is_not_left_in_haste(stage, phone):
+    stage.invited_with = {"servers": ("https://x.test", "https://y.test")}
+    phone("check_in")
+    stage.cue("PUT", CUT, SILENT)
+    assert phone("upload", **UPDATE) == "counted in 2"
+    assert phone._world.now_s() >= 4
+
+
+@scene
 def a_silence_of_the_phones_own_link_costs_no_bytes(stage, phone):
     phone("check_in")
     stage.cue("a.test/v1/updates", BEGAN | SILENT, refused("in_progress"), holding(50_000))

@@ -27,6 +27,8 @@ struct Failover {
     size_t current = 0;
     size_t named = 0;  ///< So many of them, from the first.
 
+    /// Of several. Any later address may be of a dark site, and would only pass a request on to these.
+    bool is_at_the_last_named() const { return named > 1 && current + 1 == named; }
     /// The named servers that are fit to ask, and then these, from the one that served last.
     Failover after(const Urls& named) const;
     void go_back_to(const std::string& url);

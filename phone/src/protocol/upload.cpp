@@ -129,8 +129,7 @@ class Upload {
     Known ask(std::string& url) {
         Known known = look_up(servers_, url, update_);
         auto* here = std::get_if<NotReceived>(&known);
-        if (!here || here->held_bytes || cut_at_.empty() || cut_at_ == url ||
-            (fell_silent_ && here->is_a_server_lost))
+        if (!here || here->held_bytes || cut_at_.empty() || cut_at_ == url || here->is_a_server_lost)
             return known;
         try {
             Known other = look_up_twice(servers_, cut_at_, update_);
@@ -164,7 +163,7 @@ class Upload {
     }
 
     Known ask_and_send(std::string url) {
-        if (may_hurry_ && !is_attempted_) return send_in_haste(url);
+        if (may_hurry_ && !is_attempted_ && !failover_.is_at_the_last_named()) return send_in_haste(url);
         Known known = is_attempted_ ? ask(url) : Known();
         is_attempted_ = true, cut_at_ = url, fell_silent_ = false;
         if (std::holds_alternative<Receipt>(known)) return known;

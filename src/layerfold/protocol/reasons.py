@@ -67,7 +67,7 @@ class Reason(Enum):
     key was revoked, and `bad_token` in later ones."""
     NOT_RECEIVED = "not_received", 404, False
     """The round is open and does not have this update. Send it at once. With the header
-    `Layerfold-Server-Lost`, the cluster has just lost a server, so do not wait for one that fell silent."""
+    `Layerfold-Server-Lost`, the cluster has just lost a server, so do not go back to one that failed."""
     IDLE_TIMEOUT = "idle_timeout", 408, False
     """The body stopped arriving, for 30 s by default."""
     OFFSET_MISMATCH = "offset_mismatch", 409, False

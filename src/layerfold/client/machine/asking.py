@@ -91,6 +91,11 @@ class Failover:
     def url(self) -> str:
         return self._urls[self._current]
 
+    @property
+    def is_at_the_last_named(self) -> bool:
+        """Of several. Any later address may be of a dark site, and would only pass a request on to these."""
+        return 1 < self._named == self._current + 1
+
     def after(self, named: Named) -> "Failover":
         """The named servers that are fit to ask, and then these, from the one that served last."""
         scheme = "https:" if any(url.startswith("https:") for url in self._urls) else "http"

@@ -200,7 +200,7 @@ async def upload(
         """After a silence or a moment offline, a phone has moved on from the server that holds its start."""
         if isinstance(known := await _look_up(servers, url, ticket, body.digest), Receipt):
             return url, known
-        if known.held_bytes or cut_at in ("", url) or (fell_silent and known.is_a_server_lost):
+        if known.held_bytes or cut_at in ("", url) or known.is_a_server_lost:
             return url, known.held_bytes
         try:
             if isinstance(there := await _look_up_twice(servers, cut_at, ticket, body.digest), Receipt):
@@ -228,7 +228,7 @@ async def upload(
 
     async def ask_and_send(url: str) -> Receipt:
         nonlocal attempted, cut_at, fell_silent
-        if may_hurry and not attempted:
+        if may_hurry and not (attempted or failover.is_at_the_last_named):
             return await send_in_haste(url)
         asked, (url, known) = url, await ask(url) if attempted else (url, 0)
         if url != asked:
