@@ -12,6 +12,7 @@ from layerfold.aggregator.http.taking_in import TakingIn
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement.lines import MOST_ASKS, Answering, Asking, Line
 from layerfold.aggregator.placement.messages import Admit, HandOver, LookUp, Reply, Upload, giving
+from layerfold.aggregator.placement.tunnels import Refused
 from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.records import Member
@@ -135,3 +136,27 @@ async def test_silence_ends_a_line_and_a_long_task_does_not(line):
     answering.loop.remove_reader(answering._fd)
     with pytest.raises(OutOfReach):
         await asking.ask(HandOver("de"))
+
+
+@pytest.mark.parametrize(
+    ("was_up", "error", "deaths"), [(True, Refused, 1), (True, OutOfReach, 0), (False, Refused, 0)]
+)
+async def test_only_a_line_that_was_up_and_is_refused_shows_a_death_and_only_once(was_up, error, deaths):
+    far, failures, dead = [], asyncio.Queue(), []
+
+    async def open_tunnel(*_):
+        if far or not was_up:
+            failures.put_nowait(None)
+            raise error("no")
+        near, other = linked()
+        far.append(Answering(other, lambda ask: giving([]), 3))
+        return near
+
+    line = Line(mock.Mock(open=open_tunnel), "me", Member("other"), 3, dead.append)
+    if was_up:
+        await line.require_up()
+        far[0].close()
+    for _ in range(2):
+        await failures.get()
+    line.close()
+    assert dead == [Member("other")] * deaths

@@ -338,6 +338,16 @@ async def test_a_home_that_restarts_keeps_its_model_and_counts_the_phones_that_i
     assert (await de.table())[de.scope].homes == (home.name,)
 
 
+async def test_a_killed_home_is_fenced_in_every_model_with_no_wait_for_its_silence(start):
+    de = await start(aggregator={"fence_after_s": 3600})
+    home = de.cluster.aggregators[de.home]
+    uploads = await de.phones.cohort(*LAYERS, server=de.home)
+    early = await de.phones.count(uploads[:2], de.home)
+    await home.kill()
+    await de.phones.check_version(1, early + await de.phones.count(uploads[2:], de.standby), de.standby)
+    assert home.name not in await de.members()
+
+
 async def test_a_check_in_that_offers_models_on_different_servers_gets_the_one_that_wants_it(start):
     de = await start()
     await de.fleet.add("idle", paused=True)

@@ -1,10 +1,15 @@
 """The phones of a lost server have waited long already, and no others are hurried. Times are virtual."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from layerfold.protocol import names, records
+from layerfold.protocol.messages import Receipt
+from layerfold.storage import transactions
 from layerfold.support.clock import now_s
+from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
 
@@ -21,3 +26,61 @@ async def test_only_a_resend_soon_after_a_fence_is_committed_early(world, is_los
     assert (now_s() - began_s < 0.7) == (is_lost and offset == "0")
     await asyncio.sleep(15)
     assert not other.core.tracker.has_lost_a_member
+
+
+def tell_of_a_death(world, told, dead):
+    """As a line to it does, once a new connection is refused."""
+    told.core.server.served[names.FIRST_SCOPE] = told.core
+    member = world.ledger.get(records.MEMBER + dead.core.me.id, records.Member)
+    told.process.start(asyncio.sleep(0)).add_done_callback(lambda _: told.core.server.note_dead(member))
+
+
+async def claimed_by(world, server, update):
+    """That server has claimed the update, and its commit hangs."""
+    trap = server.link.trap("commit")
+    watched(server.upload(update))
+    await trap.sprung.wait()
+    return trap
+
+
+@simulated
+async def test_a_dead_servers_phone_is_counted_with_one_claim_and_no_wait_for_a_silence(world):
+    dead, other = await world.start(goal=1000, aggregator={"fence_after_s": 600})
+    await claimed_by(world, dead, update := world.update("phone"))
+    await other.core.tracker.fresh()
+    dead.crash()
+    tell_of_a_death(world, other, dead)
+    await asyncio.sleep(0.01)
+    died_s = now_s()
+    assert await other.process.start(other.core.serves_soon())
+    assert await other.look_up(update) == "not_received"
+    with mock.patch.object(transactions, "claim", wraps=transactions.claim) as claims:
+        assert isinstance(await other.upload(update, offset="0"), Receipt)
+    assert claims.call_count == 1 and now_s() - died_s < 1
+
+
+@simulated
+async def test_a_wrong_word_of_a_death_counts_no_phone_twice(world):
+    alive, other = await world.start(goal=2)
+    trap = await claimed_by(world, alive, update := world.update("phone"))
+    await other.core.tracker.fresh()
+    tell_of_a_death(world, other, alive)
+    await world.until(lambda: world.history.landed["fence"])
+    assert await other.look_up(update) == "not_received"
+    await counted(other, update)
+    await trap.release()
+    await asyncio.sleep(10)
+    await counted(alive, world.update("last"))
+    assert (await world.published(1)).round.phones == 2
+    assert world.history.landed["fence"] == 1, "its next incarnation was taken for dead too"
+
+
+@simulated
+async def test_a_join_waits_for_no_silent_node_once_most_have_answered(world):
+    await world.start(servers=1, goal=1000)
+    newcomer = world.new_server(1)
+    newcomer.link.health = lambda: asyncio.sleep(3600)
+    await asyncio.sleep(5)
+    assert not newcomer.core.me
+    newcomer.link.unproven_s = lambda: 0.0
+    await world.until(lambda: newcomer.core.is_serving, within_s=1)

@@ -4,19 +4,20 @@ import asyncio
 
 import pytest
 
+from layerfold.aggregator.commons import Front
 from layerfold.protocol.messages import Receipt
 from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
 
 
-async def stutter(server):
+async def stutter(server, period_s=2.0):
     try:
         while True:
             server.pause()
-            await asyncio.sleep(1.8)
+            await asyncio.sleep(0.9 * period_s)
             server.resume()
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(0.1 * period_s)
     finally:
         server.resume()
 
@@ -76,3 +77,25 @@ async def test_one_pause_is_no_reason_to_step_aside(world):
     paused.resume()
     await asyncio.sleep(1)
     assert paused.is_leader and isinstance(await paused.upload(world.update("phone")), Receipt)
+
+
+@pytest.mark.parametrize("period_s", [0.3, 0.5, 0.7])
+@simulated
+async def test_one_that_is_steadily_slow_steps_aside_too(world, period_s):
+    slow, other = await world.start(goal=1000)
+    stuttering = watched(stutter(slow, period_s))
+    await world.until(lambda: slow.core.why_unready, within_s=6)
+    await asyncio.sleep(4)
+    assert other.is_leader and await slow.upload(world.update("sent away")) == "unavailable"
+    assert not world.history.landed["fence"]
+    stuttering.cancel()
+
+
+@simulated
+async def test_one_that_is_late_by_its_own_computing_keeps_its_phones(world, monkeypatch):
+    monkeypatch.setattr(Front, "core_seconds", lambda _: now_s())
+    full, _ = await world.start(goal=1000)
+    stuttering = watched(stutter(full, 1.0))
+    await asyncio.sleep(12)
+    assert full.is_leader and not full.core.why_unready
+    stuttering.cancel()

@@ -8,6 +8,7 @@ from layerfold.aggregator import memory
 from layerfold.aggregator.admission.checkin import Desk
 from layerfold.aggregator.admission.load import Links
 from layerfold.aggregator.closing.queue import Queue
+from layerfold.aggregator.losses import Losses
 from layerfold.aggregator.rhythm import Tempo
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.tracker import Tracker
@@ -15,6 +16,7 @@ from layerfold.holder.client import Acquaintance
 from layerfold.protocol.names import FIRST_SCOPE
 from layerfold.protocol.records import Member
 from layerfold.storage.interfaces import Snapshot
+from layerfold.support.clock import now_s
 from layerfold.support.fair_room import Stock
 
 if TYPE_CHECKING:
@@ -34,6 +36,10 @@ class Front:
 
     def threads_are_behind(self) -> bool:
         return False
+
+    def core_seconds(self) -> float:
+        """That the process has used. In virtual time, computing takes none."""
+        return 0.0
 
     def is_short_of_memory(self, scope: str) -> bool:
         """For that model's bodies."""
@@ -62,6 +68,7 @@ class Commons:
         self.open_uploads = Stock(settings.max_open_uploads)
         self.tempo = Tempo(settings.commit_interval_s, settings.poll_s)
         self.closes = Queue()
+        self.losses = Losses(2 * settings.fence_after_s)
         self.holders = Acquaintance()
         self.dozing_deeply = set[Tracker]()
         """The models that leave it to the first to notice an outage."""
@@ -85,9 +92,18 @@ class Commons:
         """The addresses for a phone's turn."""
         return ()
 
-    def has_just_lost(self, name: str) -> bool:
-        """That server has left the cluster, so no model need wait out its silence."""
-        return False
+    def note_dead(self, server: Member) -> None:
+        """That process was running, and now its machine says that nothing listens at its address."""
+        if state := self.served[FIRST_SCOPE].tracker.state:
+            self.losses.note_dead(server, state.view.revision, now_s())
+            self.take_over()
+
+    def take_over(self) -> None:
+        """From the servers that are lost, without waiting for any model's next poll."""
+        for one in self.served.values():
+            if one.has_one_to_fence:
+                one.tracker.rouse(0.0)
+                one.tracker.fresh.hasten()
 
     def note_read(self, scope: str, live: Snapshot) -> None:
         """That model has read these keys."""

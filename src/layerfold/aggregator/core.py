@@ -67,7 +67,7 @@ _PRUNE_EVERY_POLLS = 10
 _UNSAVED_TOLD = 12
 _LEAVING_IN_POLLS = 10
 _POLLS_A_LOOK = 4
-_JOINING_IN_FENCINGS = 0.4
+_JOINING_IN_FENCINGS = 0.5
 """Less than the silence at which a server that passes a request on gives this one up."""
 
 
@@ -117,7 +117,7 @@ class Aggregator:
         self.fitness, self._reported = Fitness(), "starting"
         telling = new_id, self._describe, self._traffic
         first = self._first.tracker if scope else None
-        self._presence = Presence(settings, self.tracker, self.fitness, *telling, first, server.has_just_lost)
+        self._presence = Presence(settings, self.tracker, self.fitness, *telling, first, server.losses)
         self._due = expiry.Due(*(settings.tls, settings.cluster_tls) * settings.in_pool)
         self.archive = Archive(self._ledger, blobs)
         self.notary = Notary(self.tracker, seal_key)
@@ -176,10 +176,15 @@ class Aggregator:
         is_kept_out = self.fitness.of(Ailment.BARRED, Ailment.DRAINING, Ailment.CANNOT_STORE)
         return self.residence.is_wanted(now_s()) and not (is_member or is_kept_out)
 
+    @property
+    def has_one_to_fence(self) -> bool:
+        state = self.tracker.state
+        return bool(state and not self.tracker.is_visiting and self._presence.to_fence(state.view))
+
     async def serves_soon(self) -> bool:
-        """Whether it is serving, after a short wait if it is joining."""
+        """Whether it is serving, after a short wait if it is joining, or fencing a lost server."""
         until_s = now_s() + _JOINING_IN_FENCINGS * self.settings.fence_after_s
-        while self.is_joining and now_s() < until_s:
+        while (self.is_joining or self.has_one_to_fence) and now_s() < until_s:
             await asyncio.sleep(self.settings.poll_s / 10)
         return self.is_serving
 
@@ -206,23 +211,24 @@ class Aggregator:
     async def _serve(self) -> None:
         while not self._ledger.has_gone_back:
             try:
+                just_read = None
                 if self is not self._first and not self.residence.is_wanted(now_s()):
                     self.tracker.budget.lend(True)
-                    await self._visit()
+                    just_read = await self._visit()
                 self.tracker.budget.lend(False)
                 member = await self._peers.listen(self.settings.name, self._answer_peer)
                 member = replace(
                     member, memory_bytes=self.settings.memory_bytes, in_pool=self.settings.in_pool
                 )
-                await self._live(await self._presence.join(self._seal_key.fingerprint, member))
+                await self._live(await self._presence.join(self._seal_key.fingerprint, member, just_read))
             except Unavailable as error:
                 self._report(error)
             await asyncio.sleep(self.settings.poll_s / 2)
         raise Fatal(f"{GONE_BACK}: start this aggregator again")
 
-    async def _visit(self) -> None:
-        """Follow the model without joining it, until this server is wanted."""
-        tracker = self.tracker
+    async def _visit(self) -> View | None:
+        """Follow the model without joining it, until this server is wanted. Gives the last view."""
+        tracker, state = self.tracker, None
         spacing_s = 0.0
         had_a_namesake = self._is_listed(await self._presence.qualify(self._seal_key.fingerprint))
         await self._presence.move_out()
@@ -251,6 +257,7 @@ class Aggregator:
             tracker.is_visiting = False
             self.server.dozing_deeply.discard(tracker)
             tracker.rouse(0.0)
+        return state.view if state and not self._ledger.has_gone_back else None
 
     def _is_listed(self, view: View) -> bool:
         """This server's name is among the members. For a visitor that is an earlier life of it."""
@@ -386,7 +393,9 @@ class Aggregator:
                     keep("listening for key holders", self._listen_for_holders),
                     keep(
                         "watching for stalls",
-                        lambda: stalls.step_aside_if_slow(self.tracker, me, self.fitness),
+                        lambda: stalls.step_aside_if_slow(
+                            self.tracker, me, self.fitness, self.server.front.core_seconds
+                        ),
                     ),
                     keep("retention", lambda: self._prune(me)),
                 )
@@ -441,13 +450,16 @@ class Aggregator:
         self._tally = None
 
     async def _poll(self, me: Incarnation) -> None:
-        spacing_s = 0.0
+        """One that has joined to take over fences the lost by the view that it joined on."""
+        spacing_s, joined_on = 0.0, self.tracker.state if self.has_one_to_fence else None
         while not self._ledger.has_gone_back:
             try:
                 # A read that another caller asks for sooner serves as the poll.
-                state = await self.tracker.fresh(spacing_s)
+                state, joined_on = joined_on or await self.tracker.fresh(spacing_s), None
                 self._react(me, state)
                 self._move_out_if_free(me, state.view)
+                if self is self._first and self.server.losses.follow(state.view, now_s()):
+                    self.server.take_over()
                 self.server.front.note_look(self._scope, self)
                 is_any_well = not all(beat.trouble for beat in state.view.beats.values())
                 await self._presence.police(me, state.view, self.fitness.may_lead(is_any_well))

@@ -62,8 +62,10 @@ class Host(Commons):
     def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
         return self.steward.urls(scope, maker, subject)
 
-    def has_just_lost(self, name: str) -> bool:
-        return self.steward.has_just_lost(name)
+    def take_over(self) -> None:
+        super().take_over()
+        self.steward.stand_in()
+        self.front.note_placed()
 
     def note(self, ailment: Ailment, words: str | None) -> None:
         """As `Fitness.note`, for every model."""

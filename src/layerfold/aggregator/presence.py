@@ -8,10 +8,11 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from layerfold.aggregator import absences, metrics, upgrading
+from layerfold.aggregator import absences, metrics, reach, upgrading
 from layerfold.aggregator.bulletin import Bulletin
 from layerfold.aggregator.fitness import Ailment, Fitness
 from layerfold.aggregator.in_force import InForce
+from layerfold.aggregator.losses import Losses
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.state.incarnation import Incarnation
 from layerfold.aggregator.state.reads import State
@@ -35,6 +36,8 @@ _EARLIEST_BEAT, _LATEST_BEAT = 0.5, 1.5
 _POLLS_BEFORE_LEADING_AGAIN = 3
 _EXCUSE_EVERY_S = 5.0
 _SOONEST_LOOK_S = 0.02
+_AFTER_A_FENCE_IN_POLLS = 0.15
+"""So that the look-ups which waited for the fence share the next read."""
 
 
 class Silences:
@@ -76,10 +79,12 @@ class Presence:
         describe: Callable[[State], records.Beat],
         traffic: Callable[[State], records.Traffic],
         first: Tracker | None,
-        is_known_lost: Callable[[str], bool],
+        losses: Losses,
     ) -> None:
-        """`first` is the first model's, unless this is that model, which alone finds out who is lost."""
-        self._first, self._is_known_lost = first, is_known_lost
+        """`first` is the first model's, unless this is that model."""
+        self._first, self._losses = first, losses
+        self._fenced = set[str]()
+        """By this server, since the last view."""
         self._settings, self._tracker, self._new_id, self._describe = settings, tracker, new_id, describe
         self.beat_s = settings.fence_after_s / _BEATS_BEFORE_FENCING
         self.window_s = self.beat_s + 2 * settings.poll_s
@@ -101,9 +106,9 @@ class Presence:
         self._excuse_at_s, self._has_qualified = 0.0, False
         tracker.take_beat, tracker.on_beat_lost = self._take_beat, self.beat_now.set
 
-    async def qualify(self, fingerprint: str) -> View:
+    async def qualify(self, fingerprint: str, just_read: View | None = None) -> View:
         """Raises unless this server could serve the model. A visitor may have to at any moment."""
-        settings, view = self._settings, await self._first_view()
+        settings, view = self._settings, just_read or await self._first_view()
         # One that has served goes on, so that no change of a round's settings can stop a whole cluster.
         why = None
         if (state := self._tracker.state) and not self._has_qualified:
@@ -123,10 +128,10 @@ class Presence:
                 await self.leave(why)
             raise Unavailable(why)
         # It would only take uploads that it cannot store, and hold up every close.
-        if not outage.reaches_most(nodes := await self._tracker.blobs.health()):
+        if not await reach.reaches_most(self._tracker.blobs, settings.poll_s):
             raise Unavailable("it reaches the ledger, but not most of the storage nodes")
         if view.round.format < records.OLDEST_WRITTEN_FORMAT:
-            await upgrading.raise_format(self._tracker.ledger, nodes, settings)
+            await upgrading.raise_format(self._tracker.ledger, await self._tracker.blobs.health(), settings)
             view = (await self._tracker.fresh()).view
         if settings.is_public:
             await self._make_public()
@@ -134,9 +139,9 @@ class Presence:
         self._fitness.note(Ailment.BARRED, None)
         return view
 
-    async def join(self, fingerprint: str, member: records.Member) -> Incarnation:
+    async def join(self, fingerprint: str, member: records.Member, just_read: View | None) -> Incarnation:
         """Register a new id and fence the former ones. An id gets one try, whatever its outcome."""
-        settings, view = self._settings, await self.qualify(fingerprint)
+        settings, view = self._settings, await self.qualify(fingerprint, just_read)
         former, new_id = [known for known in self._former_ids if known in view.members], self._new_id()
         self._former_ids = [*former, new_id]
         said = self._describe(await self._tracker.recent()) if self.me else records.Beat()
@@ -221,9 +226,9 @@ class Presence:
             for member, silent_s in silences.items()
             if member != me.id
         }
-        if self._first:
-            left_s |= {member: 0.0 for member in left_s if self._is_known_lost(view.members[member].name)}
-        soonest_s = min(left_s.values(), default=math.inf)
+        self._fenced &= view.members.keys()
+        left_s |= dict.fromkeys(left_s.keys() & (lost := self.to_fence(view)), 0.0)
+        soonest_s = 0.0 if lost else min(left_s.values(), default=math.inf)
         # Commits a whole interval apart often read a moment before a silence is long enough.
         is_exact = soonest_s > 0 and self._tracker.polls_seldom
         self.next_look_s = max(_SOONEST_LOOK_S if is_exact else self._settings.poll_s / 2, soonest_s)
@@ -233,6 +238,10 @@ class Presence:
                 absence = absences.of_silent(view, member)
                 if await ledger.write(transactions.fence(view, me.guard, member, absence)):
                     logs.event(logger, "fenced", logging.WARNING, incarnation=member, name=name)
+                    self._fenced.add(member)
+        if any(one <= 0 for one in left_s.values()):
+            self.next_look_s = 0.0
+            await asyncio.sleep(_AFTER_A_FENCE_IN_POLLS * self._settings.poll_s)
         if view.leader:
             self._led_s = now_s()
         # Any other would have to read every commit first, so the bookkeepers get the first chance.
@@ -240,6 +249,10 @@ class Presence:
         should_lead = view.leader is None and may_lead and is_next and now_s() >= self._leads_after_s
         if should_lead and await ledger.write(transactions.lead(view, me.guard, me.id)):
             logs.event(logger, "leading", incarnation=me.id)
+
+    def to_fence(self, view: View) -> set[str]:
+        """The members that are known to be lost, so that nobody need wait out their silence."""
+        return self._losses.among(view, now_s()) - self._fenced - {self._tracker.my_id}
 
     def _grace_s(self, view: View, member: str) -> float:
         """For the rest that it announced. From when a dozing one is greeted, it has only the usual time."""

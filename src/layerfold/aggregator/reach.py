@@ -12,8 +12,9 @@ from layerfold.aggregator.state.tracker import Tracker
 from layerfold.errors import Unavailable
 from layerfold.protocol import names
 from layerfold.storage import outage
+from layerfold.storage.interfaces import Blobs
 from layerfold.support.clock import now_s
-from layerfold.support.sharing import tick
+from layerfold.support.sharing import spawn, tick
 
 CANNOT_STORE = "it gave up on a write, and has not been able to store on the storage nodes since"
 TOO_FEW_NODES = "most of the storage nodes cannot write, or are out of its reach"
@@ -42,6 +43,20 @@ class _Trials:
             await until_a_write_lands(tracker, me, 2 * settings.poll_s, _TRIAL_BYTES)
             self.took_s, self._began_s = self.waited_s(), math.inf
             await asyncio.sleep(settings.flush_s)
+
+
+async def reaches_most(blobs: Blobs, poll_s: float) -> bool:
+    """Of the storage nodes. Once most have been heard from, it waits for no silent one."""
+    if blobs.unproven_s() < _POLLS_A_LOOK * poll_s:
+        return True
+    asking = spawn(blobs.health())
+    try:
+        while not (await asyncio.wait([asking], timeout=poll_s / 10))[0]:
+            if blobs.unproven_s() < _POLLS_A_LOOK * poll_s:
+                return True
+        return outage.reaches_most(asking.result())
+    finally:
+        asking.cancel()
 
 
 async def step_aside_if_cut_off(

@@ -7,6 +7,7 @@ import itertools
 import logging
 import socket
 import tempfile
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Protocol
@@ -241,6 +242,9 @@ class _Outfitter(Front):
 
     def threads_are_behind(self) -> bool:
         return self._door.upload_share() >= 1
+
+    def core_seconds(self) -> float:
+        return time.process_time()
 
     def is_short_of_memory(self, scope: str) -> bool:
         return scope in self.phones.models and self.phones.models[scope].bodies.is_short_of_memory()

@@ -109,7 +109,7 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     fence_after_s: Period = 2.5
     """An aggregator that is silent this long, or half a second more, is fenced. Until then its phones cannot
     be counted elsewhere. In an idle cluster it may take 20 s, or 50 s for any model but the first, or this
-    long from the next request."""
+    long from the next request. One whose process has died on a running machine is fenced at once."""
     give_up_s: Period = 15.0
     """One that cannot finish a claim, commit or close for this long fences itself. No aggregator joins until
     it reaches most storage nodes."""

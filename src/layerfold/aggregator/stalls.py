@@ -7,7 +7,9 @@ journal/slow-aggregators.md.
 
 import contextlib
 import logging
+import math
 from collections import deque
+from collections.abc import Callable
 
 from layerfold.aggregator.closing.rules import stepped_aside
 from layerfold.aggregator.fitness import Ailment, Fitness
@@ -18,32 +20,40 @@ from layerfold.errors import Unavailable
 from layerfold.storage import transactions
 from layerfold.support import logs
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import until_tick_s
 
 logger = logging.getLogger(__name__)
 
 _WORDS = "its process keeps stalling: look at the machine's processors and memory"
-_STALL_S = 0.7
-"""A timer that is this late. A loop that is merely full is far less so, and has its own refusals."""
-_WITHIN_S = 6.0
-"""A process is slow once it has stalled twice in this time, and until it has not for as long."""
-_LOOK_EVERY_S = 0.5
+_LOST_S, _WITHIN_S = 0.7, 6.0
+"""A process is slow once it has lost so much in so long, apart from its longest stall."""
+_LEAST_STALL_S = 0.1
+"""Any busy machine keeps a process waiting for less."""
+_LOOK_EVERY_S = 0.43
+"""It divides no round time, so stalls that come by a clock cannot hide between the looks."""
 
 
 class Stalls:
     """Of one process, by how late its timers are. One long pause says nothing of the time after it."""
 
     def __init__(self) -> None:
-        self._ended_s: deque[float] = deque(maxlen=2)
+        self._lost_s = deque[tuple[float, float]]()
+        """When each stall ended, and the time lost in it."""
+        self._slow_until_s = -math.inf
 
-    def note(self, late_s: float, now_s: float) -> None:
-        if late_s >= _STALL_S:
-            self._ended_s.append(now_s)
+    def note(self, late_s: float, cores: float, now_s: float) -> None:
+        """It used `cores` meanwhile. One that is late by its own computing is full, and has refusals."""
+        if (lost_s := late_s * (1 - cores)) < _LEAST_STALL_S:
+            return
+        self._lost_s.append((now_s, lost_s))
+        while self._lost_s[0][0] < now_s - _WITHIN_S:
+            self._lost_s.popleft()
+        each_s = [one for _, one in self._lost_s]
+        if sum(each_s) - max(each_s) >= _LOST_S:
+            self._slow_until_s = now_s + _WITHIN_S
 
     def keep_coming(self, now_s: float) -> bool:
-        if len(self._ended_s) < 2:
-            return False
-        earlier_s, last_s = self._ended_s
-        return last_s - earlier_s <= _WITHIN_S and now_s - last_s <= _WITHIN_S
+        return now_s <= self._slow_until_s
 
 
 def can_be_spared(view: View, my_id: str) -> bool:
@@ -52,16 +62,20 @@ def can_be_spared(view: View, my_id: str) -> bool:
     return 2 * sum(not (beat.trouble or beat.is_stalling) for beat in others) > len(others)
 
 
-async def step_aside_if_slow(tracker: Tracker, me: Incarnation, fitness: Fitness) -> None:
+async def step_aside_if_slow(
+    tracker: Tracker, me: Incarnation, fitness: Fitness, core_seconds: Callable[[], float]
+) -> None:
     """A well server also takes the lead from a slow one. What this finds ends with the incarnation."""
     try:
-        await _watch(tracker, me, fitness)
+        await _watch(tracker, me, fitness, core_seconds)
     finally:
         fitness.note(Ailment.STALLING, None)
         fitness.note(Ailment.SLOW, None)
 
 
-async def _watch(tracker: Tracker, me: Incarnation, fitness: Fitness) -> None:
+async def _watch(
+    tracker: Tracker, me: Incarnation, fitness: Fitness, core_seconds: Callable[[], float]
+) -> None:
     stalls = Stalls()
     while True:
         view = (await tracker.recent()).view
@@ -76,8 +90,8 @@ async def _watch(tracker: Tracker, me: Incarnation, fitness: Fitness) -> None:
             with contextlib.suppress(Unavailable):  # The poll reports it.
                 if await tracker.ledger.write(transactions.lead(view, me.guard, me.id)):
                     logs.event(logger, "leading", logging.WARNING, incarnation=me.id, why="the leader stalls")
-        began_s = now_s()
+        began_s, used_s, wait_s = now_s(), core_seconds(), until_tick_s(_LOOK_EVERY_S)
         is_timed = not tracker.is_dozing
         await tracker.pause(_LOOK_EVERY_S)
-        if is_timed:
-            stalls.note(now_s() - began_s - _LOOK_EVERY_S, now_s())
+        if is_timed and (passed_s := now_s() - began_s) > wait_s:
+            stalls.note(passed_s - wait_s, (core_seconds() - used_s) / passed_s, now_s())

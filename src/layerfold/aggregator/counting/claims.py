@@ -103,7 +103,9 @@ class Claims:
         hoped: Sequence[str] = phones
         is_provisional = bool(self._provisional and self._provisional.phones is phones)
         while hoped:
-            tried = await self._write(await self._tracker.recent(), dict.fromkeys(hoped, 0), is_provisional)
+            state = await self._tracker.recent()
+            replaces = {phone: state.book.freed.pop(phone, 0) for phone in hoped}
+            tried = await self._write(state, replaces, is_provisional)
             if tried.has_landed:
                 break
             # A claim stays until the round is published, so a write that met one can never land.

@@ -73,7 +73,7 @@ class PassingOn:
         self._tunnels = tunnels
         self.silence_s = _SILENCE_IN_FENCINGS * host.settings.fence_after_s
         self.lines: dict[str, Line] = {}
-        """By name, to every other server, while any model is placed."""
+        """By name, to every other server. With one model they serve only to show a death at once."""
         self.lost_s: dict[str, float] = {}
         """Since when each server that has just left the cluster had been out of reach."""
         self.passages = defaultdict[str, set[Passage]](set)
@@ -89,14 +89,13 @@ class PassingOn:
     def follow_servers(self) -> None:
         me = self._steward.name
         at_s = now_s()
-        others = {name: one for name, one in self._steward.servers.items() if name != me}
-        wanted = others if self._steward.is_placing else {}
+        wanted = {name: one for name, one in self._steward.servers.items() if name != me}
         for name in [name for name, line in self.lines.items() if line.server != wanted.get(name)]:
             line = self.lines.pop(name)
             self.lost_s[name] = at_s if line.is_up else line.down_since_s
             line.close()
         for name in wanted.keys() - self.lines.keys():
-            self.lines[name] = Line(self._tunnels, me, wanted[name], self.silence_s)
+            self.lines[name] = Line(self._tunnels, me, wanted[name], self.silence_s, self._host.note_dead)
         self.lost_s = {name: lost_s for name, lost_s in self.lost_s.items() if at_s - lost_s < RECEIPT_WAIT_S}
 
         if any(not line.is_up for line in self.lines.values()):

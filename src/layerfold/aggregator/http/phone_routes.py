@@ -80,10 +80,11 @@ class PhoneRoutes:
                 reader.connection.linger()
 
     async def look_up(self, token: str, digest: str) -> Receipt:
-        if isinstance(found := await self._aggregator.uploads.look_up(token, digest), Receipt):
+        found = await self._aggregator.uploads.look_up(token, digest, self._aggregator.serves_soon)
+        if isinstance(found, Receipt):
             return found
         held = {"Upload-Offset": str(self.bodies.spools.offset((*found, digest)))}
-        if self._aggregator.tracker.has_lost_a_member:
+        if self._aggregator.tracker.has_lost_a_member or self._aggregator.residence.stands_in(now_s()):
             held["Layerfold-Server-Lost"] = "1"
         raise WithHeaders(Reason.NOT_RECEIVED, "the round does not have this update", held, 0)
 

@@ -13,7 +13,7 @@ import msgspec
 
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement.messages import Ask, HandOver, Hello, Reply, Rouse
-from layerfold.aggregator.placement.tunnels import Tunnels, framed, split_frames
+from layerfold.aggregator.placement.tunnels import Refused, Tunnels, framed, split_frames
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Member
 from layerfold.support import logs
@@ -33,7 +33,7 @@ MOST_ASKS = 512
 _INBOX = memoryview(bytearray(32 << 10))
 """Larger than a TLS record, so that no byte stays in the link, where the loop would not hear of it."""
 _SIGNS_A_SILENCE = 3
-_RETRIES_A_SILENCE = 3
+_RETRIES_A_SILENCE, _SOONEST_RETRY_S = 3, 0.02
 
 
 class _End:
@@ -183,7 +183,15 @@ class Asking(_End):
 class Line:
     """While it is down every ask fails at once, so only the first phones wait to find a server frozen."""
 
-    def __init__(self, tunnels: Tunnels, me: str, server: Member, silence_s: float) -> None:
+    def __init__(
+        self,
+        tunnels: Tunnels,
+        me: str,
+        server: Member,
+        silence_s: float,
+        on_dead: Callable[[Member], None] = lambda _: None,
+    ) -> None:
+        self._on_dead = on_dead
         self.server, self.silence_s = server, silence_s
         self._tunnels = tunnels
         self._hello = Hello(me, server.name)
@@ -239,12 +247,19 @@ class Line:
             raise OutOfReach(f"{self.server.name} has left the cluster") from None
 
     async def _keep(self) -> None:
+        """A line that was up and is then refused shows a death, once. A firewall may refuse for good."""
+        told_s = self.ended_s
         while True:
-            with contextlib.suppress(OutOfReach):
+            try:
                 await self._hold(await self._tunnels.open(self.server, self._hello, self.silence_s))
+            except OutOfReach as error:
+                if isinstance(error, Refused) and told_s < self.ended_s:
+                    told_s = self.ended_s
+                    self._on_dead(self.server)
             self._was_tried.set()
-            is_recent = now_s() - self.down_since_s < 10 * self.silence_s
-            await asyncio.sleep(self.silence_s / _RETRIES_A_SILENCE if is_recent else 3 * self.silence_s)
+            down_s = now_s() - self.down_since_s
+            soon_s = min(max(_SOONEST_RETRY_S, down_s), self.silence_s / _RETRIES_A_SILENCE)
+            await asyncio.sleep(soon_s if down_s < 10 * self.silence_s else 3 * self.silence_s)
 
     async def _hold(self, link: Link) -> None:
         end = Asking(link, self.silence_s)

@@ -55,8 +55,12 @@ class Residence:
             return max(1, len(view.members))
         return len({one.name for one in view.members.values()} & set(self.place.homes) | {self._name})
 
+    def stands_in(self, now_s: float) -> bool:
+        """The homes have lately failed a request."""
+        return now_s < self._stands_in_until_s
+
     def is_wanted(self, now_s: float) -> bool:
-        return self.is_home or now_s < self._stands_in_until_s
+        return self.is_home or self.stands_in(now_s)
 
     def follow(self, place: records.Place | None) -> None:
         was_home = self.is_home

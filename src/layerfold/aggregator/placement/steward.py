@@ -65,11 +65,6 @@ class Steward:
             self._roster_revision = revision
         return self._servers
 
-    def has_just_lost(self, name: str) -> bool:
-        """The first model has, so the others need not wait out the same silence."""
-        is_gone = name not in self.servers and name in self._gone
-        return is_gone and now_s() - self._gone[name][1] < 2 * self._first.settings.fence_after_s
-
     @property
     def _away(self) -> dict[str, tuple[str, float]]:
         """The servers that have lately left and keep their models, since they may only be restarting."""
@@ -167,10 +162,7 @@ class Steward:
             self._me, self._joined_s = self._first.me, now_s()
         if state := self._first.tracker.state:
             self.follow(state.view.placement, state.view.revision)
-            able = self._sites(state.view).keys()
-            for scope, place in self._table.items():
-                if scope in self._served and able.isdisjoint(place.homes) and not self._are_returning:
-                    self._served[scope].residence.note_homes_failed(now_s())
+            self.stand_in()
         if (view := self._leading_view()) and (table := self._replanned(view)) is not None:
             assert self._first.me
             with contextlib.suppress(Unavailable):
@@ -179,6 +171,16 @@ class Steward:
                 ):
                     logs.event(logger, "placed", pairs=sum(len(one.servers) for one in table.values()))
                     self.follow(table, revision)
+
+    def stand_in(self) -> None:
+        """For the models whose homes are all gone, dead or in trouble, where this server is the standby."""
+        if (state := self._first.tracker.state) and not self._are_returning:
+            view = state.view
+            alive = view.members.keys() - self._first.server.losses.among(view, now_s())
+            able = self._sites(view).keys() & {view.members[one].name for one in alive}
+            for scope, place in self._table.items():
+                if scope in self._served and able.isdisjoint(place.homes):
+                    self._served[scope].residence.note_homes_failed(now_s())
 
     @property
     def _are_returning(self) -> bool:

@@ -26,6 +26,10 @@ _MOST_FRAME_BYTES = 1 << 20
 _MOST_THREADS = 4
 
 
+class Refused(OutOfReach):
+    """The machine says that nothing listens there."""
+
+
 def framed(message: object) -> bytes:
     data = msgspec.msgpack.encode(message)
     return _LENGTH.pack(len(data)) + data
@@ -80,7 +84,8 @@ class Tunnels:
             async with asyncio.timeout(patience_s):
                 return await self._sockets.open_tunnel(server, sealed)
         except OSError as error:
-            raise OutOfReach(str(error) or type(error).__name__) from None
+            kind = Refused if isinstance(error, ConnectionRefusedError) else OutOfReach
+            raise kind(str(error) or type(error).__name__) from None
 
     def _accept(self, sealed: Bytes, link: Link) -> None:
         """Storage nodes' certificates are as good as aggregators', but they lack the seal key."""

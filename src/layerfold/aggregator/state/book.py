@@ -34,6 +34,8 @@ class Book:
 
         self.receipts = Receipts(self.number)
         """Only a bookkeeper has those that others committed."""
+        self.freed: dict[str, int] = {}
+        """Phone -> the revision of a claim that a look-up found to be free, since its holder was fenced."""
         self.by_holder: dict[str, dict[str, int]] = defaultdict(Counter)
         """Maker -> incarnation -> phones."""
         self.sequences: Counter[str] = Counter()

@@ -6,7 +6,7 @@ import functools
 import itertools
 import logging
 import re
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 
 from layerfold.aggregator import metrics
 from layerfold.aggregator.counting.tally import Tally
@@ -106,13 +106,17 @@ class Uploads:
             if attempt.stage < Stage.WHOLE:
                 self._awaited.drop(attempt)
 
-    async def look_up(self, credential: str, digest: str) -> Receipt | Key:
+    async def look_up(
+        self, credential: str, digest: str, take_over: Callable[[], Awaitable[object]] | None = None
+    ) -> Receipt | Key:
         """The receipt, or else the round and the phone, to which that round is still open."""
         key = 0, ""
 
         async def find() -> Receipt | None:
             nonlocal key
             key = _key_of(ticket := await self._identify(credential, digest))
+            if take_over:  # Or the phone would hear of a lost server's claim, and ask again much later.
+                await take_over()
             try:
                 await self._entrance.make_way(key)
             except Refusal as refusal:

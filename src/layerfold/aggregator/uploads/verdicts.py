@@ -83,7 +83,8 @@ class Verdicts:
                 return self._answer(fate.receipt, ticket, digest)
             if state.view.round.phase == "sealed":
                 raise _stale(ticket)
-            holder = fate.holder
+            if not (holder := fate.holder) and fate.claim_revision:
+                state.book.freed[phone] = fate.claim_revision
         if obstacle := self.obstacle(state, ticket):
             if obstacle.reason in OF_THE_PHONE:
                 self._awaited.decided((ticket.round, phone))
