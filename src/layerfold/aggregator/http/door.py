@@ -88,7 +88,6 @@ class Door:
         self.greetings.native.expect(
             _KINDS, QUEUE_LIMIT, _REFUSALS, settings.idle_s, open_files * 7 // 8, *lobby
         )
-        self.hearing.add(self.greetings.native.loops_poller(), self._hear_kept)
         self._queues = [deque[Connection]() for _ in _REFUSALS]
         """Of connections that have a protocol."""
         self._lateness = [Lateness() for _ in self._queues]
@@ -126,14 +125,17 @@ class Door:
         self.hearing.close()
         self._transfers.close()
 
-    def batch(self, every_s: float) -> None:
-        """Hear requests this often, or at once if it is 0. A transfer's end holds up a receipt or a file."""
+    def batch(self, every_s: float, longest_s: float = 0.0) -> None:
+        """Hear requests this often, or at once if it is 0.
+
+        A transfer's end holds up a receipt or a file, so those are heard twice in the `longest_s` period.
+        """
         if any(one.is_standing(time.monotonic()) for one in self._lateness):
             every_s = 0.0  # A request would be refused for having waited for its batch.
         self.hearing.batch(every_s)
         self._precedence.batch_s = every_s
         self.greetings.native.nap_after_work(every_s > 0)
-        self._transfers.batch(every_s / _TRANSFER_BATCHES)
+        self._transfers.batch(every_s and max(every_s, longest_s) / _TRANSFER_BATCHES)
 
     def download_share(self) -> float:
         """From 1 up, another download would only slow those under way."""
@@ -152,12 +154,6 @@ class Door:
             self._count_refusals(1)
             connection.write(_REFUSAL)
             connection.close()
-
-    def _hear_kept(self) -> None:
-        """Those that were answered in a batch. A crowd of them ends the batches."""
-        if self.greetings.native.hear_by_loop():
-            self.hearing.batch(0)
-        self.greetings.collect()
 
     def _on_greeted(self) -> None:
         if self._is_admitting:
@@ -216,8 +212,7 @@ class Door:
         await self.greetings.wait_out_nap()
         self.hearing.hear_all()
         for _ in range(QUEUE_LIMIT // MOST_AT_A_TIME):
-            has_more = self.greetings.native.hear_by_loop()
-            if not (self._admit_some(_UPLOADS) or has_more):
+            if not self._admit_some(_UPLOADS):
                 break
             await asyncio.sleep(0)
         for _ in range(_TURNS_TO_A_HANDLER):

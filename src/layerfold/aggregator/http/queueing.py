@@ -16,9 +16,28 @@ LONGEST_WAIT_S = 0.4
 """In a standing queue. A request that has waited longer is refused."""
 _BURST_S = 3.0
 """A queue that clears within this time was a burst, or the rest of a stall. All of it is served."""
+_BATCHED_PER_S, _BATCHED_IF_PACED_PER_S = range(8, 400), range(2, 400)
+"""Phones turned away. With fewer, phones are scarce or a batch is empty. More are a rush."""
+_FULL_BATCH = 192
+"""Requests. A longer run of them gets no cheaper: journal/warm-batches.md."""
 _BEHIND_S = 0.1
 _SHORT_OF_CORES = 0.15
 """The loop's wait for a core, over its time on one."""
+
+
+def batch_period_s(
+    poll_s: float, requests: int, turned_away: int, are_paced: bool, has_lost_a_member: bool
+) -> float:
+    """How often to hear phones, or 0 for at once. The counts are of the last second.
+
+    Only a round that has more phones than it needs can make them wait for nothing. A busy server has a full
+    batch sooner. The phones of a lost server have several requests to make, one after another.
+    """
+    if turned_away not in (_BATCHED_IF_PACED_PER_S if are_paced else _BATCHED_PER_S):
+        return 0.0
+    if has_lost_a_member or requests * poll_s > 2 * _FULL_BATCH:
+        return poll_s / 4
+    return poll_s / 2 if requests * poll_s > _FULL_BATCH else poll_s
 
 
 class Stride:

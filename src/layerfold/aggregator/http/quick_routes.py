@@ -17,6 +17,7 @@ from layerfold.aggregator.http.answers import as_refusal, note_refusal
 from layerfold.aggregator.http.door import Door, kept_descriptors
 from layerfold.aggregator.http.download import Found
 from layerfold.aggregator.http.phone_routes import Work
+from layerfold.aggregator.http.queueing import batch_period_s
 from layerfold.aggregator.http.switchboard import Switchboard
 from layerfold.aggregator.state.tracker import is_paced
 from layerfold.protocol.messages import ComeBack
@@ -28,8 +29,6 @@ SHUTDOWN_S = 1.0
 """For the requests that are under way."""
 _MOST_PIECES, _PIECES_S = 4, 1.0
 """Many clients send a head and its body apart."""
-_BATCHED_PER_S, _BATCHED_IF_PACED_PER_S = range(8, 400), range(2, 400)
-"""Phones turned away. With fewer, phones are scarce or a batch is empty. With more, the loop is warm."""
 _IDLES_IN_A_TURN = 5
 """A phone that trains keeps its connection for its upload: journal/one-connection-a-turn.md."""
 
@@ -46,18 +45,19 @@ class QuickRoutes:
         self._kept_descriptors = kept_descriptors(open_files)
         self._needs_certificate = bool(host.settings.tls and host.settings.tls.ca)
         self._tasks = set[asyncio.Task[None]]()
-        self._date, self._is_closed, self._turned_away = _date(), False, 0
+        self._date, self._is_closed = _date(), False
+        self._requests = self._turned_away = 0
 
     async def run(self, door: Door) -> None:
         """Has phones heard in batches while the rounds have more than they need."""
         while True:
             await tick(self._host.tick_s)
             awake = [one for one in self._host.served.values() if not one.tracker.is_dozing]
-            has_time = not any(one.load.commits.are_long or one.tracker.has_lost_a_member for one in awake)
             are_paced = all(one.tracker.state and is_paced(one.tracker.state.book) for one in awake)
-            batched = _BATCHED_IF_PACED_PER_S if are_paced else _BATCHED_PER_S
-            door.batch(self._host.settings.poll_s * (has_time and self._turned_away in batched))
-            self._date, self._turned_away = _date(), 0
+            has_lost, poll_s = any(one.tracker.has_lost_a_member for one in awake), self._host.settings.poll_s
+            period_s = batch_period_s(poll_s, self._requests, self._turned_away, are_paced, has_lost)
+            door.batch(period_s, poll_s / 4 if has_lost else poll_s)
+            self._date, self._requests, self._turned_away = _date(), 0, 0
 
     async def close(self) -> None:
         """Call this while the lanes still run, since a transfer ends only once its lane has let go."""
@@ -69,6 +69,7 @@ class QuickRoutes:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def welcome(self, connection: Connection) -> None:
+        self._requests += 1
         try:
             if not self._take(connection):
                 connection.read()  # or the body would wait for the next batch

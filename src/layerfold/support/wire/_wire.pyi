@@ -60,14 +60,8 @@ class Lane:
         token: object,
         /,
     ) -> None: ...
-    def answer(self, link: Link, text: bytes, patience_s: float, is_last: bool, is_by_loop: bool, /) -> None:
-        """Takes a link that it greeted, and its descriptor. It sends `text`, and closes it or greets it anew.
-
-        With `is_by_loop` no thread is woken: this call sends, and `hear_by_loop` reads the next request.
-        """
-    def hear_by_loop(self) -> bool:
-        """Call it when `loops_poller` is readable. Returns whether more may have spoken."""
-    def loops_poller(self) -> int: ...
+    def answer(self, link: Link, text: bytes, patience_s: float, is_last: bool, /) -> None:
+        """Takes a link that it greeted, and its descriptor. It sends `text`, and closes or greets it anew."""
     def take_finished(self) -> tuple[object, int] | None:
         """A job's token, and the bytes that it moved."""
     def expect(

@@ -281,8 +281,7 @@ class Connection(asyncio.Transport):
         if "_socket" in vars(self):
             self._socket.detach()
         patience_s = idles * owner.idle_s + len(data) / _SLOWEST_BYTES_S
-        is_by_loop = owner.hearing.is_in_batches  # Waking a thread for each request would undo them.
-        owner.greetings.native.answer(self._link, data, patience_s, not keeps_alive, is_by_loop)
+        owner.greetings.native.answer(self._link, data, patience_s, not keeps_alive)
 
     # Writing on the loop
 

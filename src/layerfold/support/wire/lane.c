@@ -41,7 +41,6 @@ typedef struct {
     PyObject_HEAD
     char name[16];
     int niceness, poller, kick, news, thread_count;
-    int loops_poller; /* for the links whose next step is the loop's, and wakes no thread */
     pthread_t threads[MAX_THREADS];
     pthread_mutex_t lock;
     pthread_cond_t needed;
@@ -140,8 +139,8 @@ static bool watch(int poller, int fd, uint32_t events, uint64_t mark) {
     return !epoll_ctl(poller, EPOLL_CTL_MOD, fd, &event) || !epoll_ctl(poller, EPOLL_CTL_ADD, fd, &event);
 }
 
-static void make_wait(Lane *lane, Link *link, Progress why, int poller) {
-    if (watch(poller, link->fd, (why == WANTS_READ ? EPOLLIN : EPOLLOUT) | EPOLLONESHOT, 0)) {
+static void make_wait(Lane *lane, Link *link, Progress why) {
+    if (watch(lane->poller, link->fd, (why == WANTS_READ ? EPOLLIN : EPOLLOUT) | EPOLLONESHOT, 0)) {
         link_go(link, WAITING);
         lane->waiting[link->fd] = link, lane->waiting_count++, link->waiting_s = now_s();
         lane->sweep_s = Py_MIN(lane->sweep_s, link->deadline_s);
@@ -279,7 +278,7 @@ static void join_queue(Lane *lane, Queue *queue, Link *link) {
 }
 
 /* Lets go of the lock meanwhile. */
-static void serve(Lane *lane, Link *link, bool is_by_loop) {
+static void serve(Lane *lane, Link *link) {
     double began_s = now_s();
     bool is_greeting = link->job == GREET, is_new = is_greeting && !link->has_begun;
     void *context = link->is_from_plain_port ? NULL : lane->context;
@@ -305,7 +304,7 @@ static void serve(Lane *lane, Link *link, bool is_by_loop) {
     lane->gathering_bytes += link_held_bytes(link) - reserved_bytes;
     REQUIRE(0 <= lane->gathering_bytes && lane->gathering_bytes <= lane->most_gathering_bytes);
     if (why == YIELDED) make_ready(lane, link, ended_s);
-    else if (why != FINISHED) make_wait(lane, link, why, is_by_loop && why == WANTS_READ ? lane->loops_poller : lane->poller);
+    else if (why != FINISHED) make_wait(lane, link, why);
     else if (!is_greeting) enqueue(lane, &lane->finished, link);
     else if (link->moved && queue_for(lane, link)->length < lane->queue_limit) join_queue(lane, queue_for(lane, link), link);
     else lane->refused += link->moved > 0, refuse(lane, link, 0);
@@ -333,7 +332,7 @@ static void *work(void *argument) {
         if (lane->ready_count > 1 && now_s() > Py_MAX(lane->rested_s + BEHIND_S, lane->called_s + CALLING_S))
             lane->called_s = now_s(), pthread_cond_signal(&lane->needed);
         if (lane->ready_count && !(lane->byte_s && now_s() < lane->held_until_s)) {
-            serve(lane, take_oldest(lane), false);
+            serve(lane, take_oldest(lane));
         } else if (lane->ready_count && is_first) {
             pthread_mutex_unlock(&lane->lock);
             usleep(1e6 * NAP_S);
@@ -382,7 +381,7 @@ static PyObject *Lane_stop(Lane *lane, PyObject *unused) {
 static void Lane_dealloc(Lane *lane) {
     Py_DECREF(Lane_stop(lane, NULL));
     while (lane->finished.length) Py_XDECREF(hand_back(dequeue(&lane->finished)));
-    close(lane->poller), close(lane->loops_poller), close(lane->kick), close(lane->news);
+    close(lane->poller), close(lane->kick), close(lane->news);
     free(lane->waiting), free(lane->ready);
     Py_XDECREF(lane->refusals);
     Py_TYPE(lane)->tp_free(lane);
@@ -400,7 +399,7 @@ static PyObject *Lane_create(PyTypeObject *type, PyObject *args, PyObject *keywo
     pthread_mutex_init(&lane->lock, NULL), pthread_mutex_init(&lane->lobby.lock, NULL), pthread_cond_init(&lane->needed, NULL);
     pthread_attr_t attributes;
     pthread_attr_init(&attributes), pthread_attr_setstacksize(&attributes, STACK_BYTES);
-    lane->poller = epoll_create1(EPOLL_CLOEXEC), lane->loops_poller = epoll_create1(EPOLL_CLOEXEC);
+    lane->poller = epoll_create1(EPOLL_CLOEXEC);
     lane->kick = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), lane->news = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
     if (lane->news >= 0 && watch(lane->poller, lane->kick, EPOLLIN | EPOLLET, KICK))
         while (lane->thread_count < Py_MIN(threads, MAX_THREADS) && !(errno = pthread_create(&lane->threads[lane->thread_count], &attributes, work, lane)))
@@ -443,23 +442,14 @@ static PyObject *Lane_start(Lane *lane, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-/* With the lock. A thread is woken only if the step leaves it work, or an earlier deadline. */
-static void serve_by_loop(Lane *lane, Link *link) {
-    double sweep_s = lane->sweep_s;
-    if (link->place == WAITING) lane->waiting[link->fd] = NULL, lane->waiting_count--;
-    link_go(link, READY), link_go(link, RUNNING), link->ready_s = now_s();
-    serve(lane, link, true);
-    if (lane->ready_count || lane->sweep_s < sweep_s) rouse(lane);
-}
-
 /* Sending, waiting and closing cost Python more than the answer did. So the link goes back to being greeted. */
 static PyObject *Lane_answer(Lane *lane, PyObject *args) {
     LinkObject *owner;
     const char *text;
     Py_ssize_t size;
-    int is_last, is_by_loop;
+    int is_last;
     double patience_s;
-    if (!PyArg_ParseTuple(args, "O!y#dpp", &LinkType, &owner, &text, &size, &patience_s, &is_last, &is_by_loop)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!y#dp", &LinkType, &owner, &text, &size, &patience_s, &is_last)) return NULL;
     if (owner->is_busy || !owner->link->has_begun || !lane->refusals)
         return PyErr_Format(PyExc_RuntimeError, "this needs a link that was greeted and is not in use");
     Link *link = owner->link, *husk = link_new(-1);
@@ -468,23 +458,8 @@ static PyObject *Lane_answer(Lane *lane, PyObject *args) {
     link_say(link, text, size);
     link->job = GREET, link->wanted = 1, link->moved = link->coming = 0;
     link->is_last = is_last, link->deadline_s = now_s() + patience_s;
-    if (is_by_loop) {
-        pthread_mutex_lock(&lane->lock);
-        if ((is_by_loop = !lane->is_stopping && make_room(lane, link->fd))) serve_by_loop(lane, link);
-        pthread_mutex_unlock(&lane->lock);
-    }
-    if (!is_by_loop && !submit(lane, link)) link_close(link);
+    if (!submit(lane, link)) link_close(link);
     Py_RETURN_NONE;
-}
-
-static PyObject *Lane_hear_by_loop(Lane *lane, PyObject *unused) {
-    struct epoll_event events[CROWD];
-    int count = epoll_wait(lane->loops_poller, events, CROWD, 0);
-    pthread_mutex_lock(&lane->lock);
-    for (int i = 0; i < count; i++)
-        if (lane->waiting[events[i].data.u64]) serve_by_loop(lane, lane->waiting[events[i].data.u64]);
-    pthread_mutex_unlock(&lane->lock);
-    return PyBool_FromLong(count == CROWD);
 }
 
 static Link *take(Lane *lane, Queue *queue) {
@@ -607,7 +582,6 @@ static PyObject *Lane_figures(Lane *lane, PyObject *unused) {
 }
 
 static PyObject *Lane_fileno(Lane *lane, PyObject *unused) { return PyLong_FromLong(lane->news); }
-static PyObject *Lane_loops_poller(Lane *lane, PyObject *unused) { return PyLong_FromLong(lane->loops_poller); }
 
 PyTypeObject LaneType = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "Lane",
@@ -617,8 +591,6 @@ PyTypeObject LaneType = {
     .tp_methods = (PyMethodDef[]){
         {"start", (PyCFunction)Lane_start, METH_VARARGS},
         {"answer", (PyCFunction)Lane_answer, METH_VARARGS},
-        {"hear_by_loop", (PyCFunction)Lane_hear_by_loop, METH_NOARGS},
-        {"loops_poller", (PyCFunction)Lane_loops_poller, METH_NOARGS},
         {"take_finished", (PyCFunction)Lane_take_finished, METH_NOARGS},
         {"expect", (PyCFunction)Lane_expect, METH_VARARGS},
         {"use_context", (PyCFunction)Lane_use_context, METH_O},
