@@ -1,11 +1,13 @@
 """Who is calling: tokens that makers and operators sign, as Ed25519 JSON Web Tokens."""
 
 import binascii
+import contextlib
 import functools
 import json
 import re
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections import OrderedDict
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, Literal, NamedTuple, get_args
 
 import jwt
@@ -26,6 +28,8 @@ PHONE_NAME = re.compile(r"[A-Za-z0-9._=-]{1,64}")
 LONGEST_LIFE_S = 3660 * 86_400
 CLOCK_SLACK_S = 300
 """How far a maker's clock may be ahead of ours."""
+_MOST_KEPT, _LONGEST_KEPT = 2048, 1024
+"""Tokens, and characters. An invitation judges its token again after a read of the ledger."""
 _ALTERED = "it was cut short or altered"
 _UNKNOWN_KEY = "it was signed with an unknown or revoked key"
 _COMPACT = re.compile(r"(([\w-]+={0,2})\.([\w-]+)={0,2})\.([\w-]{85}[AQgw])(?:==)?", re.ASCII)
@@ -104,35 +108,71 @@ def bytes_of(part: str) -> bytes:
     return binascii.a2b_base64(part.encode("ascii").translate(_URL_SAFE) + b"==")
 
 
-def signed_claims(
-    token: str, *keys: Mapping[str, str], signed_by: str = ""
-) -> tuple[str, str, dict[str, Any]]:
-    """The id of the key that signed it, that key, and what it says. No claim has been judged.
+class Unchecked(NamedTuple):
+    token: str
+    key_id: str
+    public: str
+    message: bytes
+    """The signature, and then what it is said to be of."""
+    payload: str
 
-    This is a check-in's largest cost, and `jwt.decode` takes over twice as long (journal/lighter-loop.md).
-    `signed_by` is the id of a key whose signature on this very token has been checked already.
-    """
+
+_Claims = tuple[str, str, dict[str, Any]]
+_genuine: OrderedDict[str, _Claims] = OrderedDict()
+"""That a key signed a token stays true. Only its holder has the token, so a stranger can time nothing."""
+
+
+def _public_key(kid: str, keys: Iterable[Mapping[str, str]]) -> str:
+    for some in keys:
+        if public := some.get(kid):
+            return public
+    raise jwt.InvalidKeyError(_UNKNOWN_KEY)
+
+
+def unchecked(token: str, *keys: Mapping[str, str]) -> Unchecked:
     if not (parts := _COMPACT.fullmatch(token)):
         _key_named_in(token.partition(".")[0])  # Another algorithm is worth naming.
         raise jwt.DecodeError(_ALTERED)
     signed, header, payload, signature = parts.groups()
     kid = _key_named_in(header)
-    for some in keys:
-        if public := some.get(kid):
-            break
-    else:
-        raise jwt.InvalidKeyError(_UNKNOWN_KEY)
+    return Unchecked(token, kid, _public_key(kid, keys), bytes_of(signature) + signed.encode(), payload)
+
+
+def _claims(genuine: Unchecked) -> _Claims:
     try:
-        if not (signed_by and signed_by == key_id(public)):
-            _loaded(public).verify(bytes_of(signature) + signed.encode())
-        claims = json.loads(bytes_of(payload))
-    except BadSignatureError:
-        raise jwt.InvalidSignatureError(_ALTERED) from None
+        claims = json.loads(bytes_of(genuine.payload))
     except (ValueError, RecursionError):
         claims = None
     if not (isinstance(claims, dict) and isinstance(claims.get("sub", ""), str)):
         raise jwt.InvalidTokenError('its claims must be a JSON object, with text in "sub"')
-    return kid, public, claims
+    return genuine.key_id, genuine.public, claims
+
+
+def note_genuine(checked: Iterable[Unchecked]) -> None:
+    """Their signatures were found good just now. The newest few are kept."""
+    for one in checked:
+        if len(one.token) <= _LONGEST_KEPT:
+            with contextlib.suppress(jwt.InvalidTokenError):
+                _genuine[one.token] = _claims(one)
+    while len(_genuine) > _MOST_KEPT:
+        _genuine.popitem(last=False)
+
+
+def signed_claims(token: str, *keys: Mapping[str, str], signed_by: str = "") -> _Claims:
+    """The id of the key that signed it, that key, and what it says. No claim has been judged.
+
+    This is a check-in's largest cost, and `jwt.decode` takes over twice as long (journal/lighter-loop.md).
+    `signed_by` is the id of a key whose signature on this very token has been checked already.
+    """
+    if (known := _genuine.get(token)) and _public_key(known[0], keys) == known[1]:
+        return known
+    parts = unchecked(token, *keys)
+    if not (signed_by and signed_by == key_id(parts.public)):
+        try:
+            _loaded(parts.public).verify(parts.message)
+        except (BadSignatureError, ValueError):
+            raise jwt.InvalidSignatureError(_ALTERED) from None
+    return _claims(parts)
 
 
 def verify(

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http import plain_requests as plain
+from layerfold.aggregator.http import signatures
 from layerfold.aggregator.http.answers import as_refusal, note_refusal
 from layerfold.aggregator.http.door import Door, kept_descriptors
 from layerfold.aggregator.http.download import Found
@@ -29,6 +30,8 @@ SHUTDOWN_S = 1.0
 """For the requests that are under way."""
 _MOST_PIECES, _PIECES_S = 4, 1.0
 """Many clients send a head and its body apart."""
+_MOST_CHECKED_AHEAD = 256
+"""More are a rush, in which most are turned away unchecked."""
 _IDLES_IN_A_TURN = 5
 """A phone that trains keeps its connection for its upload: journal/one-connection-a-turn.md."""
 
@@ -46,7 +49,9 @@ class QuickRoutes:
         self._needs_certificate = bool(host.settings.tls and host.settings.tls.ca)
         self._tasks = set[asyncio.Task[None]]()
         self._date, self._is_closed = _date(), False
-        self._requests = self._turned_away = 0
+        self._requests = self._turned_away = self._checking = 0
+        self._check_ins: list[tuple[Connection, plain.Call]] = []
+        self._is_batching = False
 
     async def run(self, door: Door) -> None:
         """Has phones heard in batches while the rounds have more than they need."""
@@ -57,6 +62,7 @@ class QuickRoutes:
             has_lost, poll_s = any(one.tracker.has_lost_a_member for one in awake), self._host.settings.poll_s
             period_s = batch_period_s(poll_s, self._requests, self._turned_away, are_paced, has_lost)
             door.batch(period_s, poll_s / 4 if has_lost else poll_s)
+            self._is_batching = door.hearing.is_in_batches
             self._date, self._requests, self._turned_away = _date(), 0, 0
 
     async def close(self) -> None:
@@ -97,27 +103,57 @@ class QuickRoutes:
         if self._is_closed or not connection.held:
             connection.close()
             return True
-        call = None
         try:
             is_stranger = self._needs_certificate and not connection.has_peer_certificate
             if is_stranger and not connection.is_from_plain_port:
                 raise plain.Unusual
             if (call := plain.parse(connection.held)) is None:
                 return False
-            held, connection.held = connection.held, b""
-            if (routed := self._phones.route(call, connection)) is None:
-                connection.held = held
-                raise plain.Unusual
         except plain.Unusual:
             self._hand_over(connection)
         except Exception as error:
-            self._refuse(connection, error, bool(call and call.keeps_alive))
+            self._refuse(connection, error, False)
         else:
-            if isinstance(got := routed.got, ComeBack):
-                self._turn_away(connection, got, call.keeps_alive)
+            if call.method == "POST" and self._is_batching and self._checking < _MOST_CHECKED_AHEAD:
+                self._hold(connection, call)
             else:
-                self._start(connection, self._answer(connection, got, call.keeps_alive, routed.refusals))
+                self._route(connection, call)
         return True
+
+    def _hold(self, connection: Connection, call: plain.Call) -> None:
+        """Until the signatures of this turn's check-ins have been checked together."""
+        if not self._check_ins:
+            self._tasks.add(task := asyncio.create_task(self._check_together()))
+            task.add_done_callback(self._tasks.discard)
+        self._check_ins.append((connection, call))
+        self._checking += 1
+
+    async def _check_together(self) -> None:
+        check_ins, self._check_ins, state = self._check_ins, [], self._host.first.tracker.state
+        try:
+            if state:
+                await signatures.check_ahead([call.token for _, call in check_ins], state.view.config.makers)
+        finally:
+            self._checking -= len(check_ins)
+            for connection, call in check_ins:
+                try:
+                    connection.close() if self._is_closed else self._route(connection, call)
+                except Exception:
+                    connection.fail()
+
+    def _route(self, connection: Connection, call: plain.Call) -> None:
+        held, connection.held = connection.held, b""
+        try:
+            routed = self._phones.route(call, connection)
+        except Exception as error:
+            return self._refuse(connection, error, call.keeps_alive)
+        if routed is None:
+            connection.held = held
+            self._hand_over(connection)
+        elif isinstance(got := routed.got, ComeBack):
+            self._turn_away(connection, got, call.keeps_alive)
+        else:
+            self._start(connection, self._answer(connection, got, call.keeps_alive, routed.refusals))
 
     async def _wait_for_the_rest(self, connection: Connection) -> None:
         for _ in range(1, _MOST_PIECES):
