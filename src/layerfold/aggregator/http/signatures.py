@@ -19,7 +19,7 @@ _thread = Pool(1, "signatures")
 
 
 async def check_ahead(texts: Iterable[str], makers: Mapping[str, Mapping[str, str]]) -> None:
-    """`tokens.verify` then skips that step for the genuine ones. Any other is judged as it would have been."""
+    """`tokens.verify` then skips that step for the genuine ones. It judges any other as before."""
     keys = {kid: public for own in makers.values() for kid, public in own.items()}
     unchecked = []
     for text in texts:

@@ -22,7 +22,6 @@
  *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none.
  *                                (freed)   it has waited too long
  *
- * The loop's thread may stand in for a lane's, for one step of GREET: see Lane.answer.
  *
  * Wherever it is, a link goes through its life one way: shaking hands, `is_open`, `has_ended` (the peer sends no
  * more, though it may listen), `error` (nothing moves). The one way back is that a send's error is forgotten for a
