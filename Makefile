@@ -81,7 +81,7 @@ test-floors: setup
 test-sanitized: setup
 	LAYERFOLD_FUZZ_RUNS=$(FUZZ_RUNS) scripts/test-sanitized.sh tests/fuzz tests/support/test_wire.py \
 		tests/support/test_records.py tests/support/test_hostile_peers.py tests/aggregator/test_door.py \
-		tests/aggregator/test_lobby.py
+		tests/aggregator/test_lobby.py tests/aggregator/test_batches.py
 
 test-newest-tls: setup
 	scripts/test-newest-tls.sh tests/support tests/trust/test_tls.py tests/trust/test_tls_choices.py

@@ -305,6 +305,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [One connection for a turn, at the model's home](one-connection-a-turn.md)
 - [Guessing how much another server's model needs a phone](guessing-needs.md)
 - [A loop's time goes on cold code, not on its count of calls](cold-code.md)
+- [Batches that stay on when the loop is busy](warm-batches.md)
 - [Why the lean round does not reach 0.55](floor-of-a-round.md)
 - [What holds a flat-out round back](flat-out.md)
 - [Sealed pieces outside TLS](bare-pieces.md)

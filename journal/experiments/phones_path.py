@@ -100,7 +100,9 @@ async def main(folder):
         for number, token in enumerate(signed):
             await asyncio.sleep(began_s + number / (2 * RATE) - time.monotonic())
             offered = dict.fromkeys(random.choices(names, weights, k=1 + (number % 3 == 0)))
-            task = asyncio.create_task(phone(number, token, offered, bodies, dialler, cluster.aggregators[0].url))
+            task = asyncio.create_task(
+                phone(number, token, offered, bodies, dialler, cluster.aggregators[0].url)
+            )
             tasks.add(task), task.add_done_callback(tasks.discard)
             if number == 2 * RATE * WARM_UP_S:
                 before = used_ms(cluster)

@@ -22,7 +22,6 @@
  *   GREETED   a lane's queue     IDLE      Lane.take_greeted                 There is none.
  *                                (freed)   it has waited too long
  *
- *
  * Wherever it is, a link goes through its life one way: shaking hands, `is_open`, `has_ended` (the peer sends no
  * more, though it may listen), `error` (nothing moves). The one way back is that a send's error is forgotten for a
  * receive, since the peer may have said why it hung up. `unsent` is records that must leave before any other. */

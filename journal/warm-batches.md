@@ -1,0 +1,1 @@
+# Batches that stay on when the loop is busy
