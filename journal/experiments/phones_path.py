@@ -1,4 +1,4 @@
-"""What a phone costs one aggregator's threads in mid-round: python phones_path.py PHONES_PER_S [MODELS [SECONDS]]
+"""What a phone costs an aggregator in mid-round: python phones_path.py PHONES_PER_S [MODELS [SECONDS]]
 
 The phones are bare sockets with TLS, so two builds can run side by side on a few cores. Half of the check-ins
 are turned away, and a third offer two models. Receipts are counted, and no round is closed.
@@ -115,7 +115,12 @@ async def main(folder):
             task.cancel()
         waits.sort()
         each = {name: round(amount / used["phones"], 2) for name, amount in used.items() if name != "phones"}
-        print(used["phones"] // SECONDS, "a second", each, f"p99 {waits[int(0.99 * len(waits))]:.2f}")
+        print(
+            used["phones"] // SECONDS,
+            "a second",
+            each,
+            [round(waits[int(at * len(waits))], 2) for at in (0.5, 0.99)],
+        )
         await asyncio.gather(*(node.kill() for node in cluster.aggregators))
 
 
