@@ -6,7 +6,7 @@ import itertools
 from collections.abc import Iterable, Mapping
 
 import jwt
-from nacl import _sodium  # type: ignore[attr-defined]
+from nacl import _sodium
 
 from layerfold.aggregator.http._signatures import check_each
 from layerfold.protocol import tokens
