@@ -13,8 +13,8 @@ from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.protocol import tokens
 from layerfold.protocol.messages import ComeBack
 from layerfold.protocol.reasons import Refusal
+from layerfold.sim.bench.bare import check_in
 from layerfold.support.wire.connection import Connection
-from tests.aggregator.test_quick_routes import check_in
 
 KEY, OTHER = Ed25519PrivateKey.generate(), Ed25519PrivateKey.generate()
 MAKERS = {"acme": {tokens.key_id(tokens.public_hex(KEY)): tokens.public_hex(KEY)}}
