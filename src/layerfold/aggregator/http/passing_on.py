@@ -25,7 +25,7 @@ from layerfold.aggregator.placement import handing_over
 from layerfold.aggregator.placement.bodies import Passage
 from layerfold.aggregator.placement.guesses import Guesses
 from layerfold.aggregator.placement.lines import Line
-from layerfold.aggregator.placement.messages import Admit, Ask, Hello, LookUp, Reply, Rouse, Upload, Weigh
+from layerfold.aggregator.placement.messages import Admit, Ask, LookUp, Reply, Rouse, Upload, Weigh
 from layerfold.aggregator.placement.residence import Way
 from layerfold.aggregator.placement.tunnels import Tunnels
 from layerfold.aggregator.uploads.attempt import Attempt
@@ -322,24 +322,26 @@ class PassingOn:
             if tunnel := await self._accepted(line, head, passage):
                 aggregator.residence.note_served("upload")
                 room_bytes = _ROOMY_BYTES if self.open_bodies <= _ROOMY_BODIES else _LEAST_ROOM_BYTES
+                reply = None
                 try:
                     async with line.while_it_lasts():
-                        return await passage.carry(tunnel, room_bytes, partial(_has_gone, line, head))
+                        reply = await passage.carry(tunnel, room_bytes, partial(_has_gone, line, head))
+                    return reply
                 except OutOfReach:
                     raise Refusal(Reason.UNAVAILABLE, "the server that had this update has gone", 0) from None
                 finally:
-                    tunnel.close()
+                    if reply and reply.keeps_tunnel:
+                        self._tunnels.keep(line.server, tunnel)
+                    else:
+                        tunnel.close()
         return None
 
     async def _accepted(self, line: Line, head: Upload, passage: Passage) -> Connection | None:
         with contextlib.suppress(OutOfReach), contextlib.ExitStack() as unless_taken:
             await line.require_up()
-            hello = Hello(self._steward.name, line.server.name, head)
             probing = asyncio.get_running_loop().call_later(self.silence_s / 6, line.probe)
             try:
-                tunnel = self._tunnels.connection(
-                    await self._tunnels.open(line.server, hello, self.silence_s)
-                )
+                tunnel = await self._tunnels.for_upload(line.server, head, self.silence_s)
                 unless_taken.callback(tunnel.close)
                 if await passage.is_accepted(tunnel, lambda waited_s: waited_s >= self.silence_s):
                     unless_taken.pop_all()

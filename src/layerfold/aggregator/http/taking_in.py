@@ -52,8 +52,8 @@ class TakingIn:
         if (head := hello.upload) is None:
             self._lines = {one for one in self._lines if not one.has_ended.is_set()}
             return self._lines.add(Answering(link, self._answer, self._out.silence_s))
-        tunnel = Inbound(link, self._door, lambda: bool(self._handing_over[head.scope]))
-        self._tasks.add(task := spawn(self._take(hello.sender, head, tunnel)))
+        tunnel = Inbound(link, self._door, head, lambda scope: bool(self._handing_over[scope]))
+        self._tasks.add(task := spawn(self._serve(hello.sender, tunnel)))
         task.add_done_callback(self._tasks.discard)
 
     async def close(self) -> None:
@@ -73,19 +73,22 @@ class TakingIn:
             await aggregator.serves_soon()
         return self._is_fit(scope)
 
+    async def _serve(self, sender: str, tunnel: Inbound) -> None:
+        with contextlib.closing(tunnel):
+            await self._take(sender, tunnel.head, tunnel)
+            while await tunnel.has_another():
+                await self._take(sender, tunnel.head, tunnel)
+
     async def _take(self, sender: str, head: Upload, tunnel: Inbound) -> None:
         def work() -> Awaitable[object]:
             call = Call(head.method, "", {}, head.headers, head.ticket, b"", False)
             return self._models[head.scope].upload(call, head.digest, tunnel)()
 
-        try:
-            if not await self._is_fit_soon(head.scope):
-                return tunnel.end_with(_UNFIT)
-            self._passers_s[head.scope][sender] = now_s()
-            tunnel.accept()
-            tunnel.end_with(await self._reply(head.scope, work))
-        finally:
-            tunnel.close()
+        if not await self._is_fit_soon(head.scope):
+            return tunnel.end_with(_UNFIT)
+        self._passers_s[head.scope][sender] = now_s()
+        tunnel.accept()
+        tunnel.end_with(await self._reply(head.scope, work))
 
     async def _reply(self, scope: str, work: Work) -> Reply:
         try:

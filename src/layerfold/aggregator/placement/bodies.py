@@ -1,22 +1,26 @@
-"""Both ends of the tunnel that brings one upload to its model's home.
+"""Both ends of the tunnel that brings uploads to their model's home, one after another.
 
 The body streams through, so the home treats it as any other: it may refuse it unread, keep the start of a cut
 one, and wait for it in a close. The home's first frame says that it will judge the upload. It then writes
-"100 Continue" if the phone asked for that, and at last its reply.
+"100 Continue" if the phone asked for that, and at last its reply. After a receipt the tunnel is kept, since
+its handshake costs both servers more than the upload does.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from layerfold.aggregator.bodies.reader import BodyReader
 from layerfold.aggregator.bodies.receiving import Bodies
 from layerfold.aggregator.peers.exchange import OutOfReach
-from layerfold.aggregator.placement.messages import Reply
-from layerfold.aggregator.placement.tunnels import framed, split_frames
+from layerfold.aggregator.placement.messages import Reply, Upload
+from layerfold.aggregator.placement.tunnels import KEPT_S, framed, split_frames
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.support.clock import now_s
+from layerfold.support.sharing import wait_for_event
 from layerfold.support.wire._wire import Link
 from layerfold.support.wire.connection import Connection, Owner
 
@@ -24,17 +28,19 @@ CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 _GO_ON = framed(Reply())
 _LOOK_S = 0.25
 _replies = msgspec.msgpack.Decoder(Reply)
+_heads = msgspec.msgpack.Decoder(Upload)
 
 
 class Inbound(Connection):
     """The home's end. Some of the body may still be on the other server when a round begins to close."""
 
-    def __init__(self, link: Link, owner: Owner, may_be_held_up: Callable[[], bool]) -> None:
+    def __init__(self, link: Link, owner: Owner, head: Upload, may_be_held_up: Callable[[str], bool]) -> None:
+        """`may_be_held_up` takes a scope."""
         super().__init__(link, b"", owner)
-        self._may_be_held_up = may_be_held_up
+        self.head, self._may_be_held_up = head, may_be_held_up
 
     def has_unread(self) -> bool:
-        return super().has_unread() or (self._may_be_held_up() and not self.has_ended)
+        return super().has_unread() or (self._may_be_held_up(self.head.scope) and not self.has_ended)
 
     def say(self, data: bytes) -> None:
         assert data == CONTINUE
@@ -46,8 +52,27 @@ class Inbound(Connection):
     def end_with(self, reply: Reply) -> None:
         """How much of a refused body came here says nothing of how much the phone had sent."""
         self.on_drained = None
-        self.write(framed(reply))
-        self.close()
+        is_kept = not (reply.problem or reply.is_unfit or self._linger_until_s or self.has_ended)
+        self.write(framed(replace(reply, keeps_tunnel=is_kept)))
+        if not is_kept:
+            self.close()
+
+    async def has_another(self) -> bool:
+        """Waits for the next `head`. It is heard at once, whatever the door's batches."""
+        loop, until_s = asyncio.get_running_loop(), now_s() + 2 * KEPT_S
+        with contextlib.suppress(ValueError):
+            while not self.is_closing() and (left_s := until_s - now_s()) > 0:
+                loop.add_reader(descriptor := self.descriptor, (has_spoken := asyncio.Event()).set)
+                try:
+                    await wait_for_event(has_spoken, left_s)
+                finally:
+                    loop.remove_reader(descriptor)
+                self.read()
+                frames, rest = split_frames(self.held)
+                if frames:
+                    self.head, self.held, self._rank_s = _heads.decode(frames[0]), b"", now_s()
+                    return not (frames[1:] or rest)
+        return False
 
 
 class Passage:
@@ -56,7 +81,8 @@ class Passage:
     def __init__(self, phone: Connection | None, early: bytes, size_bytes: int, waits: bool) -> None:
         """`early` is what came with the head. `waits` is for a phone that wants "100 Continue" first."""
         self.phone, self._waits = phone, waits
-        self._early = early + phone.take_over() if phone else early
+        # A byte beyond the body would pass for the start of the tunnel's next upload.
+        self._early = (early + phone.take_over() if phone else early)[:size_bytes]
         self._left_bytes = max(0, size_bytes - len(self._early))
         self._frames = list[bytes]()
         self._rest = b""
@@ -94,7 +120,7 @@ class Passage:
         early = self._early
         self._early = b""
         if early:
-            await tunnel.send([early])
+            tunnel.write(early)
         if self._left_bytes:
             await self._pump(tunnel, memoryview(bytearray(min(room_bytes, self._left_bytes))))
         return await self._next(tunnel, is_over)

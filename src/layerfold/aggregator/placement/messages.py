@@ -75,6 +75,8 @@ class Reply(Struct, frozen=True, omit_defaults=True):
     """Of the problem."""
     is_unfit: bool = False
     """The receiver cannot serve that model now, and has done nothing. Another may."""
+    keeps_tunnel: bool = False
+    """It has read the whole body, so the tunnel may bring another `Upload`."""
 
     def as_a(self, kind: type[T]) -> T:
         return msgpack.decode(self.value, type=kind)

@@ -10,7 +10,7 @@ import msgspec
 
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.peers.sockets import Sockets
-from layerfold.aggregator.placement.messages import Hello
+from layerfold.aggregator.placement.messages import Hello, Upload
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import Lost
 from layerfold.protocol.names import Bytes
@@ -24,6 +24,10 @@ from layerfold.trust.seal import Seal, SealKey, sealed_bytes
 _LENGTH = struct.Struct("<I")
 _MOST_FRAME_BYTES = 1 << 20
 _MOST_THREADS = 4
+KEPT_S = 10.0
+"""How long the asker keeps an idle tunnel. The other end waits longer, so no upload races its close."""
+_MOST_KEPT = 256
+"""To each server."""
 
 
 class Refused(OutOfReach):
@@ -61,6 +65,7 @@ class Tunnels:
         self._threads = settings.threads or max(1, min(_MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
         self.hearing = Hearing()
         self.on_hello: Callable[[Hello, Link], None] = lambda _, link: self.connection(link).close()
+        self._kept: dict[Member, dict[Connection, asyncio.TimerHandle]] = {}
         sockets.on_tunnel = self._accept
 
     @cached_property
@@ -87,6 +92,28 @@ class Tunnels:
             kind = Refused if isinstance(error, ConnectionRefusedError) else OutOfReach
             raise kind(str(error) or type(error).__name__) from None
 
+    async def for_upload(self, server: Member, head: Upload, patience_s: float) -> Connection:
+        """The tunnel that was last kept, or a new one. The head is on its way."""
+        while kept := self._kept.get(server):
+            (tunnel := self._take(server, next(reversed(kept)))).read()  # which closes one that has ended
+            if not tunnel.is_closing():
+                tunnel.write(framed(head))
+                return tunnel
+        return self.connection(await self.open(server, Hello(self._name, server.name, head), patience_s))
+
+    def keep(self, server: Member, tunnel: Connection) -> None:
+        if len(kept := self._kept.setdefault(server, {})) >= _MOST_KEPT:
+            return tunnel.close()
+        kept[tunnel] = asyncio.get_running_loop().call_later(
+            KEPT_S, lambda: self._take(server, tunnel).close()
+        )
+
+    def _take(self, server: Member, tunnel: Connection) -> Connection:
+        self._kept[server].pop(tunnel).cancel()
+        if not self._kept[server]:
+            del self._kept[server]
+        return tunnel
+
     def _accept(self, sealed: Bytes, link: Link) -> None:
         """Storage nodes' certificates are as good as aggregators', but they lack the seal key."""
         try:
@@ -98,6 +125,8 @@ class Tunnels:
         self.on_hello(hello, link)
 
     def close(self) -> None:
+        for server, tunnel in [(server, one) for server, kept in self._kept.items() for one in kept]:
+            self._take(server, tunnel).close()
         if "_lane" in vars(self):
             self._lane.close()
         self.hearing.close()
