@@ -135,6 +135,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Refusing what a server cannot carry](overload-at-the-door.md)
 - [A full event loop](full-loops.md)
 - [Handshakes go last](handshakes-last.md)
+- [Crowds and several models](crowds-and-several-models.md)
 - [Receiving a body, and naming it](receive-path.md)
 - [Where a slow upload waits](slow-uploads.md)
 - [Sending 900 GB a round](send-path.md)

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import socket
 
 from multidict import CIMultiDict
 from yarl import URL
 
+from layerfold.support.wire._wire import Link
 from tests.aggregator.phones import PATIENCE_S, Answer
 
 
@@ -57,3 +59,12 @@ async def begun(phones, upload, sent_bytes=0, offset_bytes=0):
         assert answer.status == 100, answer
         await connection.send(upload.body[offset_bytes:sent_bytes])
         yield connection
+
+
+def linked():
+    links = []
+    for one in socket.socketpair():
+        one.setblocking(False)
+        one.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
+        links.append(Link(one.detach(), 0, False))
+    return links

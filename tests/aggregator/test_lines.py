@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import socket
 from unittest import mock
 
 import pytest
@@ -17,16 +16,7 @@ from layerfold.protocol.messages import CheckIn, Profile
 from layerfold.protocol.reasons import Refusal
 from layerfold.protocol.records import Member
 from layerfold.support.clock import now_s
-from layerfold.support.wire._wire import Link
-
-
-def linked():
-    links = []
-    for one in socket.socketpair():
-        one.setblocking(False)
-        one.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192)
-        links.append(Link(one.detach(), 0, False))
-    return links
+from tests.aggregator.connection import linked
 
 
 @pytest.fixture
@@ -124,7 +114,9 @@ async def test_a_close_waits_for_the_phones_of_a_visitor_that_is_back_already(ke
 
 async def test_a_tunnel_that_fails_leaves_a_sound_line_to_the_other_models(kept):
     line, _ = kept
-    passing = PassingOn(mock.MagicMock(), mock.Mock(open=mock.AsyncMock(side_effect=OutOfReach("busy"))))
+    passing = PassingOn(
+        mock.MagicMock(), mock.Mock(for_upload=mock.AsyncMock(side_effect=OutOfReach("busy")))
+    )
     passing.silence_s = 3
     assert await passing._accepted(line, Upload("de", "PUT", "", "", {}), None) is None
     assert line.is_up

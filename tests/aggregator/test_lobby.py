@@ -136,6 +136,20 @@ async def test_a_full_lobby_drops_the_oldest_of_its_longest_line(scene):
     assert wait_for(lambda: len(found := heard([probe, *crowd])) == 10 and found) == crowd[:10]
 
 
+async def test_a_door_is_crowded_and_hears_no_batches_only_while_a_long_line_stands(scene):
+    scene.fall_behind()
+    for callers, is_crowded in (1, False), (30, False), (1, True):
+        for _ in range(callers):
+            scene.say_hello()
+        scene.settle()
+        time.sleep(NO_ANSWER_S)
+        wait_for(lambda is_crowded=is_crowded: scene.door.is_crowded() == is_crowded)
+        scene.door.batch(0.25)
+        assert scene.door.hearing.is_in_batches != is_crowded
+    scene.take(10)
+    wait_for(lambda: not scene.door.is_crowded())
+
+
 async def test_no_handshake_is_spent_on_a_phone_that_has_left(scene):
     scene.fall_behind()
     before, stayed, after = (scene.say_hello() for _ in range(3))

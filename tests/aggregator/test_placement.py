@@ -369,6 +369,7 @@ class Offering:
             PassingOn(host, None),
             mock.Mock(promptly=lambda work, *given: work(*given)),
         )
+        host.front.is_crowded.return_value = False
         self.passing._ask = self.answer
         self.desk = mock.Mock(proven=self.caller, **{"is_beyond.return_value": False})
         self.desk.need.return_value = Need(True, 0, True, 0.5, 0.0)
@@ -388,7 +389,9 @@ class Offering:
     async def asks_for(self, token, scopes=("here", "there")):
         self.asks = []
         here = [Offered(scope, CheckIn(Profile(2)), self.desk, self.invite, None) for scope in scopes]
-        await offers.answer(token, [self.passing.offered(one.name, self.routes, one) for one in here])()
+        self.got = offers.answer(token, [self.passing.offered(one.name, self.routes, one) for one in here])
+        if not isinstance(self.got, ComeBack):
+            self.got = await self.got()
         return self.asks
 
 
@@ -422,6 +425,20 @@ async def test_a_server_that_is_not_the_first_models_home_guesses_nothing():
     server = Offering(chance=0.1)
     for token in "a/p", "a/q":
         assert await server.asks_for(token, ("there", "here")) == ["Weigh"]
+
+
+@pytest.mark.parametrize("but", [None, "not crowded", "no address", "the home is down", "it stands in"])
+async def test_a_crowded_visitor_passes_no_check_in_on_that_could_go_to_the_home(but):
+    server = Offering(chance=0.9)
+    server.host.front.is_crowded.return_value = but != "not crowded"
+    server.host.steward.homes.return_value = () if but == "no address" else ("https://home.test",)
+    server.host.served["there"].residence.place = records.Place(("home",))
+    server.host.served["there"].is_serving = but == "it stands in"
+    server.passing.lines["home"] = mock.Mock(is_up=but != "the home is down")
+    assert await server.asks_for("a/p", ["there"]) == (["Admit"] if but else [])
+    assert isinstance(server.got, ComeBack)
+    assert await server.asks_for("a/q", ["there", "here"]) == (["Weigh", "Admit"] if but else [])
+    assert isinstance(server.got, Invitation)
 
 
 async def test_every_server_tells_a_phone_the_home_and_serves_one_that_was_told_another(start):

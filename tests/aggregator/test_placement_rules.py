@@ -17,6 +17,7 @@ from layerfold.aggregator.placement.steward import Steward
 from layerfold.aggregator.reports import shape
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.operator import report
+from layerfold.protocol import records
 from layerfold.protocol.operator import NodeHealth
 from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.protocol.records import Member, Place
@@ -210,3 +211,13 @@ def test_a_request_whose_model_was_deleted_while_it_waited_is_told_to_try_again(
         with pytest.raises(Refusal, match="just been deleted") as refused:
             route()
         assert refused.value.reason is Reason.UNAVAILABLE
+
+
+def test_a_crowded_server_keeps_a_masked_rounds_phone_though_its_makers_sums_are_elsewhere():
+    servers = {name: records.Member(name, url=f"https://{name}.test") for name in "ab"}
+    first = Mock(**{"tracker.state.view.members": servers, "tracker.state.view.revision_of.return_value": -1})
+    first.settings.name = "a"
+    steward = Steward({"": first}, Mock())
+    steward._servers, steward.for_turn = servers, lambda *_: ["b", "a"]
+    assert steward.urls("", "maker", "phone") == ("https://b.test", "https://a.test")
+    assert steward.urls("", "maker", "phone", is_crowded=True) == ("https://a.test", "https://b.test")

@@ -34,6 +34,10 @@ class Front:
         """The work of handing that model every upload that has reached any server's machine."""
         return None
 
+    def is_crowded(self) -> bool:
+        """Most new connections get no handshake, so a phone should finish on the one that it has."""
+        return False
+
     def threads_are_behind(self) -> bool:
         return False
 

@@ -60,7 +60,7 @@ class Host(Commons):
         return scope if scope in self.served else None
 
     def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
-        return self.steward.urls(scope, maker, subject)
+        return self.steward.urls(scope, maker, subject, self.front.is_crowded())
 
     def take_over(self) -> None:
         super().take_over()

@@ -240,6 +240,9 @@ class _Outfitter(Front):
     def hear_all(self, scope: str) -> Coroutine[None, None, None]:
         return self.taking_in.hear_all(scope)
 
+    def is_crowded(self) -> bool:
+        return self._door.is_crowded()
+
     def threads_are_behind(self) -> bool:
         return self._door.upload_share() >= 1
 

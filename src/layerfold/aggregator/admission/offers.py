@@ -23,7 +23,7 @@ class Away(NamedTuple):
     need: Callable[[Caller], Awaitable[Need | None]]
     guess: Callable[[Caller], Need | None]
     """From what the home has lately said of another phone. None if it must be asked."""
-    answer: Callable[[str, Caller | None], Awaitable[Answer]]
+    answer: Callable[[str, Caller | None], ComeBack | Later]
 
 
 class Offered(NamedTuple):
@@ -38,7 +38,7 @@ class Offered(NamedTuple):
 
     def answer(self, token: str, caller: Caller | None = None) -> ComeBack | Later:
         if self.away:
-            return partial(self.away.answer, token, caller)
+            return self.away.answer(token, caller)
         got = self.desk.check_in(token, self.request, caller)
         return got if isinstance(got, ComeBack) else partial(self.invite, got)
 

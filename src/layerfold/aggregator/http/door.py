@@ -59,7 +59,8 @@ _UPLOAD_LAG_S = 1.0
 """When transfers wait this long for a thread, new ones are refused."""
 _TOO_MANY = Refusal(Reason.OVERLOADED, "this server has too many requests", 4)
 _REFUSAL = plain_requests.refusal(_TOO_MANY, b"", keeps_alive=False)
-_COME_BACK = plain_requests.message(ComeBack("not_sampled", 15.0, 90.0), b"", keeps_alive=False)
+CROWDED = ComeBack("not_sampled", 15.0, 90.0)
+_COME_BACK = plain_requests.message(CROWDED, b"", keeps_alive=False)
 """For a check-in in a standing queue. A refused one would be asked again for a minute."""
 _REFUSALS = tuple(_COME_BACK if kind == _CHECK_INS else _REFUSAL for kind in range(1 + max(_KINDS.values())))
 _MOST_IN_LOBBY, _LOBBY_SHARE = 32_768, 1 / 3
@@ -130,12 +131,15 @@ class Door:
 
         A transfer's end holds up a receipt or a file, so those are heard twice in the `longest_s` period.
         """
-        if any(one.is_standing(time.monotonic()) for one in self._lateness):
-            every_s = 0.0  # A request would be refused for having waited for its batch.
+        if self.is_crowded() or any(one.is_standing(time.monotonic()) for one in self._lateness):
+            every_s = 0.0  # A batch would hide how far behind the loop is, or have requests refused for it.
         self.hearing.batch(every_s)
         self._precedence.batch_s = every_s
         self.greetings.native.nap_after_work(every_s > 0)
         self._transfers.batch(every_s and max(every_s, longest_s) / _TRANSFER_BATCHES)
+
+    def is_crowded(self) -> bool:
+        return self.greetings.native.is_crowded()
 
     def download_share(self) -> float:
         """From 1 up, another download would only slow those under way."""

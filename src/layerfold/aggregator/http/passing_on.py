@@ -18,11 +18,12 @@ from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.fitness import Ailment
 from layerfold.aggregator.host import Host
 from layerfold.aggregator.http.answers import WithHeaders
+from layerfold.aggregator.http.door import CROWDED
 from layerfold.aggregator.http.phone_routes import PhoneRoutes, Work, patience_s
 from layerfold.aggregator.http.plain_requests import Call
 from layerfold.aggregator.peers.exchange import OutOfReach
 from layerfold.aggregator.placement import handing_over
-from layerfold.aggregator.placement.bodies import Passage
+from layerfold.aggregator.placement.bodies import Passage, expects_continue
 from layerfold.aggregator.placement.guesses import Guesses
 from layerfold.aggregator.placement.lines import Line
 from layerfold.aggregator.placement.messages import Admit, Ask, LookUp, Reply, Rouse, Upload, Weigh
@@ -46,6 +47,13 @@ _ROOMY_BODIES, _ROOMY_BYTES, _LEAST_ROOM_BYTES = 64, 1 << 20, 1 << 18
 _ROUSE_EVERY_S, _CALL_EVERY_S = 30.0, 5.0
 _ANSWER_EARLY_S, _LONGEST_CUT_S = 1.0, 6.0
 """The phone must send again while a close still waits for it."""
+
+
+async def _no_need(_: Caller) -> Need:
+    return Need()
+
+
+_SENT_HOME = Away(_no_need, lambda _: Need(), lambda *_: CROWDED)
 
 
 def _value(reply: Reply, kind: object) -> object:
@@ -181,12 +189,21 @@ class PassingOn:
         aggregator = self._host.served[scope]
         if aggregator.residence.is_home and not (is_misled or aggregator.gives_way):
             return here
+        if self._leaves_it_to_the_homes(scope, aggregator):
+            return here._replace(away=_SENT_HOME)
         away = Away(
             lambda caller: routes.promptly(self._need, scope, here, caller),
             lambda caller: self.guesses.need(scope, caller, now_s()),
-            partial(self._admit_if_genuine, routes, scope, here),
+            lambda token, caller: partial(self._admit_if_genuine, routes, scope, here, token, caller),
         )
         return here._replace(away=away)
+
+    def _leaves_it_to_the_homes(self, scope: str, aggregator: Aggregator) -> bool:
+        """In a crowd a passed-on phone costs several direct ones: journal/crowds-and-several-models.md."""
+        if not self._host.front.is_crowded() or aggregator.is_serving or not self._steward.homes(scope):
+            return False
+        homes = place.homes if (place := aggregator.residence.place) else ()
+        return all(name in self.lines and self.lines[name].is_up for name in homes)
 
     async def _need(self, scope: str, here: Offered, caller: Caller) -> Need | None:
         names = self._steward.for_check_in(scope, tickets.phone_key(caller.maker, caller.subject))
@@ -256,7 +273,7 @@ class PassingOn:
     def upload(
         self, routes: PhoneRoutes, scope: str, call: Call, digest: str, phone: Connection | None
     ) -> Work:
-        waits = call.headers.get(b"expect", b"").lower() == b"100-continue"
+        waits = expects_continue(call.headers)
         passage = Passage(phone, call.body, int(call.headers.get(b"content-length") or 0), waits)
         return partial(self._upload, routes, scope, replace(call, body=b""), digest, passage)
 

@@ -2,13 +2,13 @@
 
 The body streams through, so the home treats it as any other: it may refuse it unread, keep the start of a cut
 one, and wait for it in a close. The home's first frame says that it will judge the upload. It then writes
-"100 Continue" if the phone asked for that, and at last its reply. After a receipt the tunnel is kept, since
-its handshake costs both servers more than the upload does.
+"100 Continue" if the phone asked for that, and at last its reply. The tunnel is then kept, unless a byte
+of the body may be left in it. Its handshake costs both servers more than a small upload does.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -31,6 +31,10 @@ _replies = msgspec.msgpack.Decoder(Reply)
 _heads = msgspec.msgpack.Decoder(Upload)
 
 
+def expects_continue(headers: Mapping[bytes, bytes]) -> bool:
+    return headers.get(b"expect", b"").lower() == b"100-continue"
+
+
 class Inbound(Connection):
     """The home's end. Some of the body may still be on the other server when a round begins to close."""
 
@@ -38,21 +42,26 @@ class Inbound(Connection):
         """`may_be_held_up` takes a scope."""
         super().__init__(link, b"", owner)
         self.head, self._may_be_held_up = head, may_be_held_up
+        self._body_may_come = True
 
     def has_unread(self) -> bool:
         return super().has_unread() or (self._may_be_held_up(self.head.scope) and not self.has_ended)
 
     def say(self, data: bytes) -> None:
         assert data == CONTINUE
+        self._body_may_come = True
         super().say(_GO_ON)
 
     def accept(self) -> None:
+        self._body_may_come = not expects_continue(self.head.headers)
         self.write(_GO_ON)
 
     def end_with(self, reply: Reply) -> None:
         """How much of a refused body came here says nothing of how much the phone had sent."""
         self.on_drained = None
-        is_kept = not (reply.problem or reply.is_unfit or self._linger_until_s or self.has_ended)
+        is_clear = not (self._body_may_come and (reply.problem or self._linger_until_s))
+        if is_kept := is_clear and not (reply.is_unfit or self.has_ended):
+            self._linger_until_s = 0.0
         self.write(framed(replace(reply, keeps_tunnel=is_kept)))
         if not is_kept:
             self.close()

@@ -76,7 +76,7 @@ class Reply(Struct, frozen=True, omit_defaults=True):
     is_unfit: bool = False
     """The receiver cannot serve that model now, and has done nothing. Another may."""
     keeps_tunnel: bool = False
-    """It has read the whole body, so the tunnel may bring another `Upload`."""
+    """No byte of the body is left in it, so the tunnel may bring another `Upload`."""
 
     def as_a(self, kind: type[T]) -> T:
         return msgpack.decode(self.value, type=kind)

@@ -117,13 +117,13 @@ class Steward:
             self._sizes[scope] = book.number, (sizes := {name: n for name, n in book.by_maker.items() if n})
         return dict.fromkeys(view.config.makers, 1) | sizes
 
-    def urls(self, scope: str, maker: str, subject: str) -> tuple[str, ...]:
+    def urls(self, scope: str, maker: str, subject: str, is_crowded: bool = False) -> tuple[str, ...]:
         """For an invitation. The server that invites a phone takes it, so it can tell when it is full."""
         names = self.for_turn(scope, maker, subject)
         state = self._served[scope].tracker.state
         if not (names and state) or len(self.servers) < 2:
             return ()
-        if not state.book.settings.masking:
+        if is_crowded or not state.book.settings.masking:
             names = [self.name, *names]
         members = {one.name for one in state.view.members.values()}
         servers = self.servers

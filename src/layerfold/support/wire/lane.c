@@ -561,6 +561,7 @@ static PyObject *Lane_nap_after_work(Lane *lane, PyObject *is_wanted) {
     Py_RETURN_NONE;
 }
 
+static PyObject *Lane_is_crowded(Lane *lane, PyObject *unused) { return PyBool_FromLong(lane->lobby.is_crowded); }
 static PyObject *Lane_napped_s(Lane *lane, PyObject *unused) { return PyFloat_FromDouble(lane->napped_s); }
 
 static PyObject *Lane_listen(Lane *lane, PyObject *args) {
@@ -597,6 +598,7 @@ PyTypeObject LaneType = {
         {"limit", (PyCFunction)Lane_limit, METH_O},
         {"give_way", (PyCFunction)Lane_give_way, METH_O},
         {"nap_after_work", (PyCFunction)Lane_nap_after_work, METH_O},
+        {"is_crowded", (PyCFunction)Lane_is_crowded, METH_NOARGS},
         {"napped_s", (PyCFunction)Lane_napped_s, METH_NOARGS},
         {"listen", (PyCFunction)Lane_listen, METH_VARARGS},
         {"take_greeted", (PyCFunction)Lane_take_greeted, METH_O},

@@ -14,6 +14,7 @@
 #include <sys/socket.h>
 
 enum { HELLO_BYTES = 256, SESSION_AT = 43 };
+enum { LEAST_CROWD = 32 };
 static const double FRESH_S = 0.5; /* a line that is longer than this goes newest first, whose callers are still there */
 static const double HELD_S = 10.0; /* by then a phone has left */
 
@@ -77,6 +78,7 @@ static Arrival leave(Lobby *lobby, Line *line, Caller *caller) {
     *(caller->older ? &caller->older->newer : &line->oldest) = caller->newer;
     *(caller->newer ? &caller->newer->older : &line->newest) = caller->older;
     free(caller), lobby->length--;
+    if (lobby->length < LEAST_CROWD) lobby->is_crowded = false;
     if (!--line->length) memmove(line, line + 1, (lobby->lines + --lobby->line_count - line) * sizeof(Line));
     return arrival;
 }
@@ -102,6 +104,7 @@ void lobby_join(Lobby *lobby, Arrival arrival, const struct sockaddr_storage *fr
     caller->arrival = arrival, caller->older = line->newest;
     *(line->newest ? &line->newest->newer : &line->oldest) = caller;
     line->newest = caller, line->length++;
+    if (line->length >= LEAST_CROWD && arrival.since_s - line->oldest->arrival.since_s >= FRESH_S) lobby->is_crowded = true;
     if (++lobby->length > lobby->capacity) {
         for (int i = 0; i < lobby->line_count; i++)
             if (lobby->lines[i].length > longest->length) longest = &lobby->lines[i];

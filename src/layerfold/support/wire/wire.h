@@ -116,6 +116,7 @@ typedef struct {
     int line_count, capacity;
     int floor, ceiling; /* of its descriptors: those below are for phones that train, and those above for storage */
     _Atomic int length;
+    _Atomic bool is_crowded;
     _Atomic Py_ssize_t dropped;
 } Lobby;
 

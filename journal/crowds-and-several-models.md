@@ -1,0 +1,3 @@
+# Crowds and several models
+
+Figures follow.
