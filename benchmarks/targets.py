@@ -31,7 +31,7 @@ _HERE = Path(__file__).resolve().parents[1]
 _LOAD = "sim/bench/**/*.py", "cli/bench.py", "sim/fleet.py", "sim/phones/*.py"
 _OF_THE_CLIENT = "clients.py"
 _LIVE_AGGREGATORS, _ROUND_S = 4, 600
-_PHONES_A_S_A_PROCESS = 60
+_PHONES_A_S_A_PROCESS = 50
 _FIRST_RATE, _STEP, _MOST_STEPS = 80, 1.25, 8
 _RECEIPT_S, _LEAST_COUNTED = 3.0, 0.97
 
@@ -89,8 +89,9 @@ def is_carried(options: argparse.Namespace, rate: int) -> bool:
     """`rate` is phones a second for each live aggregator."""
     per_s, name = _LIVE_AGGREGATORS * rate, f"models-{rate}"
     words = f"--models 32 --dark --phones {per_s * _ROUND_S} --seconds {options.seconds}"
-    words += f" --processes {math.ceil(per_s / _PHONES_A_S_A_PROCESS)}"
-    result = _bench(options, name, words, (sys.executable, "-m", "benchmarks.far", "--"))
+    processes = math.ceil(per_s / _PHONES_A_S_A_PROCESS)
+    far = sys.executable, "-m", "benchmarks.far", f"--relays={max(4, processes // 2)}", "--"
+    result = _bench(options, name, f"{words} --processes {processes}", far)
     row, loops_s = _common(result), result["aggregator_core_seconds_by_thread"]["loop"]
     is_whole = row["verified"] and row["counted"] >= _LEAST_COUNTED * per_s * options.seconds
     row |= {"core_ms": result["core_ms_per_phone"], "loop_ms": 1000 * loops_s / row["counted"]}

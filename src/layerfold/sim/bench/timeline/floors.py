@@ -26,6 +26,7 @@ from layerfold.support.pages import huge_buffer
 _PIECE_BYTES = 64 << 10
 _WRITE_BYTES = 1 << 20
 _TRIES = 7
+_MOST_CORES = 8
 _STEP_PASSES = 12
 """For each value: the mean, three running means, the noise, two lengths, the step, the average, 6 bits."""
 _PRODUCT_SIDE = 768
@@ -124,7 +125,21 @@ def _disk_prices(folder: Path) -> tuple[float, float]:
 
 
 def measure(folder: Path) -> Prices:
-    """Measuring takes about a second. `folder` is on the servers' disk."""
+    """The best of several cores, a second each. `folder` is on the servers' disk.
+
+    On a virtual machine, one core can take twice as long as another for seconds on end.
+    """
+    cores, found = os.sched_getaffinity(0), []
+    try:
+        for core in sorted(cores)[:_MOST_CORES]:
+            os.sched_setaffinity(0, {core})
+            found.append(_on_this_core(folder))
+    finally:
+        os.sched_setaffinity(0, cores)
+    return Prices(*map(min, zip(*found, strict=True)))
+
+
+def _on_this_core(folder: Path) -> Prices:
     piece = os.urandom(_PIECE_BYTES)
     cipher = AESGCM(bytes(16))
     signer = SigningKey.generate()
