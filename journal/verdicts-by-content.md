@@ -37,4 +37,6 @@ Now each file that a version ships lists a hash of each of its tensors, with 16-
 
 **Models that 0.6.0 loaded.** Their files list no hashes of tensors, and a frozen file is never written again. So when `init` adds a model, it works out which files its weights would have in each such layout of the cluster, and notes those as an export would. Hashing the old files in the first close after the upgrade was the other way. It would have missed every verdict and version from before the upgrade. The results that 0.6.0 filed under one name are filed once more under all, by the catching up that a restore already needs.
 
-**What is left.** With no export's note between them, two layouts are not tied together if 0.6.0 loaded both, or loaded one that was deleted before the other came.
+If 0.6.0 loaded both, `release` does the same on the operator's machine, and hands the aggregator those identities. It downloads the version only if that lacks hashes and such another layout exists, and otherwise costs two more calls, or two for each model. An aggregator of 0.7.0 ignores them. The test is `test_harm_is_heeded_between_two_models_that_list_no_hashes`.
+
+**What is left.** A model that 0.6.0 loaded, and that has been deleted, leaves only a hash of its files. Its layout went with it, and there are too many ways to group tensors to try them all. So with no export's note, its verdicts are not tied to a model that came after the deletion, or that 0.6.0 loaded too. A token that does not allow the other model cannot read its layout either.

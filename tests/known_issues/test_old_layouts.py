@@ -1,4 +1,4 @@
-"""A limit of verdicts on the models that release 0.6.0 loaded. docs/scores.md states it."""
+"""A limit of verdicts on the models that release 0.6.0 loaded. It shows once one has been deleted."""
 
 import pytest
 from msgspec import UNSET

@@ -1,6 +1,7 @@
 """A verdict follows the tensors, whichever files hold them and whatever an export noted."""
 
 from pathlib import Path
+from unittest import mock
 
 import ml_dtypes
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec import UNSET, json
 from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
+from layerfold.operator import old_layouts
 from layerfold.protocol import records, weights
 from layerfold.protocol.scores import Judged
 from layerfold.storage import connect, verdicts
@@ -109,6 +111,18 @@ async def test_harm_is_heeded_between_a_new_model_and_one_that_lists_no_hashes(
     await load(cli, bare, "other", "blocks.3")
     await find_worse(cli, cluster, judge, 0)
     assert "worse for 1" in await cli.error("release", 0, f"--name={'old' if judge == 'other' else 'other'}")
+
+
+async def test_harm_is_heeded_between_two_models_that_list_no_hashes(cli, cluster, monkeypatch):
+    bare = await export_without_notes(cli, "default", 1)
+    with monkeypatch.context() as as_in_release_0_6_0:
+        as_in_release_0_6_0.setattr(weights, "hashes_of", lambda _: UNSET)
+        as_in_release_0_6_0.setattr(old_layouts, "identities", mock.AsyncMock(return_value=[]))
+        await load(cli, bare, "old", "embedding", "blocks.2")
+        await load(cli, bare, "other", "blocks.3")
+    await find_worse(cli, cluster, "old", 0)
+    assert "worse for 1" in await cli.error("release", 0, "--name=other")
+    await cli.text("release", 1, "--name=old")  # Those are other weights.
 
 
 async def test_what_release_0_6_0_filed_under_one_identity_is_filed_under_all(cli, cluster):

@@ -44,9 +44,11 @@ def _confirm_shipping(
     to_everyone: bool,
     yes: bool,
 ) -> None:
-    from layerfold.operator import score_report
+    from layerfold.operator import old_layouts, score_report
 
     results = model.ask(lambda client: client.comparisons(version))
+    if aliases := model.ask(lambda client: old_layouts.of_version(client, version)):
+        results = model.ask(lambda client: client.comparisons(version, aliases))
     by = model.ask(lambda client: client.status(0)).next_settings.judge_by
     if doubt := score_report.doubt(results, shipping, version, to_everyone, precision, by):
         confirm(doubt, yes)

@@ -86,6 +86,11 @@ class OperatorClient:
         self.reaches = ""
         """The `REACHES_HEADER` of the last refusal."""
 
+    def of_model(self, model: str | None) -> "OperatorClient":
+        return OperatorClient(
+            self._urls, self._token, self._ssl_context, patience_s=self._patience_s, model=model
+        )
+
     async def status(self, history: int = 50) -> Status:
         return await self._get(f"/v1/admin/status?history={history}", Status)
 
@@ -101,8 +106,7 @@ class OperatorClient:
         """Of the aggregators that are running, or of the smallest."""
         if not has_a_model:
             return [msgspec.convert(one["room"], Room) for one in await self._health() if "room" in one]
-        first = OperatorClient(self._urls, self._token, self._ssl_context, patience_s=self._patience_s)
-        return [await first._get("/v1/admin/room-left", Room)] if await self.is_alive() else []
+        return [await self.of_model(None)._get("/v1/admin/room-left", Room)] if await self.is_alive() else []
 
     async def overview(self) -> Overview:
         return await self._get("/v1/admin/models", Overview)
@@ -254,9 +258,13 @@ class OperatorClient:
         message = {"candidate": candidate, "against": against, "phones": phones, "precision": precision}
         return await self._order("POST", "/v1/admin/comparison", Comparison, message | {"copy": copy})
 
-    async def comparisons(self, version: int) -> list[ComparisonResult]:
-        """Those of its weights, on either side and under any number. The newest first."""
-        return await self._get(f"/v1/admin/comparisons/{version}", list[ComparisonResult])
+    async def comparisons(self, version: int, aliases: Sequence[str] = ()) -> list[ComparisonResult]:
+        """Those of its weights, on either side and under any number. The newest first.
+
+        `aliases` are more `weights.identities` of it, which its manifest does not show.
+        """
+        query = f"?aliases={','.join(aliases)}" * bool(aliases)
+        return await self._get(f"/v1/admin/comparisons/{version}{query}", list[ComparisonResult])
 
     async def current_release(self) -> Release:
         return await self._get("/v1/release", Release)

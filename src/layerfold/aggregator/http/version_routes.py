@@ -1,6 +1,7 @@
 """The operators' routes that ship, keep and revert versions. Sending one twice changes nothing more."""
 
 import math
+import re
 import sys
 import time
 from collections.abc import Awaitable, Callable
@@ -34,6 +35,7 @@ from layerfold.support.clock import now_s
 
 _QUORUMS_ASKED, _LEAST_PHONES, _PRIVATE_PHONES = 3, 60, 500
 """For a comparison. Some of those who are asked vanish, and some have no held-out text."""
+_IDENTITY = re.compile(r"[0-9a-f]{64}")
 
 
 class _Release(Audience, frozen=True, kw_only=True):
@@ -334,6 +336,8 @@ class VersionRoutes:
         if entry := entries.get(version):
             await verdicts.catch_up_all(host.first.tracker.ledger, host.blobs)
             own = await self._scores.weights(entry.ref)
+            aliases = _IDENTITY.findall(request.query.get("aliases", ""))[: records.MOST_MODELS]
+            own = own._replace(identities=(*own.identities, *aliases))
             if judged := [one for its in own.identities for one in await verdicts.against(self._ledger, its)]:
                 release = await self._scores.weights(ref) if (ref := state.view.shipping.target) else None
                 found = [*found, *foreign_verdicts.harm(judged, own, release, found, who.may_use)]
