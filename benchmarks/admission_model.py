@@ -10,7 +10,6 @@ import itertools
 import math
 import random
 from collections import Counter, defaultdict, deque
-from contextlib import ExitStack
 from types import SimpleNamespace
 
 import numpy as np
@@ -202,7 +201,7 @@ class Cluster:
             visit.is_over = True
         for server in self.servers:
             for visit in server.downloads.visits:
-                visit.carrying.close()
+                visit.transfer.close()
             for visit in (*server.uploads.visits, *server.waiting, *server.batch):
                 visit.upload.end()
             server.downloads, server.uploads, server.waiting, server.batch = Pipe(), Pipe(), [], []
@@ -273,10 +272,7 @@ class Cluster:
         elif visit.server.is_lost or not visit.server.load.has_room_for_download(self.now_s):
             self._try_again(visit, self._download)
         else:
-            visit.carrying = ExitStack()
-            visit.transfer = visit.carrying.enter_context(
-                visit.server.load.downloads.carrying(10**6, visit.server.load)
-            )
+            visit.transfer = visit.server.load.downloads.carrying(10**6, visit.server.load)
             visit.server.downloads.add(visit, visit.needs_s[0])
 
     def _train(self, visit):
@@ -310,7 +306,7 @@ class Cluster:
             sent, done = server.downloads.step(share * self.capacity_per_s.get("download", math.inf))
             for visit in done:
                 visit.transfer.has_finished = True
-                visit.carrying.close()
+                visit.transfer.close()
                 self._train(visit)
             received, done = server.uploads.step(share * self.capacity_per_s.get("upload", math.inf))
             server.load.observe(sent * 10**6, received * 10**6, TICK_S, self.now_s)

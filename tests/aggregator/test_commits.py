@@ -23,37 +23,37 @@ def places(door, now_s, seniority=1):
     return len(door.waiting)
 
 
-def test_no_more_wait_than_commits_store_in_3_s_if_their_time_grows_with_their_updates():
-    assert places(*after((1, 0.2), (4, 0.8), (8, 1.6))) in (15, 16)
+def test_no_more_wait_than_commits_store_in_time_if_their_time_grows_with_their_updates():
+    assert places(*after((1, 0.2), (4, 0.8), (8, 1.6))) == 13
     assert places(*after((1, 0.29), (3, 0.63), (8, 1.6), (13, 3.6))) < 30
 
 
 def test_time_in_the_queue_behind_other_servers_does_not_widen_the_window():
     swelling = (3, 0.64), (4, 1.54), (8, 2.58), (9, 3.0)
     assert places(*after(*swelling, servers=2)) <= 10
-    assert places(*after(*swelling, (30, 3.1), servers=2)) >= 29
+    assert places(*after(*swelling, (30, 3.1), servers=2)) >= 24
 
 
 @pytest.mark.parametrize("seconds", [(1.6, 1.6), (7, 7), (7, 1), (1, 7, 2)])
 def test_commits_that_fewer_updates_would_not_shorten_leave_room_for_larger_ones(seconds):
-    commits = [(4 << at, each) for at, each in enumerate(seconds)]
+    commits = [(4**at, each) for at, each in enumerate(seconds)]
     assert places(*after(*commits)) >= 2.5 * commits[-1][0]
 
 
 def test_what_commits_took_before_storage_turned_slow_is_forgotten():
     quick = [(10, 0.1)] * 8
-    assert places(*after(*quick, (15, 3), (30, 6))) == 15
+    assert places(*after(*quick, (15, 3), (30, 6))) == 13
     assert places(*after(*quick, (15, 7.0), (70, 7.1))) > 2.5 * 70
 
 
 def test_commits_may_grow_to_their_ceiling_if_a_full_one_would_be_bearable():
     growing = (1, 0.25), (4, 1), (8, 2)
-    assert places(*after(*growing, full_updates=20)) == 60
-    assert places(*after(*growing, full_updates=200)) == 12
+    assert places(*after(*growing, full_updates=20)) == 72
+    assert places(*after(*growing, full_updates=200)) == 10
 
 
 def test_commits_that_are_set_far_apart_get_a_window_to_match():
-    assert places(*after((1, 0.1), (5, 0.5), interval_s=15)) == 300
+    assert places(*after((1, 0.1), (5, 0.5), interval_s=15)) == 150
 
 
 def test_quick_commits_keep_nobody_out_until_one_stalls():

@@ -175,9 +175,11 @@ def test_on_a_fifth_of_the_link_rounds_count_most_of_what_it_carries(stage):
 
 def test_phones_that_must_send_again_go_ahead_of_the_line():
     cluster, crowds = model(servers=3, capacity_per_s={"storage": 1000 / 180 / 2})
-    play(cluster, crowds, seconds=80)
-    resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
-    line = [visit for visit in cluster.visits.values() if visit.backoff and not visit.last_byte_s]
+    resending = line = []
+    while (not resending or len(line) < 40) and not cluster.rounds:
+        play(cluster, crowds, seconds=1)
+        resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
+        line = [visit for visit in cluster.visits.values() if visit.backoff and not visit.last_byte_s]
     cluster.lose_server(with_its_phones=False)
     play(cluster, crowds, seconds=10)
     assert resending and len(line) >= 40
@@ -208,7 +210,7 @@ def test_a_restarted_server_does_not_repeat_invitations_before_it_hears_of_its_l
     assert restarted._round.invitations.own.total() <= 3
     cluster.view.gone.append(last_life)
     play(cluster, crowds, seconds=6)
-    ages_s, counts = restarted._round.invitations.ages("maker-0", cluster.now_s)
+    ages_s, counts, _ = restarted._round.invitations.ages(cluster.now_s)
     assert 45 < ages_s @ counts / counts.sum() < 65
 
 

@@ -62,17 +62,24 @@ class Window:
             few = [t for n, t in seen[-p["mq"] :] if n <= p["small"]]
             self.wait_s = min(p["Amax"], max(self.wait_s, p["ks"] * fmean(few or [0])))
         if p["g"]:
-            best = max(n / t for n, t in seen[-p["mu"] :])
+            large = max(
+                p["large"] * fmean(n for n, _ in seen[-p["mu"] :]), p["top"] * max(seen[-p["mu"] :])[0]
+            )
+            best = max(n / t for n, t in seen[-p["mu"] :] if n >= large)
             alls = (
                 list(self.alls)[-p["mu"] :]
                 if p["cluster"]
-                else [self.sharers * n for n, _ in seen[-p["mu"] :]]
+                else [(self.sharers ** p["power"] * p["each"] + p["more"]) * n for n, _ in seen[-p["mu"] :]]
             )
-            idle = fmean(t * p["dead"] - n / best for (_, t), n in zip(seen[-p["mu"] :], alls))
+            idle = fmean(
+                [t * p["dead"] - n / best for (_, t), n in zip(seen[-p["mu"] :], alls)][-p["late"] :]
+            )
             self.wait_s = min(p["Amax"], max(self.wait_s, p["A"] * p["add"] + p["g"] * idle))
         self.wait_s = min(self.wait_s, max(p["steer"], 4 * self.others_s))
         r = seen[-p["mr"] :]
         self.rate = max(n / t * p["fade"] ** i for i, (n, t) in enumerate(reversed(r)))
+        if p["larger"]:
+            self.rate = max(n / t for n, t in r if n >= p["larger"] * max(r)[0])
         if p["mean"]:
             self.rate = sum(n for n, _ in r) / sum(t for _, t in r)
         self.most = self.rate * self.wait_s
@@ -216,6 +223,18 @@ def far(n):
     return n / 400
 
 
+def logged(per_s):
+    """As real commits: a log of four updates or more is stored again as sums, a few in each later commit."""
+    owed = [0] * 8
+
+    def took(rng, n, now, server):
+        paid = min(4, owed[server] * (now > 12) + n * (n > 3))
+        owed[server] = owed[server] * (now > 12) + n * (n > 3) - paid
+        return (n + paid) / per_s
+
+    return took
+
+
 def slow(r):
     return r.lognormvariate(math.log(6), 0.6)
 
@@ -237,6 +256,12 @@ CASES = {  # The least share wanted, the longest p99 wanted, and the case.
     "turn2": (0.99, 9, dict(servers=1, took=lambda r, n, t, i: 2 if t > 25 else 0.3)),
     "half": (0.62, 4.6, dict(servers=2, took=lambda r, n, *_: n / 5)),
     "half#2": (0.62, 4.4, dict(servers=2, took=lambda r, n, *_: n / 5, rounds=2)),
+    "halfF": (0.55, 5, dict(servers=2, took=lambda r, n, *_: 0.2 + n / 5)),
+    "4xF": (0.3, 5, dict(servers=1, scale=2, took=lambda r, n, *_: 0.5 + n / 6)),
+    "logs2": (0.5, 5, dict(servers=2, took=logged(11), full=lambda n: n / 1000)),
+    "logs3": (0.4, 7, dict(servers=3, took=logged(7.4), full=lambda n: n / 1000)),
+    "logs1": (0.3, 5, dict(servers=1, took=logged(5.5), full=lambda n: n / 1000)),
+    "flat1.25": (0.99, 3, dict(servers=1, took=lambda *_: 1.25)),
     "third": (0.4, 8, dict(servers=3, took=lambda r, n, *_: n / 3)),
     "falls": (0.6, 10, dict(servers=2, took=lambda r, n, t, i: n / 5 if t > 30 else 0.1)),
     "4x": (0.3, 5, dict(servers=1, scale=4, took=lambda r, n, *_: n / 10)),
@@ -258,6 +283,13 @@ STUDY = BASE | dict(
     mu=16,
     add=0,
     dead=1,
+    late=32,
+    power=1,
+    each=1,
+    large=0,
+    top=0,
+    larger=0,
+    more=0,
     tau=0,
     young=0,
     w=1,
@@ -291,7 +323,9 @@ def table(door, p, seeds):
     for name, (share, wait, case) in CASES.items():
         runs = [
             play(door, p, seed, **case)
-            for seed in (range(seeds[0], seeds[0] + 2 * len(seeds)) if name in ("u1-7", "ln3") else seeds)
+            for seed in (
+                range(seeds[0], seeds[0] + 2 * len(seeds)) if name in ("u1-7", "ln3", "u3srv") else seeds
+            )
         ]
         loss += fmean(
             20 * max(0, 1 - r[0] / share)

@@ -13,9 +13,9 @@ from statistics import fmean
 
 from layerfold.aggregator.counting.speed import Commit, CommitSpeed
 
-_LEAST_WAIT_S, _LONGEST_WAIT_S = 3.0, 18.0
+_LEAST_WAIT_S, _LONGEST_WAIT_S = 2.5, 18.0
 _LONGEST_COMMIT_S = _LONGEST_WAIT_S / 2
-_IN_COMMITS, _ROOMY = 3, 2.5
+_IN_COMMITS, _ROOMY = 4, 2.5
 """A phone waits for up to two commits, so the window grows if the allowed wait is longer than two."""
 _IN_UNEXPLAINED = 8
 """That measure of the fixed part errs far on the low side."""
@@ -49,8 +49,10 @@ def allowed_wait_s(commits: Sequence[Commit], servers: int) -> float:
     # A commit's bytes have a ceiling, past which more updates are stored for nothing.
     full_s = min((one.seconds / one.fullness for one in commits if 0 < one.fullness < 1), default=math.inf)
     full_s = full_s if full_s <= _LONGEST_COMMIT_S else 0.0
-    # The updates took no longer than at the best rate, even if all the model's servers queue on one link.
-    unexplained_s = fmean(seconds) - servers * fmean(counts) / max(one.per_s for one in commits)
+    # Updates take no longer than in the best large commit, but for chance and a queue behind other servers'.
+    large = max(counts) / 2
+    updates_s = fmean(counts) / max(one.per_s for one in commits if one.updates >= large)
+    unexplained_s = fmean(seconds) - (1 + servers / 2) * updates_s
     wait_s = max(
         _IN_COMMITS * max(quickest_s, full_s), _LEAST_WAIT_S + _IN_UNEXPLAINED * max(0, unexplained_s)
     )
@@ -73,32 +75,25 @@ class Commits:
         self._others_s, self._servers, self._sized_by = others_s, servers, None
 
     @property
-    def usual_s(self) -> float:
-        """What the commit of a recent update took."""
-        recent = self.speed.recent
-        return fmean([one.seconds for one in recent], [one.updates for one in recent]) if recent else 0.0
-
-    @property
     def are_long(self) -> bool:
         """Then receipts have no time to spare."""
-        return self.usual_s > _LONG_S
+        return self.speed.usual_s > _LONG_S
 
     @property
     def have_room_to_grow(self) -> bool:
         """Then fewer invitations would shorten no wait."""
         self._size()
         are_quick = all(one.seconds < _QUICK_S for one in self.speed.recent[-2:])
-        return are_quick or self._wait_s > max(2 * _LEAST_WAIT_S, _ROOMY * self.usual_s)
+        return are_quick or self._wait_s > max(_LEAST_WAIT_S, _ROOMY * self.speed.usual_s)
 
     def _size(self) -> None:
         if self._sized_by is self.speed.last or not self.speed.remembered:
             return
         self._sized_by, elsewhere_s = self.speed.last, max(_STEERING_WAIT_S, _IN_OTHERS * self._others_s)
-        self._wait_s = min(allowed_wait_s(self.speed.remembered, self._servers), elsewhere_s)
-        # Commits that are set far apart are not late.
-        places = max(one.per_s for one in self.speed.recent[-2:]) * self._wait_s
-        places *= max(1.0, 2 * self._interval_s / _LEAST_WAIT_S)
-        self._places = max(places, _LEAST_PLACES * (self.usual_s < elsewhere_s))
+        wait_s = allowed_wait_s(self.speed.remembered, self._servers)
+        self._wait_s = min(max(wait_s, self._interval_s), elsewhere_s)
+        places = max(self.speed.recent[-2:]).per_s * self._wait_s  # Of the one with more updates.
+        self._places = max(places, _LEAST_PLACES * (self.speed.usual_s < elsewhere_s))
 
     def _longest_wait_s(self, now_s: float) -> float:
         return now_s - next(iter(self.waiting.values()), now_s)

@@ -17,14 +17,15 @@ class Entrants:
 
     def __init__(self) -> None:
         self._newest: dict[int, float] = {}
-        """This server's own, with when each was let in."""
+        """This server's own, with when each was let in, the oldest first."""
         self._known, self._known_before = set[int](), set[int]()
 
     def __contains__(self, phone: str) -> bool:
         return (mark := _mark(phone)) in self._known or mark in self._known_before
 
     def add(self, phone: str, now_s: float) -> None:
-        self._newest[mark := _mark(phone)] = now_s
+        self._newest.pop(mark := _mark(phone), None)
+        self._newest[mark] = now_s
         if len(self._newest) > _MOST_IN_A_BEAT:
             del self._newest[next(iter(self._newest))]
         self.hear([mark])
@@ -35,7 +36,10 @@ class Entrants:
         self._known.update(marks)
 
     def to_tell(self, now_s: float) -> tuple[int, ...]:
-        return tuple(mark for mark, at_s in self._newest.items() if now_s < at_s + _TOLD_FOR_S)[::-1]
+        newest = self._newest
+        while newest and now_s >= newest[oldest := next(iter(newest))] + _TOLD_FOR_S:
+            del newest[oldest]
+        return tuple(reversed(newest))
 
 
 def _mark(phone: str) -> int:

@@ -256,7 +256,7 @@ class Admission:
 
     def traffic(self, view: View, book: Book, now_s: float) -> Traffic:
         """What the other aggregators' admission should know of this one's."""
-        current, commits = self._follow(view, book, now_s), self._load.commits
+        current, speed = self._follow(view, book, now_s), self._load.commits.speed
         if current.book.number == book.number:
             current.entrants.hear(view.others.let_in)
         return Traffic(
@@ -272,7 +272,7 @@ class Admission:
             limit=self._limit,
             trips=current.trips,
             trip_s=round(current.trips_s / max(1, current.trips), 2),
-            receipt_s=round(commits.usual_s, 2) if now_s < commits.speed.last.ended_s + _IDLE_S else 0.0,
+            receipt_s=round(speed.usual_s, 2) if now_s < speed.last.ended_s + _IDLE_S else 0.0,
         )
 
     def invited(self, view: View, book: Book, now_s: float) -> int:

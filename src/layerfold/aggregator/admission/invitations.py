@@ -1,5 +1,6 @@
 """How many phones of each maker the whole cluster has invited in one round, and when."""
 
+import itertools
 from array import array
 from collections import Counter, defaultdict
 
@@ -68,7 +69,9 @@ class Invitations:
         else:
             history.extend((now_s, more))
 
-    def ages(self, maker: str, now_s: float) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Ages in seconds, and how many of the maker's invitations have each."""
-        at_s, counts = np.array(self._history[maker]).reshape(-1, 2).T
-        return now_s - at_s, counts
+    def ages(self, now_s: float) -> tuple[NDArray[np.float64], NDArray[np.float64], dict[str, int]]:
+        """Ages in seconds, how many invitations have each, and the place where each maker's begin."""
+        history = self._history
+        at_s, counts = np.frombuffer(b"".join(history.values())).reshape(-1, 2).T
+        starts = itertools.accumulate((len(one) // 2 for one in history.values()), initial=0)
+        return now_s - at_s, counts.copy(), dict(zip(history, starts, strict=False))

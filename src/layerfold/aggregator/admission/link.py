@@ -1,11 +1,10 @@
 """The door of a link, in one direction. It reads no clock."""
 
-import contextlib
 import math
 from collections import OrderedDict, deque
-from collections.abc import Iterator
 from dataclasses import dataclass
 from statistics import fmean
+from typing import Self
 
 from layerfold.aggregator.admission.callers import FEW, Callers
 
@@ -18,14 +17,30 @@ _KEPT_A_PHONE = 0.9
 """Of that rate, for each phone that is invited and does not show it again. Time alone disproves nothing."""
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Transfer:
+    """It counts against its link until it is closed."""
+
+    link: "Link | None"
     size_bytes: int
     began_s: float
     owner: object
     caller: str | None
+    trial_after_s: float | None
+    """If it came through a shut door, when the one before it was let in."""
     has_finished: bool = False
     """Set this once all of its bytes have moved, so that its time says what the link can do."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if link := self.link:
+            self.link = None
+            link.note_closed(self)
 
 
 class Link:
@@ -94,24 +109,24 @@ class Link:
         if self.callers.note_phone(phone, caller):
             self._best_bytes_per_s *= _KEPT_A_PHONE
 
-    @contextlib.contextmanager
-    def carrying(
-        self, size_bytes: int, owner: object = None, caller: str | None = None
-    ) -> Iterator[Transfer]:
+    def carrying(self, size_bytes: int, owner: object = None, caller: str | None = None) -> Transfer:
         self._trials += (is_trial := self._is_crowded(1, caller))
-        self._transfers[transfer := Transfer(size_bytes, self._now_s, owner, caller)] = None
+        transfer = Transfer(
+            self, size_bytes, self._now_s, owner, caller, self._let_in_s if is_trial else None
+        )
+        self._transfers[transfer], self._let_in_s = None, self._now_s
         self._count(owner, size_bytes)
         self._count_for_its_caller(transfer, opened=1, counted=1)
-        before_s, self._let_in_s = self._let_in_s, self._now_s
-        try:
-            yield transfer
-        finally:
-            self._forget(transfer)
-            self._count_for_its_caller(transfer, opened=-1)
-            if transfer.has_finished:
-                self._excuse_those_overtaken_by(transfer)
-            elif is_trial and self._let_in_s == transfer.began_s:  # It showed nothing, so another may try.
-                self._let_in_s, self._trials = before_s, max(0, self._trials - 1)
+        return transfer
+
+    def note_closed(self, transfer: Transfer) -> None:
+        self._forget(transfer)
+        self._count_for_its_caller(transfer, opened=-1)
+        if transfer.has_finished:
+            self._excuse_those_overtaken_by(transfer)
+        elif transfer.trial_after_s is not None and self._let_in_s == transfer.began_s:
+            # It showed nothing, so another may try.
+            self._let_in_s, self._trials = transfer.trial_after_s, max(0, self._trials - 1)
 
     def _forget(self, transfer: Transfer) -> None:
         if transfer in self._transfers:

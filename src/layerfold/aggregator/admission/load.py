@@ -4,7 +4,6 @@ A phone that is kept out has sent nothing, and goes to another server or tries a
 admission to invite fewer. Nothing here reads a clock.
 """
 
-import contextlib
 import math
 from collections import Counter, deque
 
@@ -37,16 +36,16 @@ class Upload:
 
     def __init__(self, load: "Load", size_bytes: int) -> None:
         """`size_bytes` are those that are still to come."""
-        self._commits, self._sending, self.has_arrived = load.commits, contextlib.ExitStack(), False
-        self._transfer = self._sending.enter_context(load.uploads.carrying(size_bytes, load))
+        self._commits, self.has_arrived = load.commits, False
+        self._transfer = load.uploads.carrying(size_bytes, load)
 
     def arrived(self, now_s: float) -> None:
         self._transfer.has_finished = self.has_arrived = True
-        self._sending.close()
+        self._transfer.close()
         self._commits.arrived(self, now_s)
 
     def end(self) -> None:
-        self._sending.close()
+        self._transfer.close()
         self._commits.waiting.pop(self, None)
 
 
@@ -150,7 +149,7 @@ class Load:
         """
         if not self._is_paced:
             return True
-        seniority = _RESENDS_SENIORITY if was_begun else self._seniority(invited_s)
+        seniority = _RESENDS_SENIORITY if was_begun else self._seniority(invited_s) if self._line else 0.0
         if self.uploads.holds(_RESENDS_BYTES if was_begun else 1, self):
             self.keep_out("uploads", is_new)
         elif not self.commits.admits(seniority, now_s, is_again):
@@ -162,7 +161,7 @@ class Load:
 
     def _seniority(self, invited_s: float) -> float:
         """From 0 for the last phone in the line to 1 for the first, and up to 2 for one before that."""
-        first_s, last_s = min(self._line, default=invited_s), max(self._line, default=invited_s)
+        first_s, last_s = min(self._line), max(self._line)
         return min(2.0, max(0.0, last_s - invited_s) / max(1.0, last_s - first_s))
 
     def keep_out(self, by: Limit, phones: float) -> None:

@@ -26,6 +26,12 @@ def _share(wanted: int, servers: int) -> int:
     return max(math.ceil(wanted / servers), min(wanted, math.ceil(_SMALL / servers)))
 
 
+def _by_maker(values: timetable.Times, starts: dict[str, int]) -> dict[str, float]:
+    return (
+        dict(zip(starts, np.add.reduceat(values, [*starts.values()]).tolist(), strict=True)) if starts else {}
+    )
+
+
 class Quota:
     """Of one round. `reckon` works out the cluster's need, and the other calls take one server's part."""
 
@@ -46,7 +52,7 @@ class Quota:
         )
         self._due_s: float | None = None
         self._busy: dict[str, float] = {}
-        self._open: dict[str, int] = {}
+        self._open: dict[str, float] = {}
         """By maker: invitations within `phone_s`."""
         self.wanted, self._haste, self._counted_early = 0, 1.0, 0
         self.trip_s: float | None = None
@@ -81,14 +87,9 @@ class Quota:
     def reckon(self, seen_s: float | None, now_s: float, has_line: bool = False) -> None:
         """`seen_s` is the mean trip of the phones that were counted. A line is of uploads, at this door."""
         book, invitations, settings = self._book, self._invitations, self._book.settings
-        by_maker = {maker: invitations.ages(maker, now_s) for maker in invitations.by_maker}
+        ages_s, counts, starts = invitations.ages(now_s)
         age_s = now_s - (invitations.first_s or now_s)
-        if (
-            seen_s is not None
-            and by_maker
-            and (age_s >= settings.phone_s or 2 * book.counted >= settings.goal)
-        ):
-            ages_s, counts = map(np.concatenate, zip(*by_maker.values(), strict=True))
+        if seen_s is not None and starts and (age_s >= settings.phone_s or 2 * book.counted >= settings.goal):
             self.trip_s = timetable.median_trip_s(ages_s, counts, seen_s)
         trip_s = self.trip_s
         self._due_s = (self._due_s or now_s) if book.is_due(now_s) else None
@@ -99,10 +100,9 @@ class Quota:
             # If hardly anyone is back, a jam is likelier than that all have vanished. More would lengthen it.
             since_s, patience_s = math.inf, max(patience_s, min(settings.deadline_s, _JAM_TRIPS * patience_s))
         heard_s = trip_s and trip_s + self._window_s  # The count of receipts is about that late.
-        for maker, (ages_s, counts) in by_maker.items():
-            out = timetable.still_busy(ages_s, heard_s, patience_s) * (ages_s <= since_s)
-            self._busy[maker] = float(counts @ out)
-            self._open[maker] = int(counts @ (ages_s < settings.phone_s))
+        out = timetable.still_busy(ages_s, heard_s, patience_s) * (ages_s <= since_s)
+        self._busy = _by_maker(counts * out, starts)
+        self._open = _by_maker(counts * (ages_s < settings.phone_s), starts)
         busy, elapsed_s = sum(self._busy.values()) + invitations.unheard, book.elapsed_s(now_s)
         if elapsed_s < _NEARLY * settings.deadline_s:
             self._counted_early = book.counted
@@ -154,13 +154,16 @@ class Quota:
         book, settings, most = self._book, self._book.settings, {}
         limits = {maker: self._seats(maker, now_s) for maker in makers if places and not self.is_due}
         seated = {maker: self._could_seat(maker, seats) for maker, seats in limits.items()}
+        all_open, all_seated = sum(self._open.values()), sum(seated.values())
         for maker, seats in limits.items():
             if seats is None:
                 continue
             share = seats / settings.goal
-            may_open = max(_SMALL // 2, math.ceil(share * (sum(self._open.values()) + self.wanted)))
-            held = min(self._open.get(maker, 0), self._invitations.by_maker[maker] - book.by_maker[maker])
-            left_over = self.wanted - (sum(seated.values()) - seated[maker])
+            may_open = max(_SMALL // 2, math.ceil(share * (all_open + self.wanted)))
+            held = min(
+                int(self._open.get(maker, 0)), self._invitations.by_maker[maker] - book.by_maker[maker]
+            )
+            left_over = self.wanted - (all_seated - seated[maker])
             in_all = min(max(may_open - max(0, held), left_over), seated[maker])
             most[maker] = min(math.ceil(share * places), _share(in_all, servers))
         return most

@@ -9,8 +9,7 @@ from layerfold.protocol.settings import RoundSettings
 
 Times = NDArray[np.float64]
 
-_STEEPNESS = 5
-"""Trips are taken to be log-logistic, so that 3% take over twice the median."""
+_CORRECTIONS = 5
 _LEAST_SPREAD = 1 / 6
 """Of the deadline. The servers must have time to show what they can carry."""
 _LEAST_CORRECTION, _MOST_CORRECTION = 0.9, 10.0
@@ -29,7 +28,9 @@ def spread_s(settings: RoundSettings, trip_s: float = 0.0) -> float:
 
 
 def _still_out(in_medians: Times) -> Times:
-    return 1 / (1 + in_medians**_STEEPNESS)
+    """Trips are taken to be log-logistic, so that 3% take over twice the median."""
+    squares = in_medians * in_medians  # A power takes ten times as long.
+    return 1 / (1 + squares * squares * in_medians)
 
 
 _IN_MEDIANS = np.linspace(0, 8, 401)
@@ -43,7 +44,7 @@ def median_trip_s(ages_s: Times, counts: Times, seen_s: float) -> float:
     Ages that are all shorter are dated wrongly, by a process that heard of them late, and correct nothing.
     """
     median_s = seen_s = max(seen_s, _SHORTEST_TRIP_S)
-    for _ in range(_STEEPNESS if ages_s.max(initial=0) > seen_s else 0):
+    for _ in range(_CORRECTIONS if ages_s.max(initial=0) > seen_s else 0):
         ages = ages_s / median_s
         if (time := counts @ np.interp(ages, _IN_MEDIANS, _TIME_OF_RETURNED)) > 0:
             correction = float(counts @ (1 - _still_out(ages))) / float(time)

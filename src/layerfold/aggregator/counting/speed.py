@@ -30,6 +30,8 @@ class CommitSpeed:
         self.last, self.recent = Commit(0, 0.0, 0.0, -math.inf), list[Commit]()
         self.remembered = deque[Commit](maxlen=_REMEMBERED_COMMITS)
         """Since storage last turned slow."""
+        self.usual_s = 0.0
+        """What the commit of a recent update took."""
         self.last_stored = 0.0, 0
         """How many seconds the last commit took to store, and how many bytes."""
         self._stored_s = self._stored_bytes = 0.0
@@ -58,4 +60,5 @@ class CommitSpeed:
         ):
             self.remembered.clear()
         self.remembered.append(last)
-        self.recent = list(self.remembered)[-_RECENT_COMMITS:]
+        self.recent = recent = list(self.remembered)[-_RECENT_COMMITS:]
+        self.usual_s = sum(one.seconds * one.updates for one in recent) / sum(one.updates for one in recent)
