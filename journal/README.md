@@ -316,6 +316,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Confirming a write without a barrier](confirming-at-once.md)
 - [A claim that its commit confirms](provisional-claims.md)
 - [Fewer calls to the ledger, with many models](fewer-ledger-calls.md)
+- [What the customer's round costs above its floor](cost-above-the-floor.md)
 - [A node's loops sleep through a lull](a-nodes-lull.md)
 - [Fewer steps for each phone, commit and second](fewer-steps.md)
 - [What an idle cluster costs, and why not a third](idle-cluster.md)

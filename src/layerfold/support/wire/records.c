@@ -53,6 +53,7 @@ struct Records {
 
 static Cipher cipher;
 static int state_bytes;
+static bool reads_near; /* on AMD, two strips ahead and into the first cache saves a tenth (journal/cost-above-the-floor.md) */
 
 static size_t least(size_t one, size_t other) { return one < other ? one : other; }
 
@@ -63,6 +64,9 @@ void records_use(const Cipher *given) {
     REQUIRE(!cipher.size_of_state(&state_bytes));
     state_bytes += -state_bytes & (_Alignof(max_align_t) - 1);
     cipher.sha256(), cipher.sha384(); /* the first call fills in a table */
+#ifdef __x86_64__
+    reads_near = __builtin_cpu_is("amd");
+#endif
 }
 
 Records *records_new(bool is_server, uint64_t records_a_key) {
@@ -147,9 +151,11 @@ static void start_record(Key *key, const uint8_t *head) {
  * between short strips, `cold` is fetched a record ahead. A prefetch past its end does no harm. */
 static void run_cipher(int (*run)(const uint8_t *, uint8_t *, int, void *), const Key *key, const uint8_t *from, uint8_t *into,
                        int size, const uint8_t *cold) {
+    bool is_near = reads_near && cold == from;
     for (int at = 0; at < size; at += STRIP_BYTES) {
         for (int line = at; size > STRIP_BYTES && line < at + STRIP_BYTES && line < size; line += LINE_BYTES)
-            __builtin_prefetch((const void *)((uintptr_t)cold + size + line), 0, 2);
+            if (is_near) __builtin_prefetch((const void *)((uintptr_t)cold + 2 * STRIP_BYTES + line), 0, 3);
+            else __builtin_prefetch((const void *)((uintptr_t)cold + size + line), 0, 2);
         REQUIRE(!run(from + at, into + at, least(size - at, STRIP_BYTES), key->state));
     }
 }
