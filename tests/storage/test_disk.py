@@ -10,9 +10,11 @@ import numpy as np
 import pytest
 
 from layerfold.protocol import names
+from layerfold.storage.coding import pieces
 from layerfold.storage.node import disk
 from layerfold.storage.node.datadir import DataDir
 from layerfold.storage.node.earmarks import BLOCK_BYTES
+from layerfold.storage.node.state import NodeState
 from layerfold.storage.settings import StorageSettings
 from layerfold.support.files import write
 from tests.kit.node_faults import put
@@ -237,3 +239,17 @@ def test_a_sum_that_was_copied_in_is_found(store, monkeypatch):
     monkeypatch.setattr(disk, "RELIST_S", 0)
     (store.root / "sums" / (name := a_sum(b"copied"))).write_bytes(b"copied")
     assert store.stored([name]) == [name]
+
+
+async def test_a_publication_ends_the_vouching_for_its_models_older_files_and_parses_no_name(
+    tmp_path, monkeypatch
+):
+    settings = StorageSettings(name="a", data_dir=str(tmp_path / "data"), nodes={"a": "http://127.0.0.1:1"})
+    files = [names.scoped(a_sum(b"x", round=number), scope) for scope in ("", "a" * 16) for number in (1, 2)]
+    async with DataDir(settings) as data:
+        state = NodeState(settings, data, disk.Disk(data.blobs))
+        state.vouch_for(files)
+        with monkeypatch.context() as patch:
+            patch.delattr(pieces, "parse_blob")
+            state.forget_writes_before({"": 2, "a" * 16: 1})
+        assert state.vanished(set(files), set()) == set(files[1:])

@@ -2,6 +2,8 @@
 
 import contextlib
 import errno
+import functools
+import itertools
 import logging
 import math
 import secrets
@@ -45,10 +47,13 @@ FROZEN_S = 3.0
 REMEMBERED_WRITES = 50_000
 
 
-def _is_older(file: str, latest: Mapping[str, int]) -> bool:
-    """Whether its version, or the round that makes that version, is below the latest of its model."""
+def _place_of(file: str) -> Folder:
+    """Its model, with its version or the round that makes that version."""
     parsed = pieces.parse_blob(file)
-    return parsed is None or parsed[0] < latest.get(names.unscoped(file)[1], 0)
+    return _shared_folder(parsed[0] if parsed else -1, names.unscoped(file)[1])
+
+
+_shared_folder = functools.lru_cache(256)(Folder)
 
 
 class Metrics:
@@ -142,6 +147,8 @@ class NodeState:
         self._lock, self._life_lock = threading.Lock(), threading.Lock()
         self._touched: set[Folder] = set()
         self._written: deque[str] = deque(maxlen=REMEMBERED_WRITES)
+        self._places: deque[Folder] = deque(maxlen=REMEMBERED_WRITES)
+        """Beside each of those. Every model's every publication would otherwise parse all the names."""
         self._obstacles = dict.fromkeys(("member", "space", "ledger", "reach", "blobs", "loops"), Obstacle())
         self._obstacles["member"] = self._obstacles["blobs"] = Obstacle("starting")
         self._disk_failure = self._refusal = (Obstacle(), 0.0)
@@ -328,16 +335,18 @@ class NodeState:
         for name in files:
             self._touch(name)
 
-    def vouch_for(self, files: Iterable[str]) -> None:
+    def vouch_for(self, files: Collection[str]) -> None:
+        places = list(map(_place_of, files))
         with self._lock:
             self._written.extend(files)
+            self._places.extend(places)
 
     def forget_writes_before(self, latest: Mapping[str, int]) -> None:
         """Only an open round's files are asked about. One that is not vouched for is written again."""
         with self._lock:
-            kept = [file for file in self._written if not _is_older(file, latest)]
-            self._written.clear()
-            self._written.extend(kept)
+            are_kept = [version >= latest.get(scope, 0) for version, scope in self._places]
+            self._written = deque(itertools.compress(self._written, are_kept), REMEMBERED_WRITES)
+            self._places = deque(itertools.compress(self._places, are_kept), REMEMBERED_WRITES)
 
     def vouched_for(self, blobs: Iterable[str]) -> list[str]:
         """What was on the disk before this process started may be damaged, until it has been checked."""
