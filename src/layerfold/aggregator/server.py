@@ -52,6 +52,8 @@ logger = logging.getLogger(__name__)
 _SHARE_MEMORY_EVERY_S, _DOZING_TIMES = 10.0, 12
 _COLLECT_CHECK_S = 5.0
 _CHECKS_A_COLLECTION, _CHECKS_A_FULL_COLLECTION = 4, 120
+_COLLECTING_SHARE = 0.004
+"""Of the loop's time. With many models a full collection takes 0.2 s, and rounds end every few seconds."""
 
 
 class Cluster(Protocol):
@@ -146,14 +148,19 @@ def _collect_less() -> None:
 
 
 async def _collect_by_the_clock(host: Host) -> None:
-    """The collector counts objects, and the few that a failed call leaves in a cycle may hold a layer."""
-    collected_at = None
+    """The collector counts objects, and the few that a failed call leaves in a cycle may hold a layer.
+
+    So it looks at everything after each round that this server took part in, as far as its time allows.
+    """
+    collected_at, rests_until_s = None, 0.0
     for check in itertools.count(1):
         await tick(_COLLECT_CHECK_S)
-        numbers = [one.tracker.state and one.tracker.state.book.number for one in host.served.values()]
-        if numbers != collected_at or check % _CHECKS_A_FULL_COLLECTION == 0:
-            collected_at = numbers
+        trackers = (one.tracker for one in host.served.values() if not one.tracker.is_visiting)
+        numbers = [one.state and one.state.book.number for one in trackers]
+        if (numbers != collected_at and now_s() >= rests_until_s) or check % _CHECKS_A_FULL_COLLECTION == 0:
+            collected_at, began_s = numbers, time.thread_time()
             gc.collect()
+            rests_until_s = now_s() + (time.thread_time() - began_s) / _COLLECTING_SHARE
         elif check % _CHECKS_A_COLLECTION == 0:
             gc.collect(1)
 
