@@ -7,6 +7,7 @@ import pytest
 
 from layerfold.aggregator.counting.claims import Claims
 from layerfold.aggregator.http.phone_routes import PhoneRoutes
+from layerfold.aggregator.rhythm import Tempo
 from layerfold.protocol import records
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.storage.interfaces import under
@@ -14,6 +15,12 @@ from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
 from tests.simulation.placed import beside_a_first_model
 from tests.simulation.world import counted, simulated, token
+
+
+@pytest.fixture(autouse=True)
+def one_phase(monkeypatch):
+    """A server draws its own, and not from the simulation's seed."""
+    monkeypatch.setattr(Tempo, "_any_phase", lambda self: 0.31 / 1.5)
 
 
 def claims_of(server, patience_s):
@@ -280,3 +287,32 @@ async def test_a_view_decodes_only_the_records_that_have_changed(world):
     after = (await server.core.tracker.fresh()).view
     assert after.config is before.config and after.round is before.round
     assert (before.sequences, after.sequences) == ({}, {server.core.me.id: 1})
+
+
+@simulated
+async def test_a_look_that_nobody_waits_for_goes_with_the_next_commit_or_at_once_without_any(world):
+    first = await beside_a_first_model(world, **PACED)
+    home, visitor = await world.start(goal=5000, **PACED)
+    visitor.core.residence.follow(records.Place((home.core.settings.name,)))
+    await world.until(lambda: visitor.core.tracker.is_visiting)
+    await keep_counting(first, first.servers[0], 27)
+    looks, calls = times_of_reads(visitor), times_of_reads(first.servers[0])
+    visitor.core.tracker.rhythm.read_with_the_others(now_s())
+    await keep_counting(first, first.servers[0], 2)
+    committed_s = next(at_s for at_s, label in calls if label == "commit")
+    assert looks[0][0] == pytest.approx(committed_s, abs=0.005, rel=0)
+    await asyncio.sleep(5)
+    visitor.core.tracker.rhythm.read_with_the_others(asked_s := now_s())
+    await asyncio.sleep(0.1)
+    assert looks[-1][0] == pytest.approx(asked_s, abs=0.005, rel=0)
+
+
+@simulated
+async def test_claims_are_provisional_beside_commits_as_slow_as_those_between_sites(world):
+    await beside_a_first_model(world, **PACED)
+    [server] = await world.start(servers=1, goal=5000, **PACED)
+    slow_down_writes(server, lambda: 0.52)
+    await keep_counting(world, server, 15)
+    world.ledger.watchers.append((written := []).append)
+    await keep_counting(world, server, 15)
+    assert {(one.label, one.is_provisional) for one in written} == {("claim", True), ("commit", False)}

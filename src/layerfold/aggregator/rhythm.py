@@ -37,6 +37,8 @@ class Tempo:
         self.phase = self._any_phase()
         """Or the servers on one machine would all commit at once."""
         self.committed_s = -math.inf
+        self.guests: set[SharedRead[Any]] = set()
+        """Reads that are to go with the next commit, however far off they are."""
         self.is_calling = asyncio.Event()
         """Set for an instant, as a commit goes to the ledger."""
 
@@ -94,6 +96,8 @@ class Rhythm:
             return
         for poll in self._polls():
             poll.hasten(if_due_in_s=_TAKEN_EARLY * self._period_s)
+        while self._tempo.guests:
+            self._tempo.guests.pop().hasten()
         self._tempo.committed_s = now_s
         self._tempo.is_calling.set()
         self._tempo.is_calling.clear()
@@ -104,9 +108,21 @@ class Rhythm:
     async def wait_for_the_others(self, now_s: float) -> None:
         """For a model that makes no polls of its own, until the server's next call if that keeps time."""
         if self._playing and self._period_s <= _LONGEST_WAIT_S:
-            is_committing = now_s < self._tempo.committed_s + self._period_s
-            most_s = self._period_s if is_committing else -self._since_polls_s(now_s) % self._period_s
-            await wait_for_event(self._tempo.is_calling, most_s)
+            polls_in_s = -self._since_polls_s(now_s) % self._period_s
+            await wait_for_event(
+                self._tempo.is_calling, self._period_s if self._has_commits(now_s) else polls_in_s
+            )
+
+    def read_with_the_others(self, now_s: float) -> None:
+        """For such a model, when nobody waits for the read. Ask again if it has not come in a period."""
+        assert self.poll
+        if self._has_commits(now_s):
+            self._tempo.guests.add(self.poll)
+        else:
+            self.poll.hasten()
+
+    def _has_commits(self, now_s: float) -> bool:
+        return now_s < self._tempo.committed_s + self._period_s
 
     def poll_in_s(self, most_s: float, now_s: float) -> float:
         if not self.has_company or most_s < self._period_s:

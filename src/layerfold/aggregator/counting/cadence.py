@@ -20,7 +20,7 @@ _LONGEST_UNCLAIMED_S = 3.0
 """A phone soon asks another server for its receipt, and sends its body again unless that finds a claim."""
 _CROWD = 400
 """This many updates share a commit's cost well enough, so they wait for no more."""
-_QUICK_S = 0.5
+_QUICK_S = 0.75
 _OVERDUE_SPEED_UP = 5
 _DRY_S = 0.2
 """Updates that stop coming for this long, with no upload open, have no more to share their commit."""

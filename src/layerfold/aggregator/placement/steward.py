@@ -148,7 +148,7 @@ class Steward:
         """A phone has asked for that model. Whoever writes the table must soon know how many do."""
         tracker = self._served[scope].tracker
         if self._leading_view() and now_s() - tracker.read_at_s > _GLANCES_APART_IN_POLLS * self._poll_s:
-            tracker.fresh.hasten()
+            tracker.rhythm.read_with_the_others(now_s())
         self._first.tracker.rouse()
 
     def _leading_view(self) -> View | None:

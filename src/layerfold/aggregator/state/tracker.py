@@ -183,7 +183,7 @@ class Tracker:
 
     def ask_for_claims(self, phones: Iterable[str]) -> None:
         """Of the next read, if it has room, so that `finder.fate_in` may need no other call."""
-        if self.state and is_paced(self.state.book):
+        if self.state and (self.polls_seldom or is_paced(self.state.book)):
             self._claims_asked.extend(map(self.state.view.round.claim_key, phones))
 
     async def fresh_in_time(self, phone: str | None = None) -> Fresh:
