@@ -72,6 +72,8 @@ The first attempt judged every bucket of every maker, so whatever was odd about 
 On seed 1 the least credits at pushes of 120 and 3 were 1 and 0.80, and no honest bucket was dropped. There an honest maker became a suspect too whenever another pushed, and with the whole maker pushing, 3 of 3,496 buckets were dropped.
 With 160 phones a maker, late phones and a push of 160, the maker's least credit over 60 rounds rose from 0.00 to 1, and none of 4,112 honest buckets was dropped. There the script gives the rule each bucket of the other makers, where the product gives their totals. Its suspects also stay so to the end.
 
+On real servers, with two aggregators of which one was killed, one of a maker's 48 phones sent eight times its codes, reversed, from round 3. Rounds 5 to 7 each dropped just its bucket, of 18 phones, and `status` said so. We did not keep the output for round 4. Two runs of `layerfold chaos --masked` passed, and its phones turn nothing.
+
 **Tries.** With all four as suspects and late phones, comparing lengths dropped 105 buckets of 6,400. Comparing directions dropped 13 in the same draft. Dealing phones to cells at random, with lengths, dropped 5. That was not built: every update of such a maker would move a cell in and out of memory, and directions do nearly as well.
 
 **Tests.** `tests/simulation/test_turned_buckets.py`, and the last two of `tests/learning/test_masked_figures.py`. The test of a maker that reverses its updates plays one more round.
