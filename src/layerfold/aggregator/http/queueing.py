@@ -7,7 +7,7 @@ a time, and the door's threads soon refuse the rest. See journal/full-loops.md.
 
 import math
 
-MOST_AT_A_TIME = 16
+MOST_AT_A_TIME = 64
 """Requests of each kind."""
 _LONGEST_BATCH_S, _LONGEST_TURN_S = 0.08, 0.02
 _LATE_S = 0.7
