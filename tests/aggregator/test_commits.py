@@ -40,6 +40,13 @@ def test_commits_that_fewer_updates_would_not_shorten_leave_room_for_larger_ones
     assert places(*after(*commits)) >= 2.5 * commits[-1][0]
 
 
+def test_time_that_bytes_explain_does_not_widen_the_window_though_updates_do_not_explain_it():
+    door, now_s = Commits(1.5), 0.0
+    for updates, sums in (1, 1), (3, 3), *[(8, 10), (1, 5)] * 4:
+        door.speed.counted(updates, sums / 1000, now_s, now_s := now_s + sums / 4)
+    assert places(door, now_s) == 8
+
+
 def test_what_commits_took_before_storage_turned_slow_is_forgotten():
     quick = [(10, 0.1)] * 8
     assert places(*after(*quick, (15, 3), (30, 6))) == 13

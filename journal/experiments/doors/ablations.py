@@ -18,9 +18,13 @@ from tests.kit.arrivals import SMALL
 NEED = SMALL.goal / SMALL.invite_s
 CDN = {f"cdn 1/{n}{' warm' * warm}": ({"cdn": NEED / n}, warm, {}) for n, warm in [(3, 0), (2, 1), (10, 1)]}
 CDN["cdn sound, slow phones"] = {"cdn": 1000}, 0, {"slowness": 1}
+CDN |= {f"cdn sound, phones {n}": ({"cdn": 1000}, 0, {"slowness": n}) for n in (1.5, 2.5)}
+CDN |= {"cdn 1/30 warm": ({"cdn": NEED / 30}, 1, {}), "cdn 1/5": ({"cdn": NEED / 5}, 0, {})}
 CACHE = {f"cache 1/{n}": ({"cdn": NEED / n}, 0, {"sets_files_url": False}) for n in (1.5, 3)}
 LINK = {f"{way} 1/3": ({way: NEED / 3}, 0, {}) for way in ("download", "upload")}
 LINK["slow phones"] = {}, 0, {"sizes_mb": FLOAT32, "slowness": 1.2}
+LINK["slower phones"] = {}, 0, {"sizes_mb": FLOAT32, "slowness": 2}
+LINK |= {f"{stage} 1/{n}": ({stage: NEED / n}, 0, {}) for stage, n in [("upload", 10), ("storage", 2)]}
 RULES = {
     "flight: late scouts": (
         Flight,

@@ -69,7 +69,10 @@ class Window:
             alls = (
                 list(self.alls)[-p["mu"] :]
                 if p["cluster"]
-                else [(self.sharers ** p["power"] * p["each"] + p["more"]) * n for n, _ in seen[-p["mu"] :]]
+                else [
+                    min(self.sharers + p["lone"], self.sharers ** p["power"] * p["each"] + p["more"]) * n
+                    for n, _ in seen[-p["mu"] :]
+                ]
             )
             idle = fmean(
                 [t * p["dead"] - n / best for (_, t), n in zip(seen[-p["mu"] :], alls)][-p["late"] :]
@@ -286,6 +289,7 @@ STUDY = BASE | dict(
     late=32,
     power=1,
     each=1,
+    lone=99,
     large=0,
     top=0,
     larger=0,

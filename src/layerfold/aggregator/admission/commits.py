@@ -15,9 +15,9 @@ from layerfold.aggregator.counting.speed import Commit, CommitSpeed
 
 _LEAST_WAIT_S, _LONGEST_WAIT_S = 2.5, 18.0
 _LONGEST_COMMIT_S = _LONGEST_WAIT_S / 2
-_IN_COMMITS, _ROOMY = 4, 2.5
+_IN_COMMITS, _ROOMY = 4, 2
 """A phone waits for up to two commits, so the window grows if the allowed wait is longer than two."""
-_IN_UNEXPLAINED = 8
+_IN_UNEXPLAINED = 10
 """That measure of the fixed part errs far on the low side."""
 _SMALLER = 3
 """A commit is small beside one with this many times its updates."""
@@ -43,19 +43,21 @@ def retry_after_s(times_kept_out: int, was_begun: bool = False) -> float:
 
 def allowed_wait_s(commits: Sequence[Commit], servers: int) -> float:
     """By three signs of what a commit takes however many updates it holds."""
-    counts, seconds = [one.updates for one in commits], [one.seconds for one in commits]
+    counts, fullness, seconds, _ = zip(*commits, strict=True)
     # The quickest says nothing if all were large.
     quickest_s = min(seconds) * (min(counts) <= max(_LEAST_PLACES, max(counts) / _SMALLER))
     # A commit's bytes have a ceiling, past which more updates are stored for nothing.
     full_s = min((one.seconds / one.fullness for one in commits if 0 < one.fullness < 1), default=math.inf)
     full_s = full_s if full_s <= _LONGEST_COMMIT_S else 0.0
-    # Updates take no longer than in the best large commit, but for chance and a queue behind other servers'.
+    # Updates take no longer than in the best large commit, but for a queue behind other servers'.
     large = max(counts) / 2
     updates_s = fmean(counts) / max(one.per_s for one in commits if one.updates >= large)
-    unexplained_s = fmean(seconds) - (1 + servers / 2) * updates_s
-    wait_s = max(
-        _IN_COMMITS * max(quickest_s, full_s), _LEAST_WAIT_S + _IN_UNEXPLAINED * max(0, unexplained_s)
+    # Nor do bytes, of which a commit may hold many that earlier updates owe.
+    bytes_s = fmean(fullness) * min(
+        (one.seconds / one.fullness for one in commits if one.fullness), default=0
     )
+    unexplained_s = fmean(seconds) - max(min(servers, 1 + servers / 2) * updates_s, bytes_s)
+    wait_s = max(_LEAST_WAIT_S, _IN_COMMITS * max(quickest_s, full_s), _IN_UNEXPLAINED * unexplained_s)
     return min(_LONGEST_WAIT_S, wait_s)
 
 

@@ -4,6 +4,8 @@ Transfers that share a full link all finish late together, and the first sign of
 invitations. So a round sets out with scouts, about enough for a quorum. Once one is back it sends what its
 schedule needs at the last round's trips, or fewer if that one was late, and adds to that only as phones come
 back. Once trips have turned out long, it keeps at work only as many as came back of late.
+
+Invariant: no more are at work than the first flight, and three for each phone that has come back.
 """
 
 import math

@@ -2,6 +2,8 @@
 
 TCP shares a full link by connections, and commits have a few against the downloads' hundreds. So the rate of
 all downloads is cut while commits are late, and grows back while they are not. See journal/headroom.md.
+
+Invariant: downloads keep `_LEAST_SHARE` of their rate, and get it all back once holding them has not helped.
 """
 
 import math

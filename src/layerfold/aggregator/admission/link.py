@@ -1,4 +1,8 @@
-"""The door of a link, in one direction. It reads no clock."""
+"""The door of a link, in one direction. It reads no clock.
+
+Invariant: it shuts only while the transfers that count hold more bytes than it has lately moved in the
+allowed time, and even then it lets one in now and then. It reads no commit's time.
+"""
 
 import math
 from collections import OrderedDict, deque

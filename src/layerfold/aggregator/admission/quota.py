@@ -1,4 +1,8 @@
-"""How many phones the round wants invited now, in all and of each maker, whatever the servers can carry."""
+"""How many phones the round wants invited now, in all and of each maker, whatever the servers can carry.
+
+Invariant: until the round is due, it wants only those that the schedule lacks once the phones at work are
+back. The aim is under the goal only after a round whose trips were long for a cause that no server saw.
+"""
 
 import math
 from collections.abc import Iterable

@@ -3,6 +3,9 @@
 Nothing here does I/O or reads a clock.
 Commits never overlap, so on slow storage they follow each other at once and grow until they keep up.
 See journal/longer-commits-first.md.
+
+Invariant: a commit's time only moves the next one. It refuses nobody, and a slower commit is never followed
+by a longer pause.
 """
 
 import math
