@@ -281,6 +281,26 @@ def test_a_start_compares_the_ledger_of_32_models_in_few_round_trips(monkeypatch
     assert simulate(lambda _: round_trips(inspection._PAGES_AT_A_START)) < 60
 
 
+def test_a_start_does_not_find_the_models_one_after_another(monkeypatch):
+    scopes = [f"{model * 8:02x}{model:014x}" for model in range(32)]
+    keys = sorted(f"{records.SCOPES}{scope}/{name}" for scope in scopes for name in ("a", "live/round"))
+
+    async def answer(admin, span, revision=0, decode=None):
+        await asyncio.sleep(1)
+        found = keys[bisect.bisect_left(keys, span.start) : bisect.bisect_left(keys, span.end)]
+        return 7, [gateway.KeyValue(key.encode(), 1, b"") for key in found[: span.limit]]
+
+    async def round_trips(_):
+        began_s, admins = now_s(), (EtcdAdmin(None, "own"), [EtcdAdmin(None, "other")])
+        mine, [theirs] = await inspection.copies(*admins, inspection._PAGES_AT_A_START)
+        assert len(mine.hashes) == len(keys) and mine.is_confirmed_by(theirs)
+        return now_s() - began_s
+
+    monkeypatch.setattr(EtcdAdmin, "page", answer)
+    monkeypatch.setattr(EtcdAdmin, "ping", lambda _: asyncio.sleep(0))
+    assert simulate(round_trips) < len(scopes)
+
+
 async def test_old_records_can_be_read_while_a_second_node_has_never_joined(tmp_path):
     async with Rig(tmp_path, 1) as rig:
         await write_as_an_older_release(rig, "x", KEPT)

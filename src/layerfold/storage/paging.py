@@ -49,6 +49,15 @@ def parts_of(scope: str) -> list[Span]:
     return [*others, before, commits, Span(commits.end, end, _KEYS_A_PAGE)]
 
 
+def side_by_side(spans: Iterable[Span]) -> Iterator[Span]:
+    """For a reader of many pages at once. A model's keys are found only after those of the one before it."""
+    cuts = [_SCOPES.start, *(f"{records.SCOPES}{digit:x}" for digit in range(1, 16)), _SCOPES.end]
+    for span in spans:
+        yield from (
+            (Span(*ends, span.limit) for ends in itertools.pairwise(cuts)) if span == _SCOPES else [span]
+        )
+
+
 def rest_of(span: Span, first: str, last: str) -> list[Span]:
     """What is left after a full page with these keys at its ends, cut so that no page is slow or large.
 
@@ -56,7 +65,7 @@ def rest_of(span: Span, first: str, last: str) -> list[Span]:
     """
     rest = span._replace(start=max(span.start, last) + "\0")  # A damaged key may be out of order.
     parts = list[Span]()
-    if (scope := _IN_A_SCOPE.match(last)) and span.end == _SCOPES.end:
+    if (scope := _IN_A_SCOPE.match(last)) and span.limit == _SCOPES.limit:
         parts = parts_of(scope[1])
     elif (claim := _IN_A_BUCKET.match(last)) and span.end > (every := under(claim[1])).end:
         began = _IN_A_BUCKET.match(first)

@@ -19,11 +19,19 @@ class Asker:
         self._timed_out_s: dict[str, float] = {}
         self._probes: dict[str, asyncio.Task[NodeInfo | None]] = {}
 
+    def greet(self, urls: Collection[str]) -> None:
+        """As a node starts, so that a silent host's time runs out while the node reads its log."""
+        self._probes |= {url: spawn(self._ask(url)) for url in urls}
+
     async def ask(self, urls: Collection[str]) -> dict[str, NodeInfo]:
         """One whose last call timed out counts as silent until a call in the background has ended in time.
 
         That call's answer is not used, since a race for a place is settled only by answers that are fresh.
         """
+        if greetings := [
+            self._probes[url] for url in self._probes.keys() & set(urls) - self._timed_out_s.keys()
+        ]:
+            await asyncio.wait(greetings)
         now_s = time.monotonic()
         self._timed_out_s = {
             url: at_s for url, at_s in self._timed_out_s.items() if now_s - at_s < MUTE_FOR_S

@@ -60,6 +60,9 @@ class Hands:
         self.ending: asyncio.Task[Ending] | None = None
         """Of the member that runs."""
 
+    def greet_the_voters(self) -> None:
+        self._asker.greet([url for url in self._state.map.voters.values() if url != self._state.settings.url])
+
     async def ask(self, urls: Collection[str]) -> dict[str, NodeInfo]:
         """Whoever answers, by URL. One that hangs is as good as frozen, so it counts as silent."""
         return {url: info for url, info in (await self._asker.ask(urls)).items() if not info.is_hung}

@@ -143,7 +143,10 @@ async def copies(
             await asyncio.gather(*(confirm(witness, page) for witness in list(theirs)))
 
     await own.ping()
-    tasks = deque(spawn(compare(span)) for span in paging.parts_of(FIRST_SCOPE))
+    spans = paging.parts_of(FIRST_SCOPE)
+    tasks = deque(
+        spawn(compare(span)) for span in (paging.side_by_side(spans) if pages_at_once > 1 else spans)
+    )
     try:
         while tasks:
             await tasks[0]

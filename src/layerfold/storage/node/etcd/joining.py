@@ -47,6 +47,8 @@ POLL_S = 0.2
 RETRY_BROKEN_S = 30.0
 STRAGGLERS_S = 3.0
 """How long to wait for every member to see the barrier, before paying for an election or a new identity."""
+READING_S = 3.0
+"""For nodes that start together to read their logs. Their reports may show that no silent one is needed."""
 TURN_S = 10.0
 WALK_S = 20.0
 GLANCE_S = 1.0
@@ -455,7 +457,11 @@ class _Start:
     def _with_relayed(self, others: Survey) -> Survey:
         """A link may be cut, so the nodes that answer are asked to call those that do not."""
         is_enough = suspension.voters_left(self._me.voters, self._reports(others), self._excused)
-        relayed = hearing.through_others(self._turn, others, () if is_enough else self._awaited(others))
+        is_early = self._me.now_s - self._wait.since_s < READING_S and not all(
+            i.report for i in others.values()
+        )
+        missed = () if is_enough or is_early else self._awaited(others)
+        relayed = hearing.through_others(self._turn, others, missed)
         others = {**others, **{name: info for name, (info, _) in relayed.items()}}
         relays = {name: url for name, (_, url) in relayed.items()}
         self._wait = replace(

@@ -31,6 +31,7 @@ class Member:
         )
         self._node.relay = partial(self._relay, loop)
         state: State = Stopped(Record())
+        self._hands.greet_the_voters()
         try:
             while True:
                 state, pause_s = await self._turn_or_ending(state)
