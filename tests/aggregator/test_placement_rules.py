@@ -221,3 +221,11 @@ def test_a_crowded_server_keeps_a_masked_rounds_phone_though_its_makers_sums_are
     steward._servers, steward.for_turn = servers, lambda *_: ["b", "a"]
     assert steward.urls("", "maker", "phone") == ("https://b.test", "https://a.test")
     assert steward.urls("", "maker", "phone", is_crowded=True) == ("https://a.test", "https://b.test")
+
+
+def test_a_home_that_has_stepped_aside_is_asked_last():
+    first = Mock(**{"residence.place": Place(("a",), "b")})
+    steward = Steward({"": first}, Mock())
+    assert steward.for_check_in("", "phone") == ["a", "b"]
+    steward._troubled = {"a"}
+    assert steward.for_check_in("", "phone") == ["b", "a"]

@@ -5,8 +5,11 @@ from unittest import mock
 
 import pytest
 
+from layerfold.aggregator.counting.finder import Finder
+from layerfold.aggregator.http.phone_routes import PhoneRoutes
 from layerfold.protocol import names, records
 from layerfold.protocol.messages import Receipt
+from layerfold.protocol.reasons import Reason, Refusal
 from layerfold.storage import transactions
 from layerfold.support.clock import now_s
 from tests.simulation.loop import watched
@@ -84,3 +87,32 @@ async def test_a_join_waits_for_no_silent_node_once_most_have_answered(world):
     assert not newcomer.core.me
     newcomer.link.unproven_s = lambda: 0.0
     await world.until(lambda: newcomer.core.is_serving, within_s=1)
+
+
+@simulated
+async def test_the_claim_of_one_that_is_fenced_and_booked_is_found_free_in_one_read(world):
+    dead, other = await world.start(goal=1000)
+    await counted(dead, world.update("counted"))
+    await claimed_by(world, dead, world.update("claimed"))
+    before = await other.core.tracker.fresh()
+    dead.crash()
+    await world.until(lambda: world.history.landed["fence"])
+    after = await other.core.tracker.fresh()
+    for state, reads in (before, 2), (after, 1):
+        ledger = mock.Mock(read=mock.AsyncMock(wraps=other.link.read))
+        fate = await Finder(ledger).find(state, "acme/claimed")
+        assert fate.claim_revision and not (fate.holder or fate.receipt) and ledger.read.call_count == reads
+        assert (await Finder(ledger).find(state, "acme/counted")).receipt
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@simulated
+async def test_a_late_look_up_keeps_its_phone_only_while_the_server_takes_over(world, is_lost):
+    dead, other = await world.start(goal=1000)
+    if is_lost:
+        dead.crash()
+    await asyncio.sleep(5)
+    other.core.uploads.look_up = mock.AsyncMock(side_effect=Refusal(Reason.UNAVAILABLE, "late"))
+    with pytest.raises(Refusal) as refused:
+        await PhoneRoutes(other.core, mock.Mock(), mock.Mock()).look_up("ticket", "digest")
+    assert (refused.value.problem.stay is True) == is_lost

@@ -181,6 +181,13 @@ class Aggregator:
         state = self.tracker.state
         return bool(state and not self.tracker.is_visiting and self._presence.to_fence(state.view))
 
+    @property
+    def is_taking_over(self) -> bool:
+        """It is sound, and busy with another's failure. A phone that left it might meet a dark site next."""
+        is_in_touch = now_s() - self.tracker.read_at_s < self.settings.answer_s
+        is_wanted = self.tracker.has_lost_a_member or self.residence.stands_in(now_s())
+        return is_in_touch and is_wanted and (self.is_serving or self.is_joining)
+
     async def serves_soon(self) -> bool:
         """Whether it is serving, after a short wait if it is joining, or fencing a lost server."""
         until_s = now_s() + _JOINING_IN_FENCINGS * self.settings.fence_after_s

@@ -105,7 +105,7 @@ class Problem(Struct, frozen=True):
     mark: int | UnsetType = UNSET
     """Only for an operator's or a maker's command that is `stale`: the mark to send it with."""
     stay: bool | UnsetType = UNSET
-    """Ask this same server again. Any other would only pass the request on to the same home."""
+    """Ask this same server again. It is the model's only home, or is taking over from a lost one."""
 
 
 class Refusal(LayerfoldError):

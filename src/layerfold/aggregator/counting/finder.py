@@ -50,6 +50,12 @@ def fate_in(state: State, phone: str) -> Fate | None:
     return Fate(holder=holder if holder in view.members else None, claim_revision=claim.revision)
 
 
+def _is_all_booked(state: State, holder: str, claim_revision: int) -> bool:
+    """The holder was fenced between its claim and this view, so the book has every commit of its."""
+    view = state.view
+    return view.is_booked and claim_revision <= view.revision and holder not in view.members
+
+
 class _Published(Exception):
     """The round's claims and commits may be gone."""
 
@@ -95,7 +101,7 @@ class Finder:
             holder, first = _place(claims.entries[keys[phone]])
             if receipt := book.receipts.get(phone):
                 fates[phone] = Fate(receipt)
-            else:
+            elif not _is_all_booked(state, holder, claims.revision_of(keys[phone])):
                 places[phone] = holder, max(first, book.sequences[holder] + 1)
         while places:
             some = sorted(set(places.values()))[:_HOLDERS_A_READ]

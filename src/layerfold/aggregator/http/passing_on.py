@@ -40,6 +40,8 @@ from layerfold.support.sharing import spawn
 from layerfold.support.wire.connection import Connection
 
 _SILENCE_IN_FENCINGS = 0.6
+_LOOK_UP_IN_ANSWERS = 1.2
+"""A home that takes longer is slow, and the phone gives this server only 4 s."""
 _PASSED_HEADERS = b"content-length", b"expect", b"upload-offset", b"prefer"
 _MOST_OF_A_PHONE = 4
 """Open at once. A phone whose link was cut silently leaves one behind for a moment."""
@@ -265,7 +267,7 @@ class PassingOn:
         if ticket := await self._ticket(routes, scope, text, digest):
             names = self._steward.for_turn(scope, ticket.maker, ticket.phone)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(2 * self._host.settings.answer_s):
+                async with asyncio.timeout(_LOOK_UP_IN_ANSWERS * self._host.settings.answer_s):
                     if reply := await self._ask(names, LookUp(scope, text, digest)):
                         return cast(Receipt, _value(reply, Receipt))
         return await routes.look_up(text, digest)

@@ -80,7 +80,12 @@ class PhoneRoutes:
                 reader.connection.linger()
 
     async def look_up(self, token: str, digest: str) -> Receipt:
-        found = await self._aggregator.uploads.look_up(token, digest, self._aggregator.serves_soon)
+        try:
+            found = await self._aggregator.uploads.look_up(token, digest, self._aggregator.serves_soon)
+        except Refusal as refusal:
+            if refusal.reason is Reason.UNAVAILABLE and self._aggregator.is_taking_over:
+                refusal.problem = replace(refusal.problem, stay=True)
+            raise
         if isinstance(found, Receipt):
             return found
         held = {"Upload-Offset": str(self.bodies.spools.offset((*found, digest)))}

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from layerfold.aggregator.core import Aggregator
 from layerfold.aggregator.placement import contacts, demand, plan, routes
@@ -45,6 +45,7 @@ class Steward:
         self._gone: dict[str, tuple[str, float]] = {}
         """By name: the site of each server that has lately left, and when it did."""
         self._sizes: dict[str, tuple[int, dict[str, int]]] = {}
+        self._troubled = set[str]()
         self._peaks = demand.Peaks()
         self._me: Incarnation | None = None
         self._joined_s = math.inf
@@ -96,7 +97,7 @@ class Steward:
         """The servers to try, by name."""
         if (place := self.aggregator(scope).residence.place) is None:
             return [self.name]
-        return [*routes.by_phone(place.homes, phone), *filter(None, [place.standby])]
+        return self._in_order(routes.by_phone(place.homes, phone), place)
 
     def for_turn(self, scope: str, maker: str, subject: str) -> list[str]:
         """The same for a phone's downloads and upload. Empty if any server is as good as another."""
@@ -107,7 +108,12 @@ class Steward:
             return self.for_check_in(scope, phone) if place else []
         place = place or records.Place(tuple(sorted(self.servers)))
         homes = routes.by_maker(place.homes, maker, phone, self._maker_sizes(scope, state))
-        return [*homes, *filter(None, [place.standby])]
+        return self._in_order(homes, place)
+
+    def _in_order(self, homes: Sequence[str], place: records.Place) -> list[str]:
+        """One that is slow would take long even to say that it cannot serve."""
+        names = [*homes, *filter(None, [place.standby])]
+        return sorted(names, key=self._troubled.__contains__) if self._troubled else names
 
     def _maker_sizes(self, scope: str, state: State) -> dict[str, int]:
         """Taken once a round, so that the borders between homes stand still. At first all are alike."""
@@ -162,6 +168,7 @@ class Steward:
             self._me, self._joined_s = self._first.me, now_s()
         if state := self._first.tracker.state:
             self.follow(state.view.placement, state.view.revision)
+            self._troubled = self.servers.keys() - self._sites(state.view).keys()
             self.stand_in()
         if (view := self._leading_view()) and (table := self._replanned(view)) is not None:
             assert self._first.me
