@@ -84,7 +84,7 @@ async def test_one_pause_is_no_reason_to_step_aside(world):
 async def test_one_that_is_steadily_slow_steps_aside_too(world, period_s):
     slow, other = await world.start(goal=1000)
     stuttering = watched(stutter(slow, period_s))
-    await world.until(lambda: slow.core.why_unready, within_s=6)
+    await world.until(lambda: slow.core.why_unready, within_s=9)
     await asyncio.sleep(4)
     assert other.is_leader and await slow.upload(world.update("sent away")) == "unavailable"
     assert not world.history.landed["fence"]
@@ -98,4 +98,18 @@ async def test_one_that_is_late_by_its_own_computing_keeps_its_phones(world, mon
     stuttering = watched(stutter(full, 1.0))
     await asyncio.sleep(12)
     assert full.is_leader and not full.core.why_unready
+    stuttering.cancel()
+
+
+@simulated
+async def test_servers_that_stall_in_turn_do_not_take_turns_stepping_aside(world):
+    first, second = await world.start(goal=1000)
+    stuttering = watched(stutter(first, 0.5))
+    await world.until(lambda: first.core.why_unready)
+    stuttering.cancel()
+    await world.until(lambda: not first.core.why_unready)
+    stuttering = watched(stutter(second, 0.5))
+    for _ in range(100):
+        await asyncio.sleep(0.2)
+        assert not second.core.why_unready
     stuttering.cancel()

@@ -29,6 +29,11 @@ _LOST_S, _WITHIN_S = 0.7, 6.0
 """A process is slow once it has lost so much in so long, apart from its longest stall."""
 _LEAST_STALL_S = 0.1
 """Any busy machine keeps a process waiting for less."""
+_LONG_S = 1.2
+"""No crowd causes two such stalls."""
+_NEWS_S = 2.5
+"""For the others to say that they stall too, as when the same crowd has met them all."""
+_DOUBTED_S = 60.0
 _LOOK_EVERY_S = 0.43
 """It divides no round time, so stalls that come by a clock cannot hide between the looks."""
 
@@ -52,14 +57,36 @@ class Stalls:
         if sum(each_s) - max(each_s) >= _LOST_S:
             self._slow_until_s = now_s + _WITHIN_S
 
+    @property
+    def are_long(self) -> bool:
+        return sum(lost_s >= _LONG_S for _, lost_s in self._lost_s) >= 2
+
     def keep_coming(self, now_s: float) -> bool:
         return now_s <= self._slow_until_s
 
 
-def can_be_spared(view: View, my_id: str) -> bool:
-    """Whether at least half of the members are well. If most stall, none is better than another."""
-    others = [beat for one, beat in view.beats.items() if one != my_id]
-    return 2 * sum(not (beat.trouble or beat.is_stalling) for beat in others) > len(others)
+class Fellows:
+    """The other members. One that has stepped aside stops stalling, and would stall again under its load."""
+
+    def __init__(self) -> None:
+        self._stalled_s: dict[str, float] = {}
+        self._alone_since_s = math.inf
+
+    def can_spare(self, view: View, my_id: str, stalls: Stalls, now_s: float) -> bool:
+        """Whether this one stalls while at least half of the members are well."""
+        is_stalling = stalls.keep_coming(now_s)
+        others = {one: beat for one, beat in view.beats.items() if one != my_id}
+        self._stalled_s = {
+            one: at_s
+            for one, beat in others.items()
+            if now_s - (at_s := now_s if beat.is_stalling else self._stalled_s.get(one, -math.inf))
+            < _DOUBTED_S
+        }
+        well = sum(not (beat.trouble or one in self._stalled_s) for one, beat in others.items())
+        is_alone = is_stalling and 2 * well > len(others)
+        has_company = not is_stalling or (self._stalled_s and not is_alone)
+        self._alone_since_s = math.inf if has_company else min(self._alone_since_s, now_s)
+        return is_alone and (stalls.are_long or now_s - self._alone_since_s >= _NEWS_S)
 
 
 async def step_aside_if_slow(
@@ -76,11 +103,11 @@ async def step_aside_if_slow(
 async def _watch(
     tracker: Tracker, me: Incarnation, fitness: Fitness, core_seconds: Callable[[], float]
 ) -> None:
-    stalls = Stalls()
+    stalls, fellows = Stalls(), Fellows()
     while True:
         view = (await tracker.recent()).view
         is_stalling = stalls.keep_coming(now_s())
-        is_slow = is_stalling and can_be_spared(view, me.id)
+        is_slow = fellows.can_spare(view, me.id, stalls, now_s())
         if is_slow and not fitness.of(Ailment.SLOW):
             logs.event(logger, "stepping_aside", logging.WARNING, why=_WORDS)
         fitness.note(Ailment.STALLING, _WORDS if is_stalling else None)
