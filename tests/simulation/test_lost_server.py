@@ -116,3 +116,15 @@ async def test_a_late_look_up_keeps_its_phone_only_while_the_server_takes_over(w
     with pytest.raises(Refusal) as refused:
         await PhoneRoutes(other.core, mock.Mock(), mock.Mock()).look_up("ticket", "digest")
     assert (refused.value.problem.stay is True) == is_lost
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+@simulated
+async def test_a_resend_that_no_beat_names_goes_ahead_of_the_line_only_after_a_loss(world, is_lost):
+    dead, other = await world.start(goal=1000)
+    if is_lost:
+        dead.crash()
+    await asyncio.sleep(5)
+    other.core.load.has_room_for_upload = door = mock.Mock(return_value=True)
+    await other.upload(world.update("phone"), offset="0")
+    assert door.call_args.args[1] == is_lost
