@@ -73,6 +73,13 @@ def test_a_server_far_slower_than_the_others_takes_one_upload_at_a_time():
     assert places(*after((1, 2), servers=3, others_s=0.1)) == 1
 
 
+@pytest.mark.parametrize("others_s", [0.15, 0.5, 1])
+@pytest.mark.parametrize("first", [[], [(2, 0.55)]])
+def test_a_busy_home_with_far_storage_has_room_though_the_others_commit_more_quickly(first, others_s):
+    door, now_s = after(*first, *[(100, 1.1)] * 8, servers=4, others_s=others_s, full_updates=20)
+    assert places(door, now_s) > 300
+
+
 def test_a_line_comes_in_by_the_window_though_its_bodies_are_slow_and_cannot_hold_it_shut():
     door, now_s = after((1, 0.2), (8, 1.6))
     width = places(door, now_s)

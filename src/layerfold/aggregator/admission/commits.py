@@ -22,9 +22,9 @@ _IN_UNEXPLAINED = 10
 _SMALLER = 3
 """A commit is small beside one with this many times its updates."""
 _LEAST_PLACES, _FIRST_PLACES = 2, 32
-_QUICK_S, _LONG_S = 0.4, 0.9
-_IN_OTHERS, _STEERING_WAIT_S = 4, 1.0
-"""The allowed wait is at most so many of the other servers' commits, since phones can go there."""
+_QUICK_S, _LONG_S, _FAR_S = 0.4, 0.9, 1.25
+_IN_OTHERS, _SLOW_S = 4, 1.5
+"""A server whose commits take so many of the others', and this long, leaves the phones to them."""
 _SENIORS_SHARE = 0.2
 _LINE_S = 10.0
 """For so long after a refusal, phones are taken to be waiting outside."""
@@ -44,8 +44,9 @@ def retry_after_s(times_kept_out: int, was_begun: bool = False) -> float:
 def allowed_wait_s(commits: Sequence[Commit], servers: int) -> float:
     """By three signs of what a commit takes however many updates it holds."""
     counts, fullness, seconds, _ = zip(*commits, strict=True)
-    # The quickest says nothing if all were large.
-    quickest_s = min(seconds) * (min(counts) <= max(_LEAST_PLACES, max(counts) / _SMALLER))
+    # If all were large, the quickest is believed only if distance could explain it.
+    has_small = min(counts) <= max(_LEAST_PLACES, max(counts) / _SMALLER)
+    quickest_s = min(seconds) * (has_small or min(seconds) < _FAR_S)
     # A commit's bytes have a ceiling, past which more updates are stored for nothing.
     full_s = min((one.seconds / one.fullness for one in commits if 0 < one.fullness < 1), default=math.inf)
     full_s = full_s if full_s <= _LONGEST_COMMIT_S else 0.0
@@ -91,11 +92,12 @@ class Commits:
     def _size(self) -> None:
         if self._sized_by is self.speed.last or not self.speed.remembered:
             return
-        self._sized_by, elsewhere_s = self.speed.last, max(_STEERING_WAIT_S, _IN_OTHERS * self._others_s)
-        wait_s = allowed_wait_s(self.speed.remembered, self._servers)
-        self._wait_s = min(max(wait_s, self._interval_s), elsewhere_s)
+        self._sized_by, elsewhere_s = self.speed.last, max(_SLOW_S, _IN_OTHERS * self._others_s)
+        is_slow = self.speed.usual_s > elsewhere_s
+        wait_s = max(self._interval_s, allowed_wait_s(self.speed.remembered, self._servers))
+        self._wait_s = elsewhere_s if is_slow else wait_s
         places = max(self.speed.recent[-2:]).per_s * self._wait_s  # Of the one with more updates.
-        self._places = max(places, _LEAST_PLACES * (self.speed.usual_s < elsewhere_s))
+        self._places = places if is_slow else max(places, _LEAST_PLACES)
 
     def _longest_wait_s(self, now_s: float) -> float:
         return now_s - next(iter(self.waiting.values()), now_s)

@@ -55,9 +55,8 @@ class CommitSpeed:
         """For a commit in an open round. A close slows every commit, which says nothing of the next round."""
         fullness = min(1.0, share_of_sums / FULL_OF_SUMS)
         self.last = last = Commit(updates, fullness, max(0.01, now_s - due_s), now_s)
-        if last.seconds > _NOTICED_S and all(
-            last.seconds > _CHANGED * one.seconds for one in self.remembered
-        ):
+        longest_s = max((one.seconds for one in self.remembered), default=0.0)
+        if len(self.recent) == _RECENT_COMMITS and last.seconds > max(_NOTICED_S, _CHANGED * longest_s):
             self.remembered.clear()
         self.remembered.append(last)
         self.recent = recent = list(self.remembered)[-_RECENT_COMMITS:]
