@@ -433,7 +433,7 @@ async def test_a_crowded_visitor_passes_no_check_in_on_that_could_go_to_the_home
     server.host.front.is_crowded.return_value = but != "not crowded"
     server.host.steward.homes.return_value = () if but == "no address" else ("https://home.test",)
     server.host.served["there"].residence.place = records.Place(("home",))
-    server.host.served["there"].is_serving = but == "it stands in"
+    server.host.served["there"].residence.is_wanted.return_value = but == "it stands in"
     server.passing.lines["home"] = mock.Mock(is_up=but != "the home is down")
     assert await server.asks_for("a/p", ["there"]) == (["Admit"] if but else [])
     assert isinstance(server.got, ComeBack)

@@ -27,7 +27,7 @@ from layerfold.aggregator.placement.bodies import Passage, expects_continue
 from layerfold.aggregator.placement.guesses import Guesses
 from layerfold.aggregator.placement.lines import Line
 from layerfold.aggregator.placement.messages import Admit, Ask, LookUp, Reply, Rouse, Upload, Weigh
-from layerfold.aggregator.placement.residence import Way
+from layerfold.aggregator.placement.residence import Residence, Way
 from layerfold.aggregator.placement.tunnels import Tunnels
 from layerfold.aggregator.uploads.attempt import Attempt
 from layerfold.aggregator.uploads.path import DIGEST, RECEIPT_WAIT_S
@@ -191,7 +191,7 @@ class PassingOn:
         aggregator = self._host.served[scope]
         if aggregator.residence.is_home and not (is_misled or aggregator.gives_way):
             return here
-        if self._leaves_it_to_the_homes(scope, aggregator):
+        if self._leaves_it_to_the_homes(scope, aggregator.residence):
             return here._replace(away=_SENT_HOME)
         away = Away(
             lambda caller: routes.promptly(self._need, scope, here, caller),
@@ -200,12 +200,12 @@ class PassingOn:
         )
         return here._replace(away=away)
 
-    def _leaves_it_to_the_homes(self, scope: str, aggregator: Aggregator) -> bool:
+    def _leaves_it_to_the_homes(self, scope: str, residence: Residence) -> bool:
         """In a crowd a passed-on phone costs several direct ones: journal/crowds-and-several-models.md."""
-        if not self._host.front.is_crowded() or aggregator.is_serving or not self._steward.homes(scope):
+        if not self._host.front.is_crowded() or residence.is_wanted(now_s()):
             return False
-        homes = place.homes if (place := aggregator.residence.place) else ()
-        return all(name in self.lines and self.lines[name].is_up for name in homes)
+        lines = map(self.lines.get, residence.place.homes if residence.place else ())
+        return bool(self._steward.homes(scope)) and all(line and line.is_up for line in lines)
 
     async def _need(self, scope: str, here: Offered, caller: Caller) -> Need | None:
         names = self._steward.for_check_in(scope, tickets.phone_key(caller.maker, caller.subject))
