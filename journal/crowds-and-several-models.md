@@ -36,7 +36,9 @@ So they count 0.83 and 0.76 of the best that either run counted. "Now" has other
 | `--masked --share 0.15`, one model | 56.0 of 60 that came, and 55.9 of 122 |
 | `--models 32 --share 0.25` | All of 56, on 87% of the share, and 49.4 of 180. That is about 0.7 of the capacity. |
 | `--models 6 --share 0.15 --kill`, at 2× | 45.9, and 32.5 from 20 to 40 s after the kill, with a receipt p99 of 25 s. At half the load they were at pace within 10 s, and rid of the crowd after 50. |
-MORE_ROWS
+| `--models 6 --share 0.15`, from idle straight to 100 a second, on two cores | 53.7 and 23.8 on the same code, and 47.2 and 42.0 with at most 16 requests a turn. Each lower figure was on the same pair of cores. |
+| `--models 6 --share 0.15 --balancer`, on two cores | 31.9 of 37, and 17.6 of 72. Before: 18.2 and 13.8, though on that worse pair of cores. |
+| `--models 6 --share 0.2 --balancer`, at 170 a second | 45 to 50, where 53 took 90% of the share. Before a refusal also kept its tunnel, and with batches: 25 to 76. |
 
 Each change by itself, with `--models 6 --share 0.2 --capacity 80 --seconds 14` and four steps at 2×. The peak is about 95. The first step still counts phones from before the overload.
 
@@ -64,5 +66,6 @@ Each change by itself, with `--models 6 --share 0.2 --capacity 80 --seconds 14` 
 
 - **A handshake at the wrong server is lost.** Retries go round all the addresses, so with two servers about four in ten of those that get one are sent away. That is the gap to one model. With a dozen servers it will be wider, and we have not measured it. Only the phone could mend it, by asking its home again.
 - **A sudden crowd strands some uploads.** For as long as phones train, a server invites them with the time that their uploads will need. Those that then wait a second leave for the lobby, and the slowest 1% take 20 to 100 s from their first try.
+- **Behind a balancer every check-in must still be passed on,** and most uploads. One run held its pace, and one on slower servers fell to half.
 - **A lone crowded home is not helped.** Its idle visitors still pass check-ins on, past its door.
 - **Slow servers step aside for mere load.** At a quarter of a core, 0.18 s of work is a stall of 0.7 s, and the standbys join. That happened with 32 models, and after kills.

@@ -20,6 +20,17 @@ For the rest it goes by the home's last answer about a new phone of the same mak
 
 A server that passes on a token which it has found genuine says so. The home then judges the claims, the date and the key by its own rules, and skips only the signature.
 
+## Figures
+
+`layerfold bench --models 32 --dark --aggregators 3 --phones 80000 --seconds 75 --processes 2 --kill none`, on four cores of a full host, with a probe in the loops. One run each, and both were verified. The cores were too few, and the rounds counted 8,923 and 8,534 of 10,000.
+
+| For each counted phone | `Weigh` | `Admit` | Tasks | Passing on, µs | The loop, µs |
+|---|---|---|---|---|---|
+| Before | 0.32 | 0.15 | 6.9 | 366 | 6,319 |
+| Now | 0.18 | 0.16 | 6.2 | 314 | 6,369 |
+
+So the asks about needs nearly halved, and **we have shown no gain for the whole loop**: the host's noise is larger. We take it that the rest are first asks, of which each model and maker has one every 5 s, so a busier server should guess more. An `Admit` remains for each phone that its second model wins, since a phone can begin at only one home.
+
 ## What it costs
 
 - A wrong "no place" keeps one server's phones from that model for up to 5 s, if they offer another. A wrong "has a place" costs one ask, and the model holds that phone to a time which it may not hear.
