@@ -88,7 +88,7 @@ async def close(cluster, number, victim):
 
 
 def place(options, scratch):
-    hosts = Hosts(scratch / "hosts")
+    hosts = Hosts(scratch / "hosts", options.packet_bytes)
     roles = {"storage": options.storage_nodes, "aggregator": options.aggregators, "ledger": 5}
     placements = {
         f"{role}-{i}": hosts.add(f"{role}-{i}", options.mbit, i % 3)
@@ -130,6 +130,7 @@ def main():
     parser.add_argument("--aggregators", type=int, default=2)
     parser.add_argument("--storage-nodes", type=int, default=5)
     parser.add_argument("--mbit", type=float, help="the speed of each server's link")
+    parser.add_argument("--packet-bytes", type=int, default=1500, help="needs --mbit")
     parser.add_argument("--sites", action="store_true", help="three, 30 to 70 ms apart; needs --mbit")
     parser.add_argument("--rest-s", type=float, default=0, help="for the last version's copying to end")
     parser.add_argument(

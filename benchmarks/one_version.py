@@ -1,6 +1,6 @@
 """How long a version takes to reach every storage node across sites: `python -m benchmarks.one_version`.
 
-One writer stores a model's layers as a close does, twelve at a time. A site of three is dark, and the other
+One writer stores a model's layers at once, as a close does. A site of three is dark, and the other
 two are 50 ms apart. Every host has a network namespace with a limited link. It prints one line of JSON.
 It needs Linux, etcd, iproute2, /dev/net/tun, and about a core for each node.
 """
@@ -27,7 +27,7 @@ from layerfold.support.tls import Identity
 
 BYTES_A_VALUE = 4, 2, 0.75, 1, 6
 """Of each of a layer's files in a model's first round."""
-LAYERS, LAYERS_AT_ONCE = 24, 12
+LAYERS = 24
 WARMING_COMMITS = 5
 """From these the writer learns how far each node is, and which are silent."""
 LIVE_SITES, DARK_SITE = (0, 2), 1
@@ -50,7 +50,7 @@ async def write(urls: list[str], identity: Identity, millions: list[float]) -> l
         for version, size in enumerate([10, *millions], 1):
             layers = [layer_files(version, int(size * 1e6 / LAYERS)) for _ in range(LAYERS)]
             began_s = time.monotonic()
-            await each(layers, lambda files: cluster.blobs.put(files, nodes), LAYERS_AT_ONCE)
+            await each(layers, lambda files: cluster.blobs.put(files, nodes), LAYERS)
             took_s.append(round(time.monotonic() - began_s, 2))
             await asyncio.sleep(1)
     return took_s[1:]

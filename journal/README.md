@@ -82,6 +82,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Counting what had arrived before the close](arrived-work.md)
 - [Closes in turn](closes-in-turn.md)
 - [One queue of closes](one-queue-of-closes.md)
+- [Where a close's time goes](the-close-traced.md)
 - [Closes between sites](far-closes.md)
 - [A version's way to fourteen nodes in two sites](versions-across-sites.md)
 - [Room for versions](room-for-versions.md)

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from layerfold.aggregator import memory
+from layerfold.aggregator.closing import reduce, stepping
 from layerfold.aggregator.counting.draft import Draft
 from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.errors import LayerfoldError
@@ -200,5 +201,36 @@ def test_logs_are_not_sized_for_a_server_that_is_too_small_to_take_the_model():
             return memory.Budget(settings, pot).plan_for_logs(book, 0, ())
 
         assert plan_beside(least_bytes // 10) == plan_beside(settings.memory_bytes) != plan_beside(10**9)
+
+    simulate(main)
+
+
+@pytest.mark.parametrize(("slots", "share", "most"), [(1, 1 / 4, 1), (2, 1 / 4, 5), (3, 1 / 2, 5), (2, 2, 2)])
+def test_a_layer_that_is_being_stored_keeps_only_the_memory_of_its_files(monkeypatch, slots, share, most):
+    grown, encode, sizes_bytes = memory._grown, stepping.encode, []
+
+    def plan(*wanted):
+        found = grown(*wanted)
+        return found._replace(parts=found.parts._replace(layers_at_once=slots), borrowed_layers=0)
+
+    def encoded(*given):
+        files, blobs = encode(*given)
+        sizes_bytes.append(sum(map(len, blobs.values())))
+        return files, blobs
+
+    monkeypatch.setattr(memory, "_grown", plan)
+    monkeypatch.setattr(stepping, "encode", encoded)
+    monkeypatch.setattr(reduce, "step_bytes", lambda _: sizes_bytes[-1] / share)
+
+    async def main(world):
+        [server] = await world.start(servers=1, layers=8, goal=1)
+        puts = [server.link.trap("put", matches=lambda names: "weights" in str(names)) for _ in range(8)]
+        await counted(server, world.update("a", range(8)))
+        await asyncio.sleep(3)
+        assert sum(put.sprung.is_set() for put in puts) == len(sizes_bytes) == most
+        for put in puts:
+            await put.sprung.wait()
+            await put.release()
+        assert (await world.published(1)).round.phones == 1
 
     simulate(main)

@@ -541,6 +541,18 @@ def test_small_layers_that_wait_for_a_lane_share_a_request_even_if_one_is_given_
     run(main, count)
 
 
+@pytest.mark.parametrize(("count", "requests"), [(3, 3 * 1), (5, 4)])
+def test_layers_that_are_relayed_go_in_smaller_batches(run, count, requests):
+    async def main(cluster):
+        drawn = (os.urandom(1_900_000) for _ in range(8))
+        version = [{names.version_file(1, "weights", data).name: data} for data in drawn]
+        await asyncio.gather(*(cluster.client.put(layer, cluster.map) for layer in version))
+        assert {len(node.files) for node in cluster.nodes} == {8}
+        assert sum(node.writes for node in cluster.nodes) == requests
+
+    run(main, count)
+
+
 @pytest.mark.parametrize("count", [4, 5, 15, 55])
 @pytest.mark.parametrize("fault", ["silent", "refuses", "cut off"])
 def test_no_minority_keeps_a_relayed_version_from_a_sound_node(run, count, fault):

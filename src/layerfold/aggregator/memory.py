@@ -148,7 +148,7 @@ def plan(
         sum(map(book.scheme.pooled_bytes, range(len(sizes)))),
         _WIDE_TIMES if book.scheme.has_wide_sums else 1,
         sizes[0],
-        max(map(_step_bytes, book.base.layout.layers)),
+        max(map(step_bytes, book.base.layout.layers)),
         min(any_body_bytes, int(a_value_bytes * sum(sizes[: book.settings.max_layers]))),
         any_body_bytes * (any_body_bytes > _BODIES_SHARE * transfers_bytes),
         book.scheme.hides_lengths,
@@ -182,7 +182,7 @@ def plan(
 
 
 @functools.lru_cache(64 * MOST_MODELS)
-def _step_bytes(layer: Layer) -> int:
+def step_bytes(layer: Layer) -> int:
     covariances = whitening.stored_values(layer)
     return (_STEP_BYTES + _WHITENED_BYTES * bool(covariances)) * layer.size + _COVARIANCE_BYTES * covariances
 

@@ -17,6 +17,8 @@ from layerfold.aggregator.closing.failures import unless_passed
 from layerfold.aggregator.closing.replay import miscount
 from layerfold.aggregator.closing.results import Results
 from layerfold.aggregator.closing.shares import LostShare, Salvaged, Shares
+from layerfold.aggregator.closing.slots import Shrink, Slots
+from layerfold.aggregator.memory import step_bytes
 from layerfold.aggregator.peers.messages import Tagged
 from layerfold.aggregator.state.durable import top_up
 from layerfold.aggregator.state.scheme import Released
@@ -48,8 +50,8 @@ class Reducer:
         """When a layer last got to each stage."""
         self.layers_storing = 0
         memory = tracker.memory(book)
-        self._own_slots = asyncio.Semaphore(memory.parts.layers_at_once)
-        self._slots = asyncio.Semaphore(memory.parts.layers_at_once + memory.borrowed_layers)
+        self._own_slots = Slots(memory.parts.layers_at_once)
+        self._slots = Slots(memory.parts.layers_at_once + memory.borrowed_layers)
 
     async def reduce(
         self, view: View, layers: Iterable[int], on_done: Callable[[int], None]
@@ -93,14 +95,14 @@ class Reducer:
 
     async def _reduce(self, view: View, layer: int) -> records.Reduced | None:
         """None if another has done the layer while it waited. Only another member could have."""
-        may_be_done = self._slots.locked() and len(view.members) > 1
-        async with self._slots:
+        may_be_done = self._slots.are_full() and len(view.members) > 1
+        async with self._slots.take() as shrink:
             if may_be_done and (await self._ledger.read(f"{records.REDUCED}{layer}")).entries:
                 return None
             result, lost = None, dict[str, Salvaged | None]()
             while result is None:
                 try:
-                    result = await self._in_a_slot(partial(self._attempt, view, layer, lost))
+                    result = await self._in_a_slot(partial(self._attempt, view, layer, lost), [shrink])
                 except LostShare as error:
                     if not view.is_ended or all(lost.get(one, True) is None for one in error.owners):
                         raise
@@ -110,11 +112,11 @@ class Reducer:
         return msgspec.structs.replace(result, lost=named, lost_commits=salvaged)
 
     async def _in_a_slot(
-        self, attempt: Callable[[], Coroutine[None, None, records.Reduced]]
+        self, attempt: Callable[[list[Shrink]], Coroutine[None, None, records.Reduced]], held: list[Shrink]
     ) -> records.Reduced:
         """A layer that borrowed the room of a replay gives it up for one, and begins again in its turn."""
-        if self._own_slots.locked() and not self._shares.has_replayed.is_set():
-            working, recalled = spawn(attempt()), spawn(self._shares.has_replayed.wait())
+        if self._own_slots.are_full() and not self._shares.has_replayed.is_set():
+            working, recalled = spawn(attempt(held)), spawn(self._shares.has_replayed.wait())
             try:
                 await asyncio.wait([working, recalled], return_when=asyncio.FIRST_COMPLETED)
                 if working.done():
@@ -123,8 +125,8 @@ class Reducer:
                 working.cancel()
                 recalled.cancel()
             del working  # Its traceback would keep the layer's arrays.
-        async with self._own_slots:
-            return await attempt()
+        async with self._own_slots.take() as shrink:
+            return await attempt([*held, shrink])
 
     async def _left_after(self, error: LostShare, layer: int) -> dict[str, Salvaged | None]:
         """By owner. None gives up its whole share."""
@@ -134,7 +136,9 @@ class Reducer:
             return dict.fromkeys(error.owners)
         return {owner: await self._shares.salvage(owner, layer) for owner in error.owners}
 
-    async def _attempt(self, view: View, layer: int, lost: Mapping[str, Salvaged | None]) -> records.Reduced:
+    async def _attempt(
+        self, view: View, layer: int, lost: Mapping[str, Salvaged | None], held: list[Shrink]
+    ) -> records.Reduced:
         book, blank = self.book, records.Reduced(view.epoch, "", self.book.base.layers[layer], 0.0)
         owners, salvaged = self._shares.owners(layer), [left.found for left in lost.values() if left]
         given_up = sum((self._shares.counted[owner][layer] for owner in lost), records.Count())
@@ -163,6 +167,8 @@ class Reducer:
         result = msgspec.structs.replace(result, files=files, rate=stepped.rate, pace=stepped.pace)
         del stepped, average
         self.reached_s["stepped"] = now_s()
+        for shrink in held:
+            shrink(sum(map(len, blobs.values())) / step_bytes(book.base.layout.layers[layer]))
         self.layers_storing += 1
         try:
             await self._blobs.put(blobs, view.storage)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import time
 from collections.abc import Awaitable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -15,7 +16,7 @@ from layerfold.storage import messages, roles
 from layerfold.storage.client import relay
 from layerfold.storage.client.gather import Gather
 from layerfold.storage.client.health import health
-from layerfold.storage.client.peer import PATIENCE_S, Peer, best_first
+from layerfold.storage.client.peer import PATIENCE_S, REQUEST_BYTES, Peer, best_first
 from layerfold.storage.client.peers import Peers
 from layerfold.storage.client.spread import BATCHES_AT_ONCE, LATE, Batch, Paces, batched, spread
 from layerfold.storage.coding.held_pieces import Census
@@ -38,9 +39,11 @@ class _Waiting:
     callers: int = 0
 
 
-def _fit_one_request(*batches: Batch) -> bool:
+def _fit_one_request(peers: Sequence[Peer], *batches: Batch) -> bool:
+    """A node passes a batch on only once it has all of it, so each hop of a relay takes a batch's time."""
+    most_bytes = min(messages.SHARED_BYTES, REQUEST_BYTES if relay.is_worthwhile(peers) else math.inf)
     sizes_bytes = [len(data) for batch in batches for data in batch.values()]
-    return len(sizes_bytes) <= messages.MAX_BATCH_BLOBS and sum(sizes_bytes) <= messages.SHARED_BYTES
+    return len(sizes_bytes) <= messages.MAX_BATCH_BLOBS and sum(sizes_bytes) <= most_bytes
 
 
 class BlobClient:
@@ -72,7 +75,7 @@ class BlobClient:
     async def _put_with_others(self, batch: Batch, peers: Sequence[Peer]) -> None:
         """Small layers that wait for a lane share it. Each would hold it for a round trip and a sync."""
         waiting = self._waiting
-        if not (waiting and waiting.peers == peers and _fit_one_request(waiting.batch, batch)):
+        if not (waiting and waiting.peers == peers and _fit_one_request(peers, waiting.batch, batch)):
             gathered = Batch()
             waiting = self._waiting = _Waiting(gathered, peers, spawn(self._put_on_each(gathered, peers)))
         waiting.batch.update(batch)
