@@ -33,6 +33,7 @@ Their versions alone take 17 s of each node's link. The first two rows ran in tu
 
 Our first guess was 20M. The typical close was then as the arithmetic says, but the longest took up to four times that, since connections do not share a full link evenly.
 The price of 13M is that the last version comes 2 to 3 s later. Its round counts phones meanwhile.
+A full-size close now begins when the one before has 13M values left, where it was 30M on another server. That may leave links idle between large closes, and was not measured.
 
 ## Beside 0.7.0
 
