@@ -37,6 +37,7 @@ So they count 0.83 and 0.76 of the best that either run counted. "Now" has other
 | `--models 32 --share 0.25` | All of 56, on 87% of the share, and 49.4 of 180. That is about 0.7 of the capacity. |
 | `--models 6 --share 0.15 --kill`, at 2× | 45.9, and 32.5 from 20 to 40 s after the kill, with a receipt p99 of 25 s. At half the load they were at pace within 10 s, and rid of the crowd after 50. |
 | `--models 6 --share 0.15`, from idle straight to 100 a second, on two cores | 53.7 and 23.8 on the same code, and 47.2 and 42.0 with at most 16 requests a turn. Each lower figure was on the same pair of cores. |
+| `--models 6 --share 0.1 --capacity 26` | 17.5 of 25, 11.6 of 102, and 15.8 of 210. Earlier runs had counted 19 and 24 on that share. At half the load they kept pace, and the crowd stayed for over 50 s. |
 | `--models 6 --share 0.15 --balancer`, on two cores | 31.9 of 37, and 17.6 of 72. Before: 18.2 and 13.8, though on that worse pair of cores. |
 | `--models 6 --share 0.2 --balancer`, at 170 a second | 45 to 50, where 53 took 90% of the share. Before a refusal also kept its tunnel, and with batches: 25 to 76. |
 

@@ -458,7 +458,9 @@ async def test_every_server_tells_a_phone_the_home_and_serves_one_that_was_told_
 
 @pytest.mark.parametrize(("told", "is_passed_on"), [(UNSET, False), (("b", "a"), False), (("a",), True)])
 def test_a_home_shares_out_the_phones_that_do_not_know_of_a_new_one(told, is_passed_on):
-    host = mock.MagicMock(**{"steward.homes.return_value": ("a", "b")})
+    host = mock.MagicMock(
+        **{"steward.homes.return_value": ("a", "b"), "front.is_crowded.return_value": False}
+    )
     host.served["scope"].gives_way = None
     here = Offered("de", CheckIn(Profile(2), homes=told), None, None, None)
     assert bool(PassingOn(host, None).offered("scope", mock.Mock(), here).away) == is_passed_on
