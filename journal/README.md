@@ -89,6 +89,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A visitor lends its memory](lent-memory.md)
 - [An aggregator that is slow and not dead](slow-aggregators.md)
 - [A kill's recovery, step by step](a-kills-recovery.md)
+- [A start beside a dark site, step by step](a-start-beside-a-dark-site.md)
 - [The GIL and the way from a body to its sums](checking-an-update.md)
 - [A ledger load that grows with the aggregators, and not with their square](bookkeepers.md)
 - [Planning the close, and a peer that falls silent](planning-the-close.md)
