@@ -37,6 +37,8 @@ On real processes with TLS (`real.py`), 8 phones came a second, for 100 s. A pro
 
 Where storage is short the window is no better than 0.7.0 on real processes, and a little worse at a third. At a quarter its line is longer: 60 to 65 s from a first try, against 39 s. We chose it for the uneven commits, and for the lines that it saves.
 
+In the full simulation, the final window counted 602 or more of 600 on each of 40 seeds of commits of 1 to 7 s. The p99 of receipts had a median and a worst of 4.1 and 4.6 s with half of the storage (15 seeds), 5.9 and 9.1 s with a third (15), and 4.1 and **5.2** s with a quarter (9).
+
 ## What failed
 
 | Tried | Result |

@@ -1,5 +1,7 @@
 # A line built up behind a commit that grew with its updates (in part open)
 
+*[A window](../window-of-commits.md) has since replaced the rules below.*
+
 **Found by.** The simulation, in one seed of seven.
 
 **How it showed.** With half the storage that is needed, a first round's p99 was over 8 s in 11 seeds of 40, and up to 19.7 s (`journal/experiments/commit_swings.py half 0 39`).

@@ -10,6 +10,6 @@
 
 **Test.** `test_commits_of_uneven_length_leave_a_first_round_whole` and `test_commits_of_1_to_7_s_leave_a_first_round_whole` in `tests/simulation/test_capacity.py`, and `tests/aggregator/test_commits.py`.
 
-**Cost.** With a third of the storage, simulated rounds count about a tenth fewer phones.
+**Cost.** With a quarter of the storage, on real servers, the line outside is half as long again.
 
 **Tries.** Counting each phone once, with the old door, left rounds of 1 to 7 s as starved as before. The others are in the window's entry.
