@@ -35,7 +35,8 @@ On real processes with TLS (`real.py`), 8 phones came a second, for 100 s. A pro
 | Five models on one slow link: the p99 from a first try | 24 | 15 | 10 | 11 |
 | 32 models on one server, commits of 1.3 s (an earlier window) | 7.5, 6.4 | | | 8.8, 6.6 |
 
-Where storage is short the window is no better than 0.7.0 on real processes, and a little worse at a third. At a quarter its line is longer: 60 to 65 s from a first try, against 39 s. We chose it for the uneven commits, and for the lines that it saves.
+After that change, one run each gave 4.3 and 4.8 at half, 3.6 and 7.9 at a third, and 2.2 and 4.0 at a quarter.
+So where storage is short the window is about level with 0.7.0 on real processes. At a quarter its line is longer: 60 to 68 s from a first try, against 39 s. We chose it for the uneven commits, and for the lines that it saves.
 
 In the full simulation, the final window counted 602 or more of 600 on each of 40 seeds of commits of 1 to 7 s. The p99 of receipts had a median and a worst of 4.1 and 4.6 s with half of the storage (15 seeds), 5.9 and 9.1 s with a third (15), and 4.1 and **5.2** s with a quarter (9).
 
@@ -50,7 +51,7 @@ In the full simulation, the final window counted 602 or more of 600 on each of 4
 | Counting a phone once in every 10 s | A tenth fewer phones, and no shorter line. |
 | The best rate of any commit | Real commits of three updates store half the bytes of logged ones for each. That passed for a fixed part: 8.3 s at half, and 10 s at a quarter. |
 | Allowing half as much again for chance, on a lone server too | That mended the quarter, but 3 of 40 uneven rounds fell short, one to 167 of 600. The quick model showed 1 in 150. Bytes now explain that time. |
-| **Holding the wait to four of the other servers' commits, always** | On six machines across sites, 333 phones a second drew 50,000 refusals, and one model counted 733 of 3,248. Commits took 0.55 s. In nearly every window that was traced later, the allowed wait was that cap. Our models had no homes, and no servers that were sound but unlike. The cap now applies only to a server whose commits take over 1.5 s and four times the others'. |
+| **Holding the wait to four of the other servers' commits, always** | On six machines across sites, at 666 phones a second, sound servers with commits of about 1 s refused 4,441 uploads at this door. In nearly every traced window the allowed wait was that cap. We also blamed it for models that starved at 333 a second, wrongly: that rig had members with little memory, which kept commits small. Our models had no homes, and no servers that were sound but unlike. The cap now applies only to a server whose commits take over 1.5 s and four times the others'. |
 
 **The wall.** With several servers, a full link that they share and commits that are uneven by themselves look alike until the windows have shrunk. Every setting traded one against the other: those that starved none of 80 rounds on three servers let receipts wait 20 s at a third of the storage. And the first evidence is still a commit that has ended.
 
