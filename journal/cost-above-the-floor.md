@@ -31,17 +31,18 @@ Each pass over the bytes is one that a promise needs, and none is made twice. Th
 | **Two strips ahead, into the first cache** | **0.144** | **0.408** |
 | Two strips ahead, non-temporal | 0.140 | 0.402 |
 
-That is 5% of a download, or about 4 core-s a round by arithmetic. Only AMD's processors take the new way, since we had no other to time it on. The non-temporal hint once cost a Xeon 41%, so we left it.
+That is 5% of a download, or about 4 core-s a round by arithmetic. The real lanes, side by side in `experiments/download_costs.py`, took 0.415, 0.457 and 0.410 core-s a GB against 0.490, 0.458 and 0.522. We timed no whole round with it.
+Only AMD's processors take the new way, since we had no other to time it on. The non-temporal hint once cost a Xeon 41%, so we left it.
 
 ## Tried, or worked out, and not taken
 
 | Option | Why not |
 |---|---|
-| A node writes small blobs through the page cache, with no `ftruncate` | Up to 60 KB it saved 15 to 22% of a file's time in the kernel, which is 0.03 to 0.16 ms. At 250 KB it cost 10 to 19% more, and at 3 MB over twice as much. It would be a second way to make a file durable, for under 1% of 32 small models. |
+| A node writes small blobs through the page cache, with no `ftruncate` (`experiments/small_blob_writes.py`) | Up to 60 KB it saved 15 to 22% of a file's time in the kernel, which is 0.03 to 0.16 ms. At 250 KB it cost 10 to 19% more, and at 3 MB over twice as much. It would be a second way to make a file durable, for under 1% of 32 small models. |
 | A node writes only a blob's last block through the cache | It cost 2 to 20% more at every size. |
 | Fewer stored sums of small layers, by counting a fixed cost for each blob | By arithmetic a quarter fewer files with 32 small models. A replay would fetch about three times as many logs, just after a kill. |
 | etcd's flags and Go's settings | [Earlier](cost-of-waking.md#an-idle-etcd) [entries](ledger-cost.md) tried them, and this profile showed nothing new. Its members' probes still shake hands each time. |
 
 ## What stands in the way
 
-By the table, the parts that only move bytes are 35 of the 48 core-ms, and run at the speed of memory or of the kernel. So 2.0 needs fewer bytes or fewer passes, as with [sealed files](sealed-downloads.md) or a CDN.
+By the table, the parts that only move bytes are about 30 of the 48 core-ms, and run at the speed of memory or of the kernel. So 2.0 needs fewer bytes or fewer passes, as with [sealed files](sealed-downloads.md) or a CDN.

@@ -22,12 +22,38 @@ We logged every call of `layerfold bench --models 32 --dark --seconds 90 --phone
 ## What a call costs
 
 - etcd's messages were read and written in Python, behind three caches. `storage/_protobuf.c` now does the wire format, and knows nothing of etcd. The `protobuf` package would have been a new dependency for one message.
-- A view decodes only the records whose bytes have changed. [An earlier entry](ledger-cost.md#not-built) timed a whole view at 12 µs. That was with warm caches, and in a round it is about 150.
+- A view decodes only the records whose bytes have changed. [An earlier entry](ledger-cost.md#not-built) timed a whole view at 12 µs. That was with warm caches, and in a round it was about 250.
 - A commit checked its sums against its receipts by making each `Receipt` again from the columns. It now adds up the columns.
 
 ## What each publication cost
 
 Both grew with the number of models, twice over: more publications, and more for each to pass over.
 
-- An aggregator ran a full collection whenever any model's round had changed, even one that it only visits. Each held the loop for up to 0.24 s, and they were 7% of it while rounds ended. It now follows only its own models' rounds, with at most 0.4% of its time.
+- An aggregator ran a full collection whenever any model's round had changed, even one that it only visits. Each held the loop for about 0.08 s, and one for 0.24 s, and they were 7% of it while rounds ended. It now follows only its own models' rounds, with at most 0.4% of its time.
 - A node parsed the name of every file that it vouches for, which was half of its loop then. It now notes each file's model and round as it writes it.
+
+## The whole
+
+The command above, on four cores of a virtual Zen 5 whose other cores were full. That is 100 phones a second over four live aggregators, so work that goes by the clock weighs over three times what it does at the target's rate.
+Both sides are one commit, with and without these changes, in turns. All six rounds verified. The changes were not timed one by one.
+
+| | Before | After | Ratio of medians |
+|---|---|---|---|
+| *Mid-round, core-ms a phone:* event loops | 6.85, 5.90, 6.47 | 5.74, 5.79, 5.27 | 0.89 |
+| etcd | 1.13, 1.04, 1.13 | 0.79, 0.88, 0.80 | 0.71 |
+| Working threads | 0.53, 0.48, 0.45 | 0.41, 0.45, 0.39 | 0.86 |
+| Nodes | 0.78, 0.70, 0.74 | 0.77, 0.72, 0.68 | 0.98 |
+| Handshake threads, which did not change | 2.00, 1.76, 1.87 | 1.88, 1.80, 1.73 | 0.96 |
+| All servers | 11.4, 10.0, 10.8 | 9.7, 9.8, 9.0 | 0.90 |
+| *The whole run:* core-s | 161, 159, 149 | 143, 151, 143 | 0.90 |
+| Receipt p99, s | 2.23, 2.18, 2.24 | 2.12, 2.31, 2.22 | |
+| A server's calls in an interval, in other runs and before the leader's looks rode | 10.3 | 6.3, 5.6, 6.4 | |
+
+By the handshakes, about four points of each ratio are the machine. **The aim was to halve this work on the loop, in etcd, in the threads and in the nodes, and it was missed in all four.**
+
+## What stands in the way
+
+- Each pair of a model and a member still makes a beat, a view and a commit in every interval. By the profile before these changes those were about half of this work on the loop, in pieces of under 2% of it each. Fewer would need a longer interval, or [one incarnation for all of a server's models](several-models.md#the-shape).
+- The calls that are left beside the two are look-ups, which must not wait an interval, and seats.
+- A node's cost is about 1.2 ms for each small file, half of it in the kernel. One file for all of a server's logs would be a new format.
+- The 32 closes are about a fifth of so short a run: its last 25 s cost 57 core-s, which is twice the rate of its middle.

@@ -53,7 +53,7 @@ _SHARE_MEMORY_EVERY_S, _DOZING_TIMES = 10.0, 12
 _COLLECT_CHECK_S = 5.0
 _CHECKS_A_COLLECTION, _CHECKS_A_FULL_COLLECTION = 4, 120
 _COLLECTING_SHARE = 0.004
-"""Of the loop's time. With many models a full collection takes 0.2 s, and rounds end every few seconds."""
+"""Of the loop's time. With many models a full collection takes 0.1 s, and rounds end every few seconds."""
 
 
 class Cluster(Protocol):
