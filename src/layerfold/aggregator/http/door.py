@@ -28,7 +28,8 @@ from layerfold.support.wire.credentials import Credentials
 from layerfold.support.wire.hearing import Hearing
 from layerfold.support.wire.lanes import Lane
 
-_CHECK_INS, _UPLOADS = 1, 2
+_UPLOADS, _CHECK_INS = 1, 2
+"""In a turn, the lower kind goes first."""
 _KINDS = {
     b"POST /v1/check": _CHECK_INS,
     b"PUT /v1/updates": _UPLOADS,
