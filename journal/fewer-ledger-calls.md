@@ -17,7 +17,7 @@ We logged every call of `layerfold bench --models 32 --dark --seconds 90 --phone
 | Two more, on the first model's leader | It looks at each model that phones ask for, every 3 s. | Those looks go with its next commit. |
 | 0.9 for seats | A short round has as many as a long one. | None. |
 
-**With 40 ms of delay no claim was provisional,** since that needed four commits of at most 0.5 s. So each model beat and read twice an interval. The limit is now 0.75 s.
+**With 40 ms of delay no claim was provisional,** since that needed four commits of at most 0.5 s. So each model beat and read twice an interval. The limit is now 0.75 s. That is a part of a cure: in one such run with a kill, on four cores, a quarter of the claims were provisional, and we did not trace the rest.
 
 ## What a call costs
 
