@@ -38,6 +38,7 @@ The slowest 1% of the uploads that were open at the blow, in seconds. Each figur
 | 67 | The same, with late phones | 9.2 | | |
 | 40 | And resends ahead of the line, as it ships | 5.5 | | |
 
+A test suite at the lowest priority also shared the cores in the runs at 67 and 40 phones a second.
 Each bad run showed one more cause. In the first, look-ups ran out of time and their phones met the dark site. In the second, the door refused the resends, since a dead server's last uploads are in none of its beats.
 
 ## The targets are missed
