@@ -16,7 +16,7 @@ from layerfold.operator.new_model import add_model
 from layerfold.operator.settings import OperatorSettings
 from layerfold.protocol import formats, records
 from layerfold.sim import shapes
-from layerfold.sim.bench import figures, several, slices
+from layerfold.sim.bench import figures, several, slices, trained
 from layerfold.sim.bench.faults import Struck
 from layerfold.sim.bench.load import RECORD_FORMAT, Job, Load, Part, Record, by_model, started
 from layerfold.sim.bench.timeline import watch
@@ -44,12 +44,17 @@ async def add_models(
     speed: float,
     rules: Mapping[str, Any],
 ) -> None:
-    """The models are left paused, until the first slice starts."""
+    """They begin as if long trained, and are left paused until the first slice starts."""
     async with connect(cluster.storage, cluster.cluster_tls) as storage:
         for model in models:
-            checkpoint = await asyncio.to_thread(shapes.filled, model.layout(shape), 0)
-            config = records.Config(settings=model.settings(shape, speed, rules))
-            await add_model(storage.ledger, storage.blobs, model.name, checkpoint, config, patience_s=START_S)
+            layout, settings = model.layout(shape), model.settings(shape, speed, rules)
+            first = await (
+                trained.version(layout, settings, 0)
+                if trained.can_begin_so(settings)
+                else asyncio.to_thread(shapes.filled, layout, 0)
+            )
+            config = records.Config(settings=settings)
+            await add_model(storage.ledger, storage.blobs, model.name, first, config, patience_s=START_S)
             await _operator(cluster, model.name).pause()
 
 
@@ -73,8 +78,11 @@ async def send(
         else:
             own = load.share(index, count)
             shares = [[Part(folder, own.share(at, processes))] for at in range(processes)]
-        for name, pool in {(part.load.fleet.model, part.pool) for parts in shares for part in parts}:
-            write_pool(Path(pool), await slices.current_layout(cluster, name), load.wire, load.seed)
+        played = {part.load.fleet.model: part.pool for parts in shares for part in parts}
+        # Together, since each may wait for a dark server.
+        layouts = await asyncio.gather(*(slices.current_layout(cluster, name) for name in played))
+        for pool, layout in zip(played.values(), layouts, strict=True):
+            write_pool(Path(pool), layout, load.wire, load.seed)
         async with started([Job(cluster, parts) for parts in shares]) as running:
             await asyncio.sleep(start_at - time.time())
             await asyncio.gather(*(_operator(cluster, one.name).resume() for one in models if index == 0))
