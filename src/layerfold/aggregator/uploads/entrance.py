@@ -108,8 +108,9 @@ class Entrance:
                 Reason.OVERLOADED, "this server's memory is full, and its scratch disk has failed", 5
             )
         # A lost server's last uploads are in none of its beats.
-        may_have_begun = self._admission.was_let_in(attempt.key[1]) or self._tracker.has_lost_a_member
-        was_begun = attempt.offset is not None and may_have_begun
+        if attempt.offset is not None and self._tracker.has_lost_a_member:
+            return
+        was_begun = attempt.offset is not None and self._admission.was_let_in(attempt.key[1])
         is_again = self._tries.was_let_in(attempt.key)
         if not load.has_room_for_upload(attempt.ticket.invited_s or 0.0, was_begun, at_s, is_again, is_new):
             raise Refusal(Reason.OVERLOADED, "this server is saving the updates that it has taken", wait_s)
