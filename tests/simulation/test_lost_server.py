@@ -120,11 +120,20 @@ async def test_a_late_look_up_keeps_its_phone_only_while_the_server_takes_over(w
 
 @pytest.mark.parametrize("is_lost", [False, True])
 @simulated
-async def test_a_resend_that_no_beat_names_goes_ahead_of_the_line_only_after_a_loss(world, is_lost):
+async def test_only_a_resend_just_after_a_loss_passes_a_full_window(world, is_lost):
     dead, other = await world.start(goal=1000)
     if is_lost:
         dead.crash()
     await asyncio.sleep(5)
-    other.core.load.has_room_for_upload = door = mock.Mock(return_value=True)
-    await other.upload(world.update("phone"), offset="0")
-    assert door.call_args.args[1] == is_lost
+    other.core.load.has_room_for_upload = mock.Mock(return_value=False)
+
+    async def is_let_in(phone, **more):
+        try:
+            return bool(await other.upload(world.update(phone), **more))
+        except Refusal as refusal:
+            assert refusal.reason is Reason.OVERLOADED
+            return False
+
+    assert (await is_let_in("resent", offset="0"), await is_let_in("new")) == (is_lost, False)
+    await asyncio.sleep(30)
+    assert not await is_let_in("late", offset="0")

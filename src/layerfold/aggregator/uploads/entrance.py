@@ -107,7 +107,7 @@ class Entrance:
             raise Refusal(
                 Reason.OVERLOADED, "this server's memory is full, and its scratch disk has failed", 5
             )
-        # A lost server's last uploads are in none of its beats.
+        # The lost server had let it in. A window that is cold, or fits the old share, would take long to.
         if attempt.offset is not None and self._tracker.has_lost_a_member:
             return
         was_begun = attempt.offset is not None and self._admission.was_let_in(attempt.key[1])
