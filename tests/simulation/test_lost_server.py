@@ -128,11 +128,9 @@ async def test_only_a_resend_just_after_a_loss_passes_a_full_window(world, is_lo
     other.core.load.has_room_for_upload = mock.Mock(return_value=False)
 
     async def is_let_in(phone, **more):
-        try:
-            return bool(await other.upload(world.update(phone), **more))
-        except Refusal as refusal:
-            assert refusal.reason is Reason.OVERLOADED
-            return False
+        answer = await other.upload(world.update(phone), **more)
+        assert isinstance(answer, Receipt) or answer is Reason.OVERLOADED
+        return isinstance(answer, Receipt)
 
     assert (await is_let_in("resent", offset="0"), await is_let_in("new")) == (is_lost, False)
     await asyncio.sleep(30)
