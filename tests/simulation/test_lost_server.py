@@ -129,7 +129,7 @@ async def test_only_a_resend_just_after_a_loss_passes_a_full_window(world, is_lo
 
     async def is_let_in(phone, **more):
         answer = await other.upload(world.update(phone), **more)
-        assert isinstance(answer, Receipt) or answer is Reason.OVERLOADED
+        assert isinstance(answer, Receipt) or answer == Reason.OVERLOADED.value
         return isinstance(answer, Receipt)
 
     assert (await is_let_in("resent", offset="0"), await is_let_in("new")) == (is_lost, False)
