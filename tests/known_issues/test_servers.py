@@ -1,14 +1,32 @@
 """Bugs of the aggregators that are still open."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
-from layerfold.protocol.messages import Invitation
+from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import invited_update
+from tests.kit.pressure import first_round
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the window needs ended commits as its evidence")
+def test_storage_that_carries_a_third_of_the_load_leaves_every_first_rounds_receipts_prompt():
+    """Any change of timing moves the bug to other seeds, so this is not strict."""
+    assert all(first_round(3, lambda updates: updates / 3, seed).p99_s < 8 for seed in (0, 5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no beat names a lost server's last uploads")
+@simulated
+async def test_a_phone_that_sent_nothing_cannot_pass_for_a_lost_servers(world):
+    dead, other = await world.start(goal=1000)
+    dead.crash()
+    await asyncio.sleep(5)
+    other.core.load.has_room_for_upload = mock.Mock(return_value=False)
+    assert not isinstance(await other.upload(world.update("greedy"), offset="0"), Receipt)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close waits 2 x flush_s for its phones")

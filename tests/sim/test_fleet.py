@@ -145,7 +145,8 @@ async def test_bench_measures_and_verifies_a_round(flags, layer_gb):
     for name in "round_seconds", "server_core_seconds", "receipt_p99_seconds", "close_seconds":
         assert result[name] > 0
     work = result["timeline"]["work"]
-    assert work["receipts"] == 30 and work["parameters"] / 18_750 in range(1, 25)  # the layers that changed
+    changed = result["timeline"]["versions"]["changed_layers"]
+    assert changed and (work["receipts"], work["parameters"]) == (30, changed * 18_750)
     assert "| Core-seconds |" in table.markdown(result)
     threads, whole = result["aggregator_core_seconds_by_thread"], result["server_core_seconds"]
     assert 0 < threads["loop"] < whole

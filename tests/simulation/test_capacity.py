@@ -174,24 +174,32 @@ def test_on_a_fifth_of_the_link_rounds_count_most_of_what_it_carries(stage):
 
 
 def test_phones_that_must_send_again_go_ahead_of_the_line():
-    cluster, crowds = model(servers=3, capacity_per_s={"storage": 1000 / 180 / 2})
-    resending = line = []
-    while (not resending or len(line) < 40) and not cluster.rounds:
-        play(cluster, crowds, seconds=1)
+    """The server is lost at many moments, since the line's length and the resends come and go."""
+    resent_past_a_line = 0
+    for seconds in range(30, 111, 5):
+        cluster, crowds = model(servers=3, capacity_per_s={"storage": 1000 / 180 / 2})
+        play(cluster, crowds, seconds=seconds)
         resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
         line = [visit for visit in cluster.visits.values() if visit.backoff and not visit.last_byte_s]
-    cluster.lose_server(with_its_phones=False)
-    play(cluster, crowds, seconds=10)
-    assert resending and len(line) >= 40
-    assert all(visit.is_over for visit in resending)
-    assert sum(visit.is_over for visit in line) < len(line) / 2
+        cluster.lose_server(with_its_phones=False)
+        play(cluster, crowds, seconds=10)
+        assert all(visit.is_over for visit in resending), seconds
+        if len(line) >= 40:
+            assert sum(visit.is_over for visit in line) < len(line) / 2, seconds
+            resent_past_a_line += len(resending)
+    assert resent_past_a_line >= 3
 
 
-def test_a_resend_does_not_keep_the_waits_of_the_line_that_it_stood_in():
+_LATE_RESEND = pytest.mark.xfail(raises=AssertionError, reason="a resend can find even its wider window full")
+
+
+@pytest.mark.parametrize("seconds", [pytest.param(60, marks=_LATE_RESEND), 100])
+def test_a_resend_does_not_keep_the_waits_of_the_line_that_it_stood_in(seconds):
+    """The line is longest at 60 s. This model does not let resends past the window after a loss."""
     for seed in range(14):
         vars(cluster := Cluster(SMALL, 3, seed)).update(sizes_mb=LEAN, slowness=0.5)
         cluster.capacity_per_s = {"storage": 1000 / 180 / 2}
-        play(cluster, crowds := [WalkIns(cluster, 16)], seconds=100)
+        play(cluster, crowds := [WalkIns(cluster, 16)], seconds=seconds)
         resending = [*cluster.servers[0].waiting, *cluster.servers[0].batch]
         cluster.lose_server(with_its_phones=False)
         play(cluster, crowds, seconds=5 + max((visit.needs_s[2] for visit in resending), default=0))
@@ -210,8 +218,10 @@ def test_a_restarted_server_does_not_repeat_invitations_before_it_hears_of_its_l
     assert restarted._round.invitations.own.total() <= 3
     cluster.view.gone.append(last_life)
     play(cluster, crowds, seconds=6)
-    ages_s, counts, _ = restarted._round.invitations.ages(cluster.now_s)
-    assert 45 < ages_s @ counts / counts.sum() < 65
+    ages_s, counts, starts = restarted._round.invitations.ages(cluster.now_s)
+    first = starts["maker-0"]
+    own = slice(first, min((at for at in starts.values() if at > first), default=None))
+    assert 45 < ages_s[own] @ counts[own] / counts[own].sum() < 65
 
 
 def test_a_stall_of_storage_is_not_taken_for_its_capacity():

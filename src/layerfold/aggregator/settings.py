@@ -99,9 +99,10 @@ class AggregatorSettings(Struct, frozen=True, kw_only=True, forbid_unknown_field
     busy_updates: Positive = 48
     """How many waiting updates make it busy."""
     poll_s: Period = 0.5
-    """How often the ledger is read. In the middle of a long round, reads are up to three times as far apart,
-    and up to 6 s once no aggregator has had a request for 90 s, or 24 s for any model but the first. A scrape
-    with a token is a request. An invitation, `latest` and `release` wait for a read."""
+    """How often the ledger is read. In the middle of a long round, reads are three times as far apart, or 3.5
+    if one waits to go with a commit. They are up to 6 s apart once no aggregator has had a request for 90 s,
+    or 24 s for any model but the first. A scrape with a token is a request. An invitation, `latest` and
+    `release` wait for a read."""
     bookkeepers: Positive = 3
     """How many aggregators read every commit and hold the round's receipts in memory. The others take the
     counts from the leader, up to about 4 s late, so that the ledger's load does not grow with the square of
