@@ -85,7 +85,7 @@ def revoke(
 ) -> None:
     """Stop trusting a key. Updates that were counted stay counted.
 
-    Its tokens are refused at once, and its phones' tickets within three times `poll_s`.
+    Its tokens are refused at once, and its phones' tickets within four times `poll_s`.
     """
 
     async def work(client: Makers) -> Listing:
