@@ -135,3 +135,19 @@ async def test_only_a_resend_just_after_a_loss_passes_a_full_window(world, is_lo
     assert (await is_let_in("resent", offset="0"), await is_let_in("new")) == (is_lost, False)
     await asyncio.sleep(30)
     assert not await is_let_in("late", offset="0")
+
+
+@simulated
+async def test_a_leader_that_never_saw_the_lost_server_waits_for_its_phones_on_anothers_word(world):
+    servers = await world.start(3, goal=2)
+    await asyncio.sleep(2)
+    leader = next(one for one in servers if one.core.me.id == one.core.tracker.state.view.leader)
+    dead, other = (one for one in servers if one is not leader)
+    leader.core.orphans.are_awaited = lambda *_: False  # as if it had joined after the fence
+    await claimed_by(world, dead, update := world.update("late"))
+    await asyncio.sleep(2)
+    dead.crash()
+    for phone in "first", "second":
+        await counted(other, world.update(phone))
+    await asyncio.sleep(7)
+    assert (await other.deliver(update)).round == 1
