@@ -6,7 +6,9 @@
 
 **Cause.** Only the leader's own memory of a fenced member held the seal. The standby now fences a dead process within 0.1 s, so the new process never saw its old life, and it then took the lead. The standby said in its beats that it awaited those phones, but that only let them in.
 
-**Fix.** The leader waits while any member's beat says so. Each member's word ends by its own timer, and the close's deadline bounds the whole. In the finder's script, none of 36 uploads was stale after that, in two runs.
+**Fix.** The leader waits while another member that has flushed says so in its beats. Each member's word ends by its own timer, and the close's deadline bounds the whole.
+
+The first try took any member's word, flushed or not. It passed the finder's script, but on full disks a member's own lost bodies then held the close to its last second, and two tests of those failed.
 
 **Test.** The last of `tests/simulation/test_lost_server.py`.
 

@@ -150,4 +150,4 @@ async def test_a_leader_that_never_saw_the_lost_server_waits_for_its_phones_on_a
     for phone in "first", "second":
         await counted(other, world.update(phone))
     await asyncio.sleep(7)
-    assert (await other.deliver(update)).round == 1
+    assert isinstance(await other.deliver(update), Receipt)

@@ -95,7 +95,7 @@ class Closer:
         self.has_followed = False
         is_closing = view.round.phase == "closing"
         left_s = self._waiting.left_s(view, self._flush_s, now_s()) if is_closing else math.inf
-        awaits_orphans |= view.awaits_resends  # A leader that joined after a fence never saw those phones.
+        awaits_orphans |= rules.do_others_await_orphans(view, self._me.id)
         awaits_orphans &= rules.may_await_orphans(left_s, self._flush_s)
         standstill = actions.standstill(view, awaits_orphans)
         if standstill and not standstill.is_near:

@@ -109,6 +109,12 @@ def left_to_seal_s(closing_s: float, stuck_s: float, cleared_s: float, flush_s: 
     return min(longest_s - stuck_s, max(longest_s - closing_s, 2 * _ORPHANS_FLUSHES * flush_s - cleared_s))
 
 
+def do_others_await_orphans(view: View, my_id: str) -> bool:
+    """A leader that joined after a fence never saw them. A member with bodies of its own is not flushed."""
+    others = (beat for one, beat in view.beats.items() if one != my_id and beat.round == view.round.number)
+    return any(beat.awaits_resends and beat.flushed for beat in others)
+
+
 def may_await_orphans(left_s: float, flush_s: float) -> bool:
     return left_s > -_ORPHANS_FLUSHES * flush_s
 
