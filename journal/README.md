@@ -354,4 +354,5 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [A record of requests under faults, after placement and the work on cost](independent-record-of-placement-and-cost.md)
 - [A record of requests under faults, after rolling upgrades, pools and whitening](independent-record-of-upgrades-and-pools.md)
 - [A record of requests at peak load, for release 0.7.0](independent-record-of-0.7.0.md)
+- [A record of requests under faults, after the speed work](record-after-the-speed-work.md)
 - [Uploads that began just before a close, and ended `stale`](uploads-just-before-a-close.md)
