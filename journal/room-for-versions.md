@@ -76,4 +76,4 @@ The ledger's growth cannot be foreseen: etcd takes 64 MB at once for a new log. 
 
 Credit needs an order among closes, or each would write half of its version and none could end. First come, first served on each node is not enough: three nodes could each favour another close, and none would have a majority. So a close must leave room for those that were sealed before it, by the ledger's revisions, which all nodes see alike.
 
-The full-size run has not been repeated with this rule.
+With this rule [the full-size run](limits-on-separate-machines.md#full-size) counted every phone. Whitened versions of the same models did not fit those disks.
