@@ -69,6 +69,7 @@ def _common(result: Figures) -> dict[str, Any]:
         "counted": result["acknowledged"],
         "receipt_p99_s": timeline["waits"][FOR_RECEIPT][1],
         "open_at_kill_p99_s": result.get("kill", {}).get("their_receipt_p99_seconds"),
+        "others_p99_s": result.get("kill", {}).get("other_receipt_p99_seconds"),
         "close_s": timeline["phases"]["the whole close, over models"][2],
         "over_floor": result["server_core_seconds"] / sum(timeline["floor_core_seconds"].values()),
         "load_busy": result["generator"]["busiest_loop_share"],

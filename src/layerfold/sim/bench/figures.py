@@ -111,6 +111,8 @@ def of_kill(outcomes: Sequence[Outcome], killed_at: float) -> Figures:
     # Later gaps are the round's sparse end, and not the kill's doing.
     gaps = [b - a for a, b in itertools.pairwise(times) if a < killed_at + _KILL_FELT_S]
     caught = [one for one in after if one.first_byte_at and one.first_byte_at <= killed_at]
+    were_open = set(map(id, caught))
+    spared = [one for one in outcomes if one.receipt and id(one) not in were_open]
     # A duplicate sends twice whether or not a server dies.
     resent = [one.sent_bytes - one.size_bytes for one in after if one.fate != "duplicate"]
     return {
@@ -118,5 +120,6 @@ def of_kill(outcomes: Sequence[Outcome], killed_at: float) -> Figures:
         "recovery_seconds": max((one.ended_at - killed_at for one in caught), default=None),
         "open_uploads": len(caught),
         "their_receipt_p99_seconds": percentile(_waits(caught), 0.99),
+        "other_receipt_p99_seconds": percentile(_waits(spared), 0.99),
         "sent_again_gb": sum(resent) / 1e9,
     }
