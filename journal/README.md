@@ -120,6 +120,7 @@ Older entries use three words more loosely than [the glossary](../docs/glossary.
 - [Admitting by the slowest stage](slowest-stage.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Before the speed work of 0.8.0](before-the-speed-work-of-0.8.0.md)
+- [After the speed work of 0.8.0](after-the-speed-work-of-0.8.0.md)
 - [A phone that keeps asking](nagging.md)
 - [A rate at the door of commits](door-of-commits.md)
 - [Longer commits before a smaller round](longer-commits-first.md)
