@@ -25,4 +25,4 @@ We did not find what took the further space. The nodes were also sending 0.3 to 
 
 ## What would mend it
 
-While most nodes refuse a model's commits for room, its aggregators could invite nobody and refuse uploads before their bodies, with a long wait. A trial write that the rule judges as a commit would tell them when to go on. We built neither, and wrote no test.
+While most nodes refuse a model's commits for room, its aggregators could invite nobody and refuse uploads before their bodies, with a long wait. A trial write that the rule judges as a commit would tell them when to go on. We built neither. `tests/known_issues/test_servers.py` shows the bug.

@@ -5,9 +5,11 @@ from unittest import mock
 
 import pytest
 
+from layerfold.errors import NoRoom
 from layerfold.protocol.messages import Invitation, Receipt
 from layerfold.support.clock import now_s
 from tests.kit.arrivals import invited_update
+from tests.kit.full_nodes import is_a_commit
 from tests.kit.pressure import first_round
 from tests.simulation.loop import watched
 from tests.simulation.world import counted, simulated
@@ -64,3 +66,22 @@ async def test_phones_that_sit_out_one_carriers_outage_are_not_replaced(world):
         if world.history.round.number > 1:
             break
     assert (await world.published(1, within_s=100)).round.phones >= 0.9 * len(invited)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a refusal for room passes for any failed write")
+@simulated
+async def test_a_server_whose_commits_are_refused_for_room_stops_taking_bodies(world):
+    async def refusing(blobs, storage):
+        if any(map(is_a_commit, blobs)):
+            raise NoRoom("the disk is full")
+        await put(blobs, storage)
+
+    [server] = await world.start(servers=1, goal=1000, deadline_s=3600)
+    put, server.link.put = server.link.put, refusing
+    entrance = server.core.entrance
+    for number in range(60):
+        if number == 30:
+            entrance.note_in_hand = taken = mock.Mock(wraps=entrance.note_in_hand)
+        watched(server.upload(world.update(f"phone-{number}")))
+        await asyncio.sleep(2)
+    assert taken.call_count < 3
