@@ -18,7 +18,7 @@ A token's signature was also checked twice: once where the check-in arrived, and
 Each check-in of a phone reaches its first model's home: by itself, since [phones begin there](one-connection-a-turn.md), or as a `Weigh` from wherever it landed. So that server knows which phones another home may have invited, and asks about those as before.
 For the rest it goes by the home's last answer about a new phone of the same maker, for 5 s. If a home turns away a phone that was sent on a guess, the guess ends.
 
-A server that passes on a token which it has found genuine says so. The home then judges the claims, the date and the key by its own rules, and skips only the signature.
+A server that passes on a token which it has found genuine says so, [if the phone offered several models](bugs/an-old-home-took-a-visitors-word-for-a-token.md). The home then judges the claims, the date and the key by its own rules, and skips only the signature.
 
 ## Figures
 

@@ -19,6 +19,7 @@ from layerfold.aggregator.http.passing_on import PassingOn
 from layerfold.aggregator.http.taking_in import TakingIn
 from layerfold.aggregator.placement.guesses import NEED_LASTS_S
 from layerfold.aggregator.placement.messages import Rouse, Weigh, giving
+from layerfold.aggregator.settings import AggregatorSettings
 from layerfold.aggregator.uploads.path import RECEIPT_WAIT_S
 from layerfold.operator.client import OperatorClient
 from layerfold.protocol import model_ids, records
@@ -530,3 +531,11 @@ async def test_status_works_out_the_links_from_a_real_rounds_phones(
             return "each aggregator would need a link" in told and "each storage node would need" in told
 
         await until(warns_of_both)
+
+
+async def test_a_visitor_vouches_for_no_phone_that_offers_one_model():
+    """A home of 0.7.0 would not ask whether the token is for that model."""
+    passing = passing_on.PassingOn(mock.Mock(settings=AggregatorSettings(storage=["unused"])), mock.Mock())
+    routes, here = mock.Mock(promptly=mock.AsyncMock()), mock.Mock()
+    await passing._admit_if_genuine(routes, "scope", here, "token", None)
+    routes.promptly.assert_awaited_once_with(passing._admit, "scope", here, "token", None)

@@ -222,7 +222,7 @@ class PassingOn:
         """A stranger takes no place that a phone needs. The home judges the rest of the token."""
         if caller:
             self.guesses.note_phone(caller, now_s())
-        elif not (caller := here.desk.proven(token)):
+        elif not here.desk.is_signed(token):  # With one offer, a home of 0.7.0 would take a caller on trust.
             try:
                 await routes.among_strangers(here.desk.require_signed, token)
             except Refusal as refusal:
