@@ -13,3 +13,8 @@ It also has a new alarm, for any share that is given under such terms.
 **Test.** `tests/privacy/test_void_draws.py`.
 
 **Cost.** None.
+
+## Beside 0.7.0
+
+The alarm came again in `python -m tests.upgrade_drill FOLDER --masked --private --seed 5 --seconds 120`. No share was given under the first draw's terms. The record has six votes for the plan with no bucket, five of them unbroken, and the checker needs seven.
+Holders of 0.7.0 note no votes, so the other three may have voted unseen. That would make it a false alarm. The record cannot show whether they did.
