@@ -44,7 +44,20 @@ Earlier builds, one run each:
 | `444234bb` | 160, on 19 | 61,672 of 64,000 | 22 | 40 | 53,881 | 8.9 | 16 |
 | `12957cdb`, for 80 s | 160, on 32 | 42,070 of 51,200 | | | | | |
 
-The last was cut off by a time limit that left too little for its set-up, unverified, and so was one at 120 after it. In the first two, 401 of the 401 slowest receipts and 605 of 617 were in the kill, and the survivors refused many uploads. That led to `130cfabd`, which lets a lost server's phones past the window of commits. It is the likely cause of the fall from 18 s to 7, though it was not timed alone.
+The last was cut off by a time limit that left too little for its set-up, unverified, and so was one at 120 after it. The machine waited 506 s for its host's cores in those two. In the first two, 401 of the 401 slowest receipts and 605 of 617 were in the kill, and the survivors refused many uploads. That led to `130cfabd`, which lets a lost server's phones past the window of commits. It is the likely cause of the fall from 18 s to 7, though it was not timed alone.
+
+### On a machine whose host was short of cores
+
+Four last runs, two at a time on another such machine, were meant to repeat 120 and try 160. `5147a694` differs from new by 12 lines, most of them on what a close waits for. **All four collapsed, old included,** and three were cut off unverified after 275 s.
+
+| Code, and rate | The machine's wait for its host's cores, s | Counted | Receipt p99, s | Core-ms a phone |
+|---|---|---|---|---|
+| Old, 120 | 2,035 | 12,994 of 48,000 | | |
+| `5147a694`, 160 | The same | 11,839 of 64,000 | | |
+| `5147a694`, 120 | 417 | 27,059 of 48,000, verified | 27 | 22 |
+| `5147a694`, 120 | The same | 27,678 of 48,000 | | |
+
+In the verified run the aggregators awaited a core 42% of the time, refused 37,399 uploads as overloaded, and spent three times the usual on each phone. The host is the likely cause, but `5147a694` was not run on a quiet machine to prove it. So 120 rests on one good run. These also show that a cluster whose cores are taken from it still counts far less than it is offered.
 
 ## Where the time goes: 32 models
 
